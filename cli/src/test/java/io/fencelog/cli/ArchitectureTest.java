@@ -50,6 +50,17 @@ class ArchitectureTest {
     }
 
     @Test
+    void replicaHidesConsensusStateFromNode() {
+        noClasses()
+                .that()
+                .resideInAPackage("io.fencelog.node..")
+                .should()
+                .accessClassesThat()
+                .haveNameMatching("io\\.fencelog\\.raft\\.(Raft|RaftLog|Leader)")
+                .check(CLASSES);
+    }
+
+    @Test
     void checkerSharesNoCodeWithTheSystem() {
         forbidDependencies("checker", LAYERS.subList(LAYERS.indexOf("testkit"), LAYERS.size()));
     }

@@ -110,10 +110,9 @@ final class CallIntake {
     private void sendLeaderToNonMember(int nodeId, int shard, TrafficClass trafficClass) {
         Replica replica = node.replicas.find(shard);
         if (replica != null
-                && replica.getRaft().getLeaderId() != NodeInfo.NO_NODE
+                && replica.getLeaderId() != NodeInfo.NO_NODE
                 && !node.getMetadata().getPlacement(shard).contains(nodeId)) {
-            ShardLeader leader = new ShardLeader(
-                    shard, replica.getRaft().getTerm(), replica.getRaft().getLeaderId());
+            ShardLeader leader = new ShardLeader(shard, replica.getTerm(), replica.getLeaderId());
             node.environment.network().send(nodeId, trafficClass, new Message.Leaders(List.of(leader)));
         }
     }

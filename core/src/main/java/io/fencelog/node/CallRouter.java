@@ -88,7 +88,7 @@ final class CallRouter {
             callback.accept(createRefusal(shard));
             return true;
         }
-        int leaderId = replica.getRaft().getLeaderId();
+        int leaderId = replica.getLeaderId();
         if (leaderId == NodeInfo.NO_NODE || leaderId == node.nodeId) {
             return false;
         }

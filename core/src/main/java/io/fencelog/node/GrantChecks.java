@@ -79,9 +79,7 @@ final class GrantChecks {
     /** Returns the voters according to the local replica. During a membership change they differ from the placement. */
     private List<Integer> getVoters(int shard) {
         Replica replica = node.replicas.find(shard);
-        return replica == null
-                ? List.of()
-                : replica.getRaft().getLog().getMembership().voters();
+        return replica == null ? List.of() : replica.getMembership().voters();
     }
 
     /** Ends with the reply on the direct route, or with an earlier success on another. */

@@ -24,7 +24,7 @@ final class HeartbeatSender {
     void updatePeers() {
         peerIds.clear();
         for (Replica replica : node.replicas.getAll()) {
-            peerIds.addAll(replica.getRaft().getLog().getMembership().getMembers());
+            peerIds.addAll(replica.getMembership().getMembers());
             peerIds.addAll(node.getMetadata().getPlacement(replica.getShard()));
         }
         peerIds.remove(node.nodeId);
@@ -38,8 +38,7 @@ final class HeartbeatSender {
         List<ShardLeader> leaders = new ArrayList<>();
         for (Replica replica : node.replicas.getAll()) {
             if (replica.isLeading()) {
-                leaders.add(
-                        new ShardLeader(replica.getShard(), replica.getRaft().getTerm(), node.nodeId));
+                leaders.add(new ShardLeader(replica.getShard(), replica.getTerm(), node.nodeId));
             }
         }
         Set<Integer> receiverIds = new TreeSet<>(peerIds);

@@ -47,8 +47,8 @@ final class LeaderDirectory {
         if (replica != null
                 && replica.getHaltReason() == null
                 && placement.contains(node.nodeId)
-                && replica.getRaft().getLog().getLastIndex() > 0) {
-            targetId = replica.getRaft().getLeaderId();
+                && !replica.isLogEmpty()) {
+            targetId = replica.getLeaderId();
         } else {
             ShardLeader known = leaders.get(shard);
             if (known != null && !suspectedShards.contains(shard) && known.nodeId() != node.nodeId) {

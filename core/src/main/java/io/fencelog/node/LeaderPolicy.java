@@ -1,7 +1,7 @@
 package io.fencelog.node;
 
 import io.fencelog.protocol.Setting;
-import io.fencelog.raft.Leader;
+import io.fencelog.raft.Leadership;
 import io.fencelog.replica.Replica;
 import java.util.List;
 
@@ -54,12 +54,10 @@ final class LeaderPolicy {
             return;
         }
         for (Replica replica : node.replicas.getAll()) {
-            Leader leader = replica.getRaft().getLeader();
+            Leadership leader = replica.findLeadership();
             // A preferred node behind a slow link loses the election that a transfer starts. If each new leader
             // transferred at once, the shard would change leaders forever and commit nothing.
-            if (leader == null
-                    || !replica.isServing()
-                    || node.getNowMillis() - leader.getStartMillis() < node.tuning.warmUpMillis()) {
+            if (leader == null || node.getNowMillis() - leader.getStartMillis() < node.tuning.warmUpMillis()) {
                 continue;
             }
             for (int nodeId : node.getMetadata().getPlacement(replica.getShard())) {
@@ -79,8 +77,8 @@ final class LeaderPolicy {
 
     /** Starts a transfer to the most preferred peer. If {@code required}, one that is still warming up qualifies too. */
     void transferAway(Replica replica, boolean required) {
-        Leader leader = replica.getRaft().getLeader();
-        if (leader == null || !replica.isServing()) {
+        Leadership leader = replica.findLeadership();
+        if (leader == null) {
             return;
         }
         List<Integer> placement = node.getMetadata().getPlacement(replica.getShard());

@@ -3,7 +3,7 @@ package io.fencelog.node;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Membership;
 import io.fencelog.protocol.RaftMessage;
-import io.fencelog.raft.Leader;
+import io.fencelog.raft.Leadership;
 import io.fencelog.replica.Replica;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,12 +29,9 @@ final class MembershipReconciler {
     void reconcile() {
         ClusterMetadata metadata = node.getMetadata();
         for (Replica replica : node.replicas.getAll()) {
-            Leader leader = replica.getRaft().getLeader();
-            Membership current = replica.getRaft().getLog().getMembership();
-            if (leader == null
-                    || !replica.isServing()
-                    || !leader.canChangeMembership()
-                    || metadata.version() < current.metadataVersion()) {
+            Leadership leader = replica.findLeadership();
+            Membership current = replica.getMembership();
+            if (leader == null || !leader.canChangeMembership() || metadata.version() < current.metadataVersion()) {
                 continue;
             }
             List<Integer> target = metadata.getPlacement(replica.getShard());
@@ -67,8 +64,7 @@ final class MembershipReconciler {
     void deleteIfRemoved(Replica replica, RaftMessage.ProbeReply answer) {
         if (!node.getMetadata().getPlacement(replica.getShard()).contains(node.nodeId)
                 && !answer.committedMembership().getMembers().contains(node.nodeId)
-                && answer.commitIndex()
-                        >= Math.max(1, replica.getRaft().getLog().getMembershipIndex())) {
+                && answer.commitIndex() >= Math.max(1, replica.getMembershipIndex())) {
             LOG.info("shard={}: deleting the replica, which was removed from the shard", replica.getShard());
             node.replicas.remove(replica);
             replica.halt("the replica was removed from this node");
@@ -77,7 +73,7 @@ final class MembershipReconciler {
     }
 
     /** The leader itself is a learner if it was elected before its removal committed, and was then placed again. */
-    private boolean promoteLearner(Replica replica, Leader leader, List<Integer> voters, List<Integer> learners) {
+    private boolean promoteLearner(Replica replica, Leadership leader, List<Integer> voters, List<Integer> learners) {
         for (int index = 0; index < learners.size(); index++) {
             int learnerId = learners.get(index);
             if (learnerId == node.nodeId ? replica.isHistoryComplete() : leader.isCaughtUp(learnerId)) {
@@ -89,7 +85,7 @@ final class MembershipReconciler {
     }
 
     /** Removes a surplus voter, provided that a majority of the remaining ones is caught up. */
-    private boolean removeVoter(Leader leader, List<Integer> voters, List<Integer> target) {
+    private boolean removeVoter(Leadership leader, List<Integer> voters, List<Integer> target) {
         if (voters.size() <= target.size()) {
             return false;
         }

@@ -38,8 +38,8 @@ final class MetadataSync {
             return;
         }
         // A replica without a leader may belong to a placement so old that the metadata shard has moved since.
-        boolean mayBeOutdated = node.replicas.getAll().stream()
-                .anyMatch(replica -> replica.getRaft().getLeaderId() == NodeInfo.NO_NODE);
+        boolean mayBeOutdated =
+                node.replicas.getAll().stream().anyMatch(replica -> replica.getLeaderId() == NodeInfo.NO_NODE);
         List<Integer> sourceIds = metadata.version() == 0 || mayBeOutdated
                 ? metadata.nodes().stream().map(NodeInfo::id).toList()
                 : metadata.getPlacement(ClusterMetadata.METADATA_SHARD);

@@ -15,8 +15,6 @@ import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Setting;
 import io.fencelog.protocol.ShardLeader;
 import io.fencelog.protocol.admin.MetadataChange;
-import io.fencelog.raft.DiskTrust;
-import io.fencelog.raft.Raft;
 import io.fencelog.raft.RaftContext;
 import io.fencelog.replica.Admission;
 import io.fencelog.replica.CatchUpPacer;
@@ -111,7 +109,7 @@ public final class Node {
     public static void found(Storage storage, int nodeId, ClusterMetadata metadata) {
         metadata.placement().forEach((shard, voters) -> {
             if (voters.contains(nodeId)) {
-                Raft.found(storage.createShard(shard), new Membership(metadata.version(), voters, List.of()));
+                Replica.found(storage.createShard(shard), new Membership(metadata.version(), voters, List.of()));
             }
         });
         NodeState.saveMetadata(storage, metadata);
@@ -267,15 +265,13 @@ public final class Node {
 
     private void checkDiskPosition(long observedPosition) {
         if (state.positions.detectLoss(observedPosition)) {
-            replicas.getAll().forEach(replica -> replica.getRaft().recordLoss());
+            replicas.getAll().forEach(replica -> replica.recordLoss());
             state.positions.save();
         }
     }
 
     private boolean isDiskVerified() {
-        return replicas.getAll().stream()
-                .map(Replica::getRaft)
-                .noneMatch(raft -> raft.isRecovering() && raft.getDiskTrust() != DiskTrust.LOST);
+        return replicas.getAll().stream().allMatch(Replica::isDiskVerified);
     }
 
     private void adoptMetadata(@Nullable ClusterMetadata metadata) {
@@ -335,10 +331,9 @@ public final class Node {
 
         @Override
         public void onLeaderChanged(Replica replica) {
-            int leaderId = replica.getRaft().getLeaderId();
+            int leaderId = replica.getLeaderId();
             if (leaderId != NodeInfo.NO_NODE) {
-                directory.update(
-                        new ShardLeader(replica.getShard(), replica.getRaft().getTerm(), leaderId));
+                directory.update(new ShardLeader(replica.getShard(), replica.getTerm(), leaderId));
             }
             if (replica.isServing()
                     && replica.getMachine() instanceof MetadataMachine machine

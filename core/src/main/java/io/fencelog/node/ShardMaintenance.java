@@ -46,7 +46,7 @@ final class ShardMaintenance {
     private void raiseVersions(Replica replica) {
         int commonFormatVersion = Message.FORMAT_VERSION;
         int commonMachineVersion = machineVersion;
-        for (int nodeId : replica.getRaft().getLog().getMembership().getMembers()) {
+        for (int nodeId : replica.getMembership().getMembers()) {
             if (nodeId != node.nodeId) {
                 PeerMessage.Heartbeat heartbeat = node.peers.getHeartbeat(nodeId);
                 if (heartbeat == null) {

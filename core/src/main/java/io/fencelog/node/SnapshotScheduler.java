@@ -2,7 +2,6 @@ package io.fencelog.node;
 
 import io.fencelog.protocol.Setting;
 import io.fencelog.replica.Replica;
-import io.fencelog.storage.ShardStore;
 import java.util.Comparator;
 import java.util.List;
 
@@ -28,22 +27,19 @@ final class SnapshotScheduler {
         }
         nextMillis = node.getNowMillis() + node.environment.random().nextLong(MAX_SPACING_MILLIS);
         List<Replica> replicas = node.replicas.getAll();
-        if (replicas.stream().noneMatch(Replica::isSavingSnapshot)) {
+        if (replicas.stream().noneMatch(replica -> replica.getSnapshots().isSaving())) {
             replicas.stream()
                     .filter(this::isDue)
-                    .max(Comparator.comparingLong(Replica::getBytesSinceSnapshot))
+                    .max(Comparator.comparingLong(
+                            replica -> replica.getSnapshots().getBytesSinceSnapshot()))
                     .ifPresent(this::startSnapshot);
         }
     }
 
     private void startSnapshot(Replica replica) {
-        nextMillis = Math.max(nextMillis, node.getNowMillis() + getSnapshotBytes(replica) / MAX_BYTES_PER_MILLI);
+        long fileBytes = replica.getSnapshots().getLatest().fileBytes();
+        nextMillis = Math.max(nextMillis, node.getNowMillis() + fileBytes / MAX_BYTES_PER_MILLI);
         replica.saveSnapshot();
-    }
-
-    private static long getSnapshotBytes(Replica replica) {
-        ShardStore.SnapshotInfo latest = replica.getSnapshot();
-        return latest == null ? 0 : latest.fileBytes();
     }
 
     private boolean isDue(Replica replica) {
@@ -53,8 +49,6 @@ final class SnapshotScheduler {
         long intervalBytes = node.getMetadata().getSetting(Setting.SNAPSHOT_INTERVAL_BYTES)
                 * FULL_INTERVAL_REPLICA_COUNT
                 / Math.max(FULL_INTERVAL_REPLICA_COUNT, node.replicas.getAll().size());
-        // Waiting for as many log bytes as the last snapshot had keeps snapshots below half of the bytes written.
-        return replica.isSnapshotLost()
-                || replica.getBytesSinceSnapshot() >= Math.max(intervalBytes, getSnapshotBytes(replica));
+        return replica.getSnapshots().isDue(intervalBytes);
     }
 }

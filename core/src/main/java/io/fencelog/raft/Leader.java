@@ -10,7 +10,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The leader of one term: it appends entries, commits them, confirms reads and transfers its role. */
-public final class Leader implements Role {
+public final class Leader implements Role, Leadership {
     /** A follower that stores what was committed this long ago counts as caught up. */
     private static final long CAUGHT_UP_MILLIS = 50;
 
@@ -58,7 +58,7 @@ public final class Leader implements Role {
         return transferred;
     }
 
-    /** Returns when this replica became the leader. */
+    @Override
     public long getStartMillis() {
         return startMillis;
     }
@@ -87,15 +87,12 @@ public final class Leader implements Role {
         return confirmedReadRound;
     }
 
-    /**
-     * Returns whether the term fence and the last membership are committed. An earlier change could form a majority
-     * that does not overlap with that of an uncommitted one.
-     */
+    @Override
     public boolean canChangeMembership() {
         return !isTransferring() && log.getCommitIndex() >= Math.max(fenceIndex, log.getMembershipIndex());
     }
 
-    /** Appends a membership that differs from the current one by at most one voter. */
+    @Override
     public void changeMembership(Membership membership) {
         if (!canChangeMembership()) {
             throw new InvariantViolationError("changeMembership: shard=" + raft.shard + " has a change in progress");
@@ -104,7 +101,7 @@ public final class Leader implements Role {
         updateFollowers();
     }
 
-    /** Returns whether {@code nodeId} is a live, recovered follower with the recent log and every retained record. */
+    @Override
     public boolean isCaughtUp(int nodeId) {
         Progress follower = findFollower(nodeId);
         return follower != null
@@ -114,7 +111,7 @@ public final class Leader implements Role {
                 && follower.getCountedIndex() >= Math.max(fenceIndex, caughtUpIndex);
     }
 
-    /** Starts a transfer to a caught-up voter. Returns false if there is none, or if a transfer has just failed. */
+    @Override
     public boolean transferTo(int nodeId) {
         long nowMillis = raft.context.getNowMillis();
         if (nowMillis < nextTransferMillis

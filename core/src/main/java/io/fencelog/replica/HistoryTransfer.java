@@ -50,7 +50,7 @@ final class HistoryTransfer {
         if (pendingImportCount > chunkCount || fromIndex < gap.fromIndex() || fromIndex > gap.toIndex()) {
             return;
         }
-        List<Integer> donorIds = replica.getRaft().getLog().getMembership().getMembers().stream()
+        List<Integer> donorIds = replica.getMembership().getMembers().stream()
                 .filter(nodeId -> nodeId != context.raft().nodeId()
                         && context.raft().peers().isAlive(nodeId))
                 .toList();

@@ -6,20 +6,21 @@ import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.LogEntry;
+import io.fencelog.protocol.Membership;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
+import io.fencelog.raft.DiskTrust;
 import io.fencelog.raft.HardState;
 import io.fencelog.raft.Leader;
+import io.fencelog.raft.Leadership;
 import io.fencelog.raft.LogBase;
 import io.fencelog.raft.Raft;
 import io.fencelog.raft.RaftLog;
 import io.fencelog.raft.RaftOwner;
 import io.fencelog.replica.state.ShardState;
 import io.fencelog.storage.ShardStore;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -40,10 +41,11 @@ public final class Replica {
     private final ShardStore store;
     private final RaftLog log;
     private final Raft raft;
+    private final Applier applier;
+    private final SnapshotSaver snapshots;
     private final SnapshotDonor donor;
     private final HistoryTransfer history;
     private final List<@Nullable Reply> replies = new ArrayList<>();
-    private AppliedState applied;
     private @Nullable LeaderService service;
     private @Nullable SnapshotReceiver receiver;
     /** Set when applying an entry fails. A halted replica takes no further part in its shard. */
@@ -52,10 +54,7 @@ public final class Replica {
     private int reportedLeaderId = NodeInfo.NO_NODE;
     private long reportedTerm;
     private long storedTrimOffset;
-    private long bytesSinceSnapshot;
-    private long savingIndex = Long.MAX_VALUE;
     private boolean flushRequested;
-    private boolean snapshotStored;
 
     /** Creates a replica. If {@code stored}, blocks while it loads the snapshot and replays the log. */
     public Replica(int shard, long bootId, ReplicaContext context, ShardStore store, boolean stored) {
@@ -63,11 +62,17 @@ public final class Replica {
         this.context = context;
         this.store = store;
         log = new RaftLog(store);
-        applied = AppliedState.createEmpty(context.host().createMachine(shard), store);
-        HardState hardState = stored ? recover() : HardState.EMPTY;
+        applier = new Applier(shard, context, store, log);
+        HardState hardState = stored ? applier.recover() : HardState.EMPTY;
         raft = new Raft(shard, bootId, context.raft(), new Owner(), store, log, hardState);
+        snapshots = new SnapshotSaver(shard, context, store, log, applier);
         donor = new SnapshotDonor(this, context, store);
         history = new HistoryTransfer(this, context, store);
+    }
+
+    /** Writes the first state of a founding member. */
+    public static void found(ShardStore store, Membership membership) {
+        Raft.found(store, membership);
     }
 
     public void onMessage(int senderId, RaftMessage message) {
@@ -120,7 +125,7 @@ public final class Replica {
             receiver = receiver.isFinished() ? null : receiver;
         }
         storeTrimOffset();
-        snapshotStored |= store.getSnapshot() != null;
+        snapshots.tick();
         donor.tick();
         history.tick();
     }
@@ -141,7 +146,7 @@ public final class Replica {
                 due |= service.proposals.isProposalDue();
             }
         }
-        flushRequested = haltReason == null && (writesPending || applied.getIndex() < log.getCommitIndex());
+        flushRequested = haltReason == null && (writesPending || getAppliedIndex() < log.getCommitIndex());
         return flushRequested;
     }
 
@@ -159,26 +164,15 @@ public final class Replica {
 
     /** Starts to write a snapshot of the applied state, unless one is being written. */
     public void saveSnapshot() {
-        if (isSavingSnapshot() || haltReason != null || applied.getIndex() == 0) {
-            return;
+        if (haltReason == null) {
+            snapshots.save();
         }
-        savingIndex = applied.getIndex();
-        long coveredBytes = bytesSinceSnapshot;
-        store.saveSnapshot(log.getBaseAt(savingIndex), applied.state.getEndOffset(), applied.state.snapshot(), () -> {
-            ShardStore.SnapshotInfo saved = store.getSnapshot();
-            if (saved != null && saved.index() == savingIndex) {
-                bytesSinceSnapshot = Math.max(0, bytesSinceSnapshot - coveredBytes);
-                context.metrics().count(ReplicaMetrics.Event.SNAPSHOTS_SAVED, 1);
-            }
-            savingIndex = Long.MAX_VALUE;
-        });
     }
 
     /** Drops about {@code bytes} of applied entries from memory. Only with {@code overridePin} may that end a pin. */
     public void evictLog(long bytes, boolean overridePin) {
-        long pinnedIndex = overridePin ? Long.MAX_VALUE : Math.min(savingIndex, donor.getPinnedIndex());
-        log.evict(bytes, Math.min(applied.getIndex(), pinnedIndex));
-        applied.reader.evictThrough(log.getBaseIndex());
+        long pinnedIndex = overridePin ? Long.MAX_VALUE : Math.min(snapshots.getPinnedIndex(), donor.getPinnedIndex());
+        applier.evictLog(bytes, Math.min(getAppliedIndex(), pinnedIndex));
     }
 
     /** Ends all activity, and answers waiting requests with {@code SHARD_HALTED}. */
@@ -193,20 +187,59 @@ public final class Replica {
         return shard;
     }
 
+    /** Returns the consensus state, for this package and for checkers. {@code ArchitectureTest} keeps nodes off it. */
     public Raft getRaft() {
         return raft;
     }
 
+    public long getTerm() {
+        return raft.getTerm();
+    }
+
+    /** Returns the leader that this replica is in contact with, or {@link NodeInfo#NO_NODE}. */
+    public int getLeaderId() {
+        return raft.getLeaderId();
+    }
+
+    /** Returns the latest membership in the log, committed or not. */
+    public Membership getMembership() {
+        return log.getMembership();
+    }
+
+    /** Returns an index from which {@link #getMembership} is in effect. */
+    public long getMembershipIndex() {
+        return log.getMembershipIndex();
+    }
+
+    public boolean isLogEmpty() {
+        return log.getLastIndex() == 0;
+    }
+
+    /** Returns whether this replica has recovered, or knows that its disk has lost data. */
+    public boolean isDiskVerified() {
+        return !raft.isRecovering() || raft.getDiskTrust() == DiskTrust.LOST;
+    }
+
+    /** Records evidence that the disk was rolled back. */
+    public void recordLoss() {
+        raft.recordLoss();
+    }
+
+    /** Returns null unless {@link #isServing}. */
+    public @Nullable Leadership findLeadership() {
+        return service == null ? null : service.leader;
+    }
+
     public ShardState getState() {
-        return applied.state;
+        return applier.getApplied().state;
     }
 
     public StateMachine getMachine() {
-        return applied.machine;
+        return applier.getApplied().machine;
     }
 
     public long getAppliedIndex() {
-        return applied.getIndex();
+        return applier.getApplied().getIndex();
     }
 
     public @Nullable String getHaltReason() {
@@ -222,26 +255,17 @@ public final class Replica {
         return haltReason == null && raft.getLeader() != null;
     }
 
-    public boolean isSavingSnapshot() {
-        return savingIndex != Long.MAX_VALUE;
+    public SnapshotSaver getSnapshots() {
+        return snapshots;
     }
 
-    public ShardStore.@Nullable SnapshotInfo getSnapshot() {
-        return store.getSnapshot();
-    }
-
-    /** Returns whether the latest snapshot was found damaged. */
-    public boolean isSnapshotLost() {
-        return snapshotStored && store.getSnapshot() == null;
-    }
-
-    public long getBytesSinceSnapshot() {
-        return bytesSinceSnapshot;
+    public ReplicaStatus getStatus() {
+        return ReplicaStatusCollector.collectStatus(context.raft().nodeId(), this);
     }
 
     /** Returns the heap size of the applied entries in memory. */
     public long getCachedBytes() {
-        return haltReason == null ? log.getBytesBetween(log.getBaseIndex(), applied.getIndex()) : 0;
+        return haltReason == null ? log.getBytesBetween(log.getBaseIndex(), getAppliedIndex()) : 0;
     }
 
     public boolean isHistoryComplete() {
@@ -249,10 +273,10 @@ public final class Replica {
     }
 
     public long countMissingRecords() {
-        return history.countMissingRecords(applied.state.getTrimOffset(), Long.MAX_VALUE);
+        return history.countMissingRecords(getState().getTrimOffset(), Long.MAX_VALUE);
     }
 
-    public int countWaitingRequests() {
+    int countWaitingRequests() {
         return service == null ? 0 : service.proposals.getWaitingCount() + service.reads.getWaitingCount();
     }
 
@@ -272,36 +296,14 @@ public final class Replica {
                     "shard={}: installed a snapshot at index={} over appliedIndex={}",
                     shard,
                     base.index(),
-                    applied.getIndex());
-            applied = loaded;
-            bytesSinceSnapshot = 0;
+                    getAppliedIndex());
+            applier.replaceState(loaded);
+            snapshots.onSnapshotInstalled();
             storedTrimOffset = loaded.state.getTrimOffset();
             store.setTrimOffset(storedTrimOffset);
             context.metrics().count(ReplicaMetrics.Event.SNAPSHOTS_INSTALLED, 1);
         }
         onRaftInput();
-    }
-
-    private HardState recover() {
-        long cacheBytes = context.tuning().logCacheBytes()
-                / Math.max(1, context.host().getMetadata().shardCount());
-        try {
-            ShardStore.RecoveredLog recovered = store.recover(
-                    (base, input) -> {
-                        applied = AppliedState.restore(context.host().createMachine(shard), store, base.index(), input);
-                        log.reset(base);
-                    },
-                    entry -> {
-                        log.restore(entry, true);
-                        applyEntry(entry);
-                        log.evict(log.getBytesBetween(log.getBaseIndex(), entry.index()) - cacheBytes, entry.index());
-                        applied.reader.evictThrough(log.getBaseIndex());
-                    });
-            recovered.tail().forEach(entry -> log.restore(entry, false));
-            return recovered.hardState();
-        } catch (IOException exception) {
-            throw new UncheckedIOException("cannot recover shard=" + shard + ": " + exception.getMessage(), exception);
-        }
     }
 
     /** Invariant: the service never outlives its {@link Leader}, which would append to the log of a later term. */
@@ -322,45 +324,29 @@ public final class Replica {
 
     /** Returns whether this replica started to serve. */
     private boolean applyCommitted() {
-        long endIndex = Math.min(log.getCommitIndex(), applied.getIndex() + MAX_ENTRIES_PER_FLUSH);
-        while (applied.getIndex() < endIndex) {
-            AppliedEntry entry = applyEntry(log.getEntry(applied.getIndex() + 1));
+        long endIndex = Math.min(log.getCommitIndex(), getAppliedIndex() + MAX_ENTRIES_PER_FLUSH);
+        while (getAppliedIndex() < endIndex) {
+            AppliedEntry entry = applier.applyNext(service == null ? null : replies);
             if (entry == null) {
-                halt(Objects.requireNonNull(haltReason));
+                halt(Objects.requireNonNull(applier.getFailure()));
                 return false;
             }
-            store.appendApplied(entry);
             if (service != null) {
                 service.proposals.complete(entry, replies);
                 replies.clear();
             }
         }
         Leader leader = raft.getLeader();
-        if (service != null || leader == null || applied.getIndex() < leader.getFenceIndex()) {
+        if (service != null || leader == null || getAppliedIndex() < leader.getFenceIndex()) {
             return false;
         }
-        service = new LeaderService(this, context, applied, leader);
+        service = new LeaderService(this, context, applier.getApplied(), leader);
         context.metrics()
                 .count(
                         leader.isTransferred() ? ReplicaMetrics.Event.LEADER_TRANSFERS : ReplicaMetrics.Event.ELECTIONS,
                         1);
         context.host().onLeaderChanged(this);
         return true;
-    }
-
-    /** Returns null, with {@link #haltReason} set, if this entry or an earlier one cannot be applied. */
-    private @Nullable AppliedEntry applyEntry(LogEntry entry) {
-        if (haltReason != null) {
-            return null;
-        }
-        bytesSinceSnapshot += entry.data().length;
-        try {
-            return applied.apply(entry, service == null ? null : replies);
-        } catch (RuntimeException | AssertionError | LinkageError | StackOverflowError exception) {
-            haltReason = "shard=" + shard + " halted at index=" + entry.index() + ": " + exception;
-            LOG.error("shard={}: halted at index={}", shard, entry.index(), exception);
-            return null;
-        }
     }
 
     private void stopService(Reply.Failure failure) {
@@ -372,7 +358,7 @@ public final class Replica {
     }
 
     private void storeTrimOffset() {
-        long trimOffset = applied.state.getTrimOffset();
+        long trimOffset = getState().getTrimOffset();
         if (trimOffset > storedTrimOffset) {
             context.metrics()
                     .count(

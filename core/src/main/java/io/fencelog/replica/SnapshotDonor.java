@@ -89,7 +89,7 @@ final class SnapshotDonor {
             if (context.getNowMillis() >= lease.expiryMillis) {
                 lease.closePin();
                 leasesByReceiver.remove(receiverId);
-            } else if (lease.awaitingSnapshot && !replica.isSavingSnapshot()) {
+            } else if (lease.awaitingSnapshot && !replica.getSnapshots().isSaving()) {
                 onFetch(receiverId, lease.firstFetch);
                 // A snapshot that failed for lack of space is attempted again at the receiver's pace.
                 lease.awaitingSnapshot = false;
@@ -139,7 +139,7 @@ final class SnapshotDonor {
                         new CatchUpMessage.SnapshotChunk(
                                 fetch.shard(),
                                 fetch.nonce(),
-                                replica.getRaft().getTerm(),
+                                replica.getTerm(),
                                 info.index(),
                                 info.fileBytes(),
                                 bytes));

@@ -53,7 +53,7 @@ final class SnapshotReceiver {
         long waitedMillis = context.getNowMillis() - stepMillis;
         if (step == Step.PACING) {
             // Without a leader this replica may be needed for a majority, and there are no commits to protect.
-            if (replica.getRaft().getLeaderId() == NodeInfo.NO_NODE
+            if (replica.getLeaderId() == NodeInfo.NO_NODE
                     || waitedMillis >= MAX_PACING_MILLIS
                     || context.pacer().tryAcquire(context.tuning().chunkBytes(), true)) {
                 nonce = context.raft().random().nextLong();

@@ -2,7 +2,6 @@ package io.fencelog.storage.snapshot;
 
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.DiskFile;
-import io.fencelog.storage.disk.DiskFullException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -16,7 +15,7 @@ final class PageOutputStream extends OutputStream {
     private long filePosition;
     private int pageStart;
     private int previousChecksum;
-    private @Nullable DiskFullException failure;
+    private @Nullable IOException failure;
 
     PageOutputStream(DiskFile file, ByteBuffer pages) {
         this.file = file;
@@ -42,9 +41,17 @@ final class PageOutputStream extends OutputStream {
 
     /** Writes the last page and returns the size of the file. */
     long finish() throws IOException {
+        checkWrites();
         finishPage();
         writePages();
         return filePosition;
+    }
+
+    /** Throws the first failure of the disk, which a state machine may have caught or wrapped. */
+    void checkWrites() throws IOException {
+        if (failure != null) {
+            throw failure;
+        }
     }
 
     private void finishPageIfFull() throws IOException {
@@ -68,11 +75,11 @@ final class PageOutputStream extends OutputStream {
         pages.clear();
         pageStart = 0;
         if (failure != null) {
-            throw new DiskFullException("snapshot", failure);
+            throw new IOException("an earlier write of the snapshot failed", failure);
         }
         try {
             file.write(finished, filePosition);
-        } catch (DiskFullException e) {
+        } catch (IOException e) {
             failure = e;
             throw e;
         }

@@ -17,7 +17,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
-import java.util.Objects;
+import java.util.Optional;
 
 /**
  * A complete snapshot file. Its stream, within {@link SnapshotPages}, is:
@@ -29,8 +29,8 @@ import java.util.Objects;
 public record SnapshotFile(FileName name, LogBase base, long endOffset, long fileBytes) {
     private static final int FIXED_BYTES = FileHeader.BYTES + 32;
 
-    /** Writes the file and makes it durable. Blocks. */
-    static SnapshotFile write(
+    /** Writes the file and makes it durable. Returns nothing if {@code state} fails by itself. Blocks. */
+    static Optional<SnapshotFile> write(
             StorageContext context, FileName name, LogBase base, long endOffset, StateMachine.Snapshot state)
             throws IOException {
         byte[] membership = base.membership().encode();
@@ -43,13 +43,16 @@ public record SnapshotFile(FileName name, LogBase base, long endOffset, long fil
         try (DiskFile file = context.disk.open(name.toString(), Disk.Mode.WRITE_DIRECT)) {
             PageOutputStream output = new PageOutputStream(file, context.snapshotBuffer);
             output.write(prefix);
-            state.writeTo(output);
+            try {
+                state.writeTo(output);
+            } catch (IOException | UncheckedIOException e) {
+                output.checkWrites();
+                return Optional.empty();
+            }
             long fileBytes = output.finish();
             file.sync();
             context.disk.syncDirectory();
-            return new SnapshotFile(name, base, endOffset, fileBytes);
-        } catch (UncheckedIOException e) {
-            throw Objects.requireNonNull(e.getCause());
+            return Optional.of(new SnapshotFile(name, base, endOffset, fileBytes));
         }
     }
 

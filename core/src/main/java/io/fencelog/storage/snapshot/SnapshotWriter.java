@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,14 +38,15 @@ public final class SnapshotWriter {
         this.replica = replica;
     }
 
-    /** {@code callback} receives a durable file, or nothing if space ran out. */
+    /** {@code callback} receives a durable file, or nothing if space ran out or {@code state} failed. */
     public void writeSnapshot(
             LogBase base, long endOffset, StateMachine.Snapshot state, Consumer<Optional<SnapshotFile>> callback) {
         FileName name = allocateName();
         context.snapshotWriter.submit(
                 () -> {
-                    Optional<SnapshotFile> file =
-                            TaskRunner.runUnlessFull(() -> SnapshotFile.write(context, name, base, endOffset, state));
+                    Optional<SnapshotFile> file = TaskRunner.runUnlessFull(
+                                    () -> SnapshotFile.write(context, name, base, endOffset, state))
+                            .flatMap(Function.identity());
                     if (file.isEmpty()) {
                         context.disk.delete(name.toString());
                     }

@@ -1,0 +1,24 @@
+package io.fencelog.raft;
+
+import io.fencelog.protocol.Membership;
+
+/** What a node's placement policies may do with a shard that it leads. */
+public interface Leadership {
+    /** Returns when this replica became the leader. */
+    long getStartMillis();
+
+    /** Returns whether {@code nodeId} is a live, recovered follower with the recent log and every retained record. */
+    boolean isCaughtUp(int nodeId);
+
+    /** Starts a transfer to a caught-up voter. Returns false if there is none, or if a transfer has just failed. */
+    boolean transferTo(int nodeId);
+
+    /**
+     * Returns whether the term fence and the last membership are committed. An earlier change could form a majority
+     * that does not overlap with that of an uncommitted one.
+     */
+    boolean canChangeMembership();
+
+    /** Appends a membership that differs from the current one by at most one voter. */
+    void changeMembership(Membership membership);
+}

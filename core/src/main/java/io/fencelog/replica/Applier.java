@@ -1,0 +1,107 @@
+package io.fencelog.replica;
+
+import io.fencelog.protocol.AppliedEntry;
+import io.fencelog.protocol.LogEntry;
+import io.fencelog.protocol.Reply;
+import io.fencelog.raft.HardState;
+import io.fencelog.raft.RaftLog;
+import io.fencelog.storage.ShardStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Applies the committed entries of one replica to its state: from storage at start-up, and later from memory. */
+final class Applier {
+    private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
+
+    private final int shard;
+    private final ReplicaContext context;
+    private final ShardStore store;
+    private final RaftLog log;
+    private AppliedState applied;
+    private long appliedBytes;
+    private @Nullable String failure;
+
+    Applier(int shard, ReplicaContext context, ShardStore store, RaftLog log) {
+        this.shard = shard;
+        this.context = context;
+        this.store = store;
+        this.log = log;
+        applied = AppliedState.createEmpty(context.host().createMachine(shard), store);
+    }
+
+    /** Loads the snapshot, replays the applied entries after it, and restores the log's tail. Blocks. */
+    HardState recover() {
+        long cacheBytes = context.tuning().logCacheBytes()
+                / Math.max(1, context.host().getMetadata().shardCount());
+        try {
+            ShardStore.RecoveredLog recovered = store.recover(
+                    (base, input) -> {
+                        applied = AppliedState.restore(context.host().createMachine(shard), store, base.index(), input);
+                        log.reset(base);
+                    },
+                    entry -> {
+                        log.restore(entry, true);
+                        applyEntry(entry, null);
+                        evictLog(log.getBytesBetween(log.getBaseIndex(), entry.index()) - cacheBytes, entry.index());
+                    });
+            recovered.tail().forEach(entry -> log.restore(entry, false));
+            return recovered.hardState();
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot recover shard=" + shard + ": " + exception.getMessage(), exception);
+        }
+    }
+
+    /** Applies and stores the next committed entry. Returns null if that fails; see {@link #getFailure}. */
+    @Nullable
+    AppliedEntry applyNext(@Nullable List<@Nullable Reply> replies) {
+        AppliedEntry entry = applyEntry(log.getEntry(applied.getIndex() + 1), replies);
+        if (entry != null) {
+            store.appendApplied(entry);
+        }
+        return entry;
+    }
+
+    /** Continues from the state in a peer's snapshot. */
+    void replaceState(AppliedState loaded) {
+        applied = loaded;
+    }
+
+    /** Drops about {@code bytes} of applied entries from memory, through {@code maxIndex} at most. */
+    void evictLog(long bytes, long maxIndex) {
+        log.evict(bytes, maxIndex);
+        applied.reader.evictThrough(log.getBaseIndex());
+    }
+
+    AppliedState getApplied() {
+        return applied;
+    }
+
+    /** Returns the size of all entries that this process has applied. */
+    long getAppliedBytes() {
+        return appliedBytes;
+    }
+
+    /** Returns why an entry could not be applied, or null. The state is then undefined, and no later entry changes it. */
+    @Nullable
+    String getFailure() {
+        return failure;
+    }
+
+    private @Nullable AppliedEntry applyEntry(LogEntry entry, @Nullable List<@Nullable Reply> replies) {
+        if (failure != null) {
+            return null;
+        }
+        appliedBytes += entry.data().length;
+        try {
+            return applied.apply(entry, replies);
+        } catch (RuntimeException | AssertionError | LinkageError | StackOverflowError exception) {
+            failure = "shard=" + shard + " halted at index=" + entry.index() + ": " + exception;
+            LOG.error("shard={}: halted at index={}", shard, entry.index(), exception);
+            return null;
+        }
+    }
+}

@@ -1,0 +1,145 @@
+package io.fencelog.replica;
+
+import io.fencelog.api.StateMachine;
+import io.fencelog.raft.RaftLog;
+import io.fencelog.storage.ShardStore;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Saves snapshots of one replica's applied state, one at a time. If the state machine fails to produce one, the shard
+ * keeps serving: its log holds the same state, and is not compacted until a later attempt succeeds.
+ */
+public final class SnapshotSaver {
+    private static final Logger LOG = LoggerFactory.getLogger(SnapshotSaver.class);
+    private static final long NOT_SAVING = Long.MAX_VALUE;
+
+    /** A failing shard has the longest log, so without this delay it would take every turn of the node's scheduler. */
+    private static final long RETRY_MILLIS = 5000;
+
+    private final int shard;
+    private final ReplicaContext context;
+    private final ShardStore store;
+    private final RaftLog log;
+    private final Applier applier;
+    private long savingIndex = NOT_SAVING;
+    /** The part of {@link Applier#getAppliedBytes} that the latest snapshot covers. */
+    private long coveredBytes;
+
+    private boolean stored;
+    private long retryMillis = Long.MIN_VALUE;
+    private @Nullable String failure;
+
+    SnapshotSaver(int shard, ReplicaContext context, ShardStore store, RaftLog log, Applier applier) {
+        this.shard = shard;
+        this.context = context;
+        this.store = store;
+        this.log = log;
+        this.applier = applier;
+    }
+
+    public boolean isSaving() {
+        return savingIndex != NOT_SAVING;
+    }
+
+    /** Returns whether the latest snapshot was found damaged, or the log has grown enough since it was taken. */
+    public boolean isDue(long intervalBytes) {
+        // Waiting for as many log bytes as the last snapshot had keeps snapshots below half of the bytes written.
+        return context.getNowMillis() >= retryMillis
+                && ((stored && store.getSnapshot() == null)
+                        || getBytesSinceSnapshot()
+                                >= Math.max(intervalBytes, getLatest().fileBytes()));
+    }
+
+    /** Returns the latest snapshot, or one of index and size 0. */
+    public ShardStore.SnapshotInfo getLatest() {
+        return Objects.requireNonNullElseGet(store.getSnapshot(), () -> new ShardStore.SnapshotInfo(0, 0));
+    }
+
+    public long getBytesSinceSnapshot() {
+        return applier.getAppliedBytes() - coveredBytes;
+    }
+
+    /** Starts to write a snapshot, unless one is being written. */
+    void save() {
+        AppliedState applied = applier.getApplied();
+        if (isSaving() || applied.getIndex() == 0) {
+            return;
+        }
+        Attempt attempt;
+        try {
+            attempt = new Attempt(applied.state.snapshot(), applier.getAppliedBytes());
+        } catch (RuntimeException | AssertionError | LinkageError | StackOverflowError exception) {
+            recordFailure(applied.getIndex(), exception);
+            return;
+        }
+        savingIndex = applied.getIndex();
+        store.saveSnapshot(log.getBaseAt(savingIndex), applied.state.getEndOffset(), attempt, () -> finish(attempt));
+    }
+
+    void tick() {
+        stored |= store.getSnapshot() != null;
+    }
+
+    void onSnapshotInstalled() {
+        coveredBytes = applier.getAppliedBytes();
+    }
+
+    /** Returns the index after which the log should stay in memory. */
+    long getPinnedIndex() {
+        return savingIndex;
+    }
+
+    /** Returns why the last attempt failed, or null. */
+    @Nullable
+    String getFailure() {
+        return failure;
+    }
+
+    private void finish(Attempt attempt) {
+        if (attempt.writeFailure != null) {
+            recordFailure(savingIndex, attempt.writeFailure);
+        } else if (getLatest().index() == savingIndex) {
+            coveredBytes = Math.max(coveredBytes, attempt.appliedBytes);
+            failure = null;
+            context.metrics().count(ReplicaMetrics.Event.SNAPSHOTS_SAVED, 1);
+        }
+        savingIndex = NOT_SAVING;
+    }
+
+    private void recordFailure(long index, Throwable exception) {
+        if (failure == null) {
+            LOG.error("shard={}: the snapshot at index={} failed", shard, index, exception);
+        }
+        failure = "the snapshot of shard=" + shard + " at index=" + index + " failed: " + exception;
+        retryMillis = context.getNowMillis() + RETRY_MILLIS;
+    }
+
+    /** Reports any failure of the state machine to storage as an {@link IOException}, which discards the file. */
+    private static final class Attempt implements StateMachine.Snapshot {
+        final StateMachine.Snapshot frozenState;
+        final long appliedBytes;
+        /** Written by the snapshot's thread, and read on the event loop after the storage callback. */
+        @Nullable
+        Throwable writeFailure;
+
+        Attempt(StateMachine.Snapshot frozenState, long appliedBytes) {
+            this.frozenState = frozenState;
+            this.appliedBytes = appliedBytes;
+        }
+
+        @Override
+        public void writeTo(OutputStream output) throws IOException {
+            try {
+                frozenState.writeTo(output);
+            } catch (IOException | RuntimeException | AssertionError | LinkageError | StackOverflowError exception) {
+                writeFailure = exception;
+                throw new IOException(exception);
+            }
+        }
+    }
+}
