@@ -3,15 +3,15 @@ package io.fencelog.cli;
 import io.fencelog.api.LogRecord;
 import io.fencelog.api.RecordPage;
 import io.fencelog.client.FencelogTransport;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.SerializationFeature;
+import tools.jackson.databind.json.JsonMapper;
 
 @Command(
         name = "read",
@@ -32,24 +32,46 @@ final class ReadCommand extends TransportCommand {
     int run(FencelogTransport transport) {
         int shard = shards.getShard(transport);
         long offset = fromOffset == null ? transport.describe(shard).join().trimOffset() : fromOffset;
-        List<LogRecord> records = new ArrayList<>();
-        RecordPage page;
-        do {
-            page = transport.read(shard, offset, limit - records.size()).join();
-            records.addAll(page.records());
-            offset = page.nextOffset();
-        } while (records.size() < limit && offset < page.endOffset());
-        Stream<String> lines = records.stream().map(new RecordFormat(transport)::formatRecord);
-        output.printResult(
-                Map.of(
-                        "records",
-                        records.stream().map(RecordFormat::createRecordFields).toList(),
-                        "nextOffset",
-                        offset,
-                        "endOffset",
-                        page.endOffset()),
-                Stream.concat(lines, Stream.of("nextOffset=" + offset + " endOffset=" + page.endOffset()))
-                        .collect(Collectors.joining("\n")));
+        // A read that is refused prints nothing.
+        RecordPage firstPage = transport.read(shard, offset, limit).join();
+        if (output.json) {
+            JsonGenerator json = JsonMapper.shared()
+                    .writer()
+                    .without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
+                    .createGenerator(System.out);
+            json.writeStartObject().writeArrayPropertyStart("records");
+            RecordPage lastPage = printPages(
+                    transport,
+                    shard,
+                    firstPage,
+                    records -> records.forEach(record -> json.writeTree(RecordFormat.createRecordFields(record))));
+            json.writeEndArray()
+                    .writeNumberProperty("nextOffset", lastPage.nextOffset())
+                    .writeNumberProperty("endOffset", lastPage.endOffset())
+                    .writeEndObject()
+                    .writeRaw('\n')
+                    .flush();
+        } else {
+            RecordFormat format = new RecordFormat(transport);
+            RecordPage lastPage =
+                    printPages(transport, shard, firstPage, records -> format.printRecords(output, records));
+            System.out.println("nextOffset=" + lastPage.nextOffset() + " endOffset=" + lastPage.endOffset());
+        }
         return ExitCodes.SUCCESS;
+    }
+
+    /** Prints one page at a time, so that memory does not grow with {@code --limit}. Returns the last page. */
+    private RecordPage printPages(
+            FencelogTransport transport, int shard, RecordPage firstPage, Consumer<List<LogRecord>> printer) {
+        RecordPage page = firstPage;
+        int remainingCount = limit;
+        while (true) {
+            printer.accept(page.records());
+            remainingCount -= page.records().size();
+            if (remainingCount == 0 || page.nextOffset() >= page.endOffset()) {
+                return page;
+            }
+            page = transport.read(shard, page.nextOffset(), remainingCount).join();
+        }
     }
 }

@@ -9,11 +9,14 @@ import io.fencelog.client.LogOperations;
 import io.fencelog.ledger.LedgerResult;
 import io.fencelog.ledger.LedgerStateMachine;
 import io.fencelog.server.http.RecordJson;
+import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -71,7 +74,20 @@ final class RecordFormat {
         return RecordJson.putFields(json, record);
     }
 
-    String formatRecord(LogRecord record) {
+    /** Prints one line per record, in a single write. */
+    void printRecords(Output output, List<LogRecord> records) {
+        ByteArrayOutputStream lines = new ByteArrayOutputStream();
+        for (LogRecord record : records) {
+            lines.writeBytes(
+                    output.json
+                            ? JsonMapper.shared().writeValueAsBytes(createRecordFields(record))
+                            : formatRecord(record).getBytes(StandardCharsets.UTF_8));
+            lines.write('\n');
+        }
+        System.out.writeBytes(lines.toByteArray());
+    }
+
+    private String formatRecord(LogRecord record) {
         return "shard=" + record.requestId().shard() + " offset=" + record.offset() + " " + record.requestId() + " key="
                 + formatBytes(record.key()) + " payload=" + formatBytes(record.payload()) + " result="
                 + formatResult(record.result());

@@ -2,6 +2,7 @@ package io.fencelog.cli;
 
 import io.fencelog.api.Limits;
 import io.fencelog.api.LogRecord;
+import io.fencelog.api.RecordPage;
 import io.fencelog.client.FencelogTransport;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,10 +39,12 @@ final class TailCommand extends TransportCommand {
         AtomicLong startedCount = new AtomicLong();
         AtomicLong printedCount = new AtomicLong();
         CompletableFuture<Boolean> finished = new CompletableFuture<>();
-        Consumer<LogRecord> printer = record -> {
-            if (startedCount.incrementAndGet() <= maxRecords) {
-                output.printResult(RecordFormat.createRecordFields(record), format.formatRecord(record));
-                if (printedCount.incrementAndGet() == maxRecords || System.out.checkError()) {
+        Consumer<RecordPage> printer = page -> {
+            List<LogRecord> records = page.records();
+            long count = Math.min(records.size(), maxRecords - startedCount.getAndAdd(records.size()));
+            if (count > 0) {
+                format.printRecords(output, records.subList(0, (int) count));
+                if (printedCount.addAndGet(count) == maxRecords || System.out.checkError()) {
                     finished.complete(true);
                 }
             }
@@ -49,9 +52,7 @@ final class TailCommand extends TransportCommand {
         List<CompletableFuture<?>> completions = new ArrayList<>(List.of(finished));
         for (int shard : shards.getShards(transport)) {
             long offset = fromOffset == null ? transport.describe(shard).join().endOffset() : fromOffset;
-            completions.add(transport
-                    .subscribe(shard, offset, page -> page.records().forEach(printer))
-                    .getCompletion());
+            completions.add(transport.subscribe(shard, offset, printer).getCompletion());
         }
         CompletableFuture.anyOf(completions.toArray(new CompletableFuture<?>[0]))
                 .join();

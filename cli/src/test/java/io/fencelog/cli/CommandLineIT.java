@@ -3,6 +3,7 @@ package io.fencelog.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.Limits;
+import io.fencelog.client.FencelogClient;
 import io.fencelog.harness.cluster.ClusterSpec;
 import io.fencelog.harness.cluster.LocalCluster;
 import io.fencelog.harness.cluster.StatusClient;
@@ -109,6 +110,30 @@ class CommandLineIT {
                         .runCommand(1, "FENCELOG_SERVERS=127.0.0.1:invalid fencelog consumer list")
                         .errorOutput())
                 .contains("127.0.0.1:invalid");
+    }
+
+    @Test
+    void printsMoreRecordsThanFitInItsHeap() throws Exception {
+        long firstOffset;
+        try (FencelogClient client = FencelogClient.builder()
+                .servers("127.0.0.1:" + (basePort + 10))
+                .clientId("large")
+                .connect()) {
+            firstOffset = client.describe(0).join().endOffset();
+            for (int index = 0; index < 41; index++) {
+                client.append(new byte[0], new byte[Limits.MAX_PAYLOAD_BYTES]).join();
+            }
+        }
+        for (String command : List.of("read", "read --json", "tail", "tail --json")) {
+            String pipeline =
+                    "FENCELOG_JAVA_OPTS=-Xmx32m fencelog %s --shard 0 --from %d --limit 40 | grep -o large:0:1: | wc -l";
+            assertThat(installation
+                            .runCommand(pipeline.formatted(command, firstOffset))
+                            .output()
+                            .strip())
+                    .as(command)
+                    .isEqualTo("40");
+        }
     }
 
     @Test
