@@ -2,24 +2,32 @@ package io.fencelog.node;
 
 import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.Message;
+import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.TrafficClass;
 import io.fencelog.replica.ReplicaMetrics;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.agrona.collections.Long2LongHashMap;
 
 /** The calls that this node has passed to other nodes. Each gets exactly one reply, also if its target fails. */
 final class Forwarder {
     /** Covers a lost message. The failure of the target is detected sooner. */
     private static final long REPLY_TIMEOUT_MILLIS = 1500;
 
+    /** After this long without a reply, a probe tests whether the target receives this node's messages. */
+    private static final long PROBE_AFTER_MILLIS = 100;
+
     private final NodeState node;
     private final LeaderDirectory directory;
     private final Map<Long, ForwardedCall> calls = new LinkedHashMap<>();
+    private final Long2LongHashMap replyMillisByNode = new Long2LongHashMap(-1);
     private long nextCallId;
 
     private record ForwardedCall(
@@ -41,9 +49,15 @@ final class Forwarder {
         node.environment.network().send(targetId, TrafficClass.REPLICATION, new Message.Call(callId, shard, request));
     }
 
+    /** Notes that the link works in both directions, which a heartbeat of {@code nodeId} does not show. */
+    void recordRoundTrip(int nodeId) {
+        replyMillisByNode.put(nodeId, node.getNowMillis());
+    }
+
     void onReply(Message.CallReply reply) {
         ForwardedCall call = calls.remove(reply.callId());
         if (call != null) {
+            recordRoundTrip(call.targetId());
             if (reply.reply() instanceof Reply.Failure failure && failure.code() == ErrorCode.NO_QUORUM) {
                 directory.suspectLeader(call.shard());
             }
@@ -62,8 +76,17 @@ final class Forwarder {
     void expireCalls() {
         long nowMillis = node.getNowMillis();
         failIf(call -> nowMillis >= call.deadlineMillis()
-                || Math.min(nowMillis - call.sendMillis(), node.peers.getSilenceMillis(call.targetId()))
-                        > node.tuning.quorumTimeoutMillis());
+                || getUnansweredMillis(call) > PROBE_AFTER_MILLIS + node.tuning.quorumTimeoutMillis());
+        Set<Integer> probedIds = new HashSet<>();
+        for (ForwardedCall call : calls.values()) {
+            if (getUnansweredMillis(call) >= PROBE_AFTER_MILLIS && probedIds.add(call.targetId())) {
+                node.peers.send(call.targetId(), new RaftMessage.Probe(call.shard(), 0, 0));
+            }
+        }
+    }
+
+    private long getUnansweredMillis(ForwardedCall call) {
+        return node.getNowMillis() - Math.max(call.sendMillis(), replyMillisByNode.get(call.targetId()));
     }
 
     private void failIf(Predicate<ForwardedCall> condition) {

@@ -1,40 +1,52 @@
 package io.fencelog.node;
 
+import io.fencelog.api.ErrorCode;
 import io.fencelog.api.Sharding;
+import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.replica.Replica;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
  * Reads a client's granted epoch for a leader that opens a session. The client cannot avoid a broken link between two
- * leaders by retrying through another node, so a check without a prompt answer is also relayed through their followers.
+ * leaders by retrying through another node, so a check is retried here, and relayed through other nodes.
  */
 final class GrantChecks {
     /** Half of the time after which {@link CallRouter} refuses the direct call. */
     private static final long RELAY_AFTER_MILLIS = CallRouter.LEADER_WAIT_MILLIS / 2;
 
+    /** The age of a check from which a failed direct call ends it. */
+    private static final long RETRY_TIMEOUT_MILLIS = 600;
+
+    private static final long RETRY_DELAY_MILLIS = 20;
+
+    /** Up to this many nodes, connections between all of them cost little, so every node serves as a relay. */
+    private static final int SMALL_CLUSTER_NODE_COUNT = 12;
+
+    /** Longer than a failover, during which relays would only add load. */
+    private static final long SMALL_CLUSTER_OUTAGE_MILLIS = 350;
+
     /**
      * A relayed check makes about 60 calls. When a mere delay started them, 200 nodes connected each to each, which
      * delayed the next checks.
      */
-    private static final long MIN_OUTAGE_MILLIS = 1000;
+    private static final long LARGE_CLUSTER_OUTAGE_MILLIS = 1000;
+
+    private static final long NEVER = Long.MAX_VALUE;
 
     private final NodeState node;
     private final CallRouter router;
     private final Forwarder forwarder;
-
-    /** The unanswered checks that have not been relayed, in order of their start. */
-    private final Map<Check, Relay> dueRelays = new LinkedHashMap<>();
+    private final Set<Check> pendingChecks = new LinkedHashSet<>();
 
     /** By home shard, the start of the first check since the last success on the direct route. */
     private final Map<Integer, Long> unansweredSinceMillis = new TreeMap<>();
-
-    private record Relay(long dueMillis, List<Integer> voterIds) {}
 
     GrantChecks(NodeState node, CallRouter router, Forwarder forwarder) {
         this.node = node;
@@ -44,36 +56,38 @@ final class GrantChecks {
 
     /** Runs {@code callback} exactly once. */
     void fetchGrantedEpoch(int openingShard, String clientId, Consumer<Reply> callback) {
-        Check check = new Check(clientId, callback);
+        Check check = new Check(clientId, getVoters(openingShard), RETRY_TIMEOUT_MILLIS, callback);
         unansweredSinceMillis.putIfAbsent(check.homeShard, node.getNowMillis());
-        dueRelays.put(check, new Relay(node.getNowMillis() + RELAY_AFTER_MILLIS, getVoters(openingShard)));
+        pendingChecks.add(check);
         check.sendDirectly();
     }
 
-    /** Passes on a peer's check. Each hop lowers {@code relayCount}, so no call circulates. */
+    /** Passes on a peer's check, without retries. Each hop lowers {@code relayCount}, so no call circulates. */
     void relayCheck(Request.GetEpoch request, Consumer<Reply> callback) {
-        Check check = new Check(request.clientId(), callback);
+        // During a membership change, the home shard's leader may reach only voters that this node does not know of.
+        List<Integer> relayIds = isSmallCluster()
+                ? node.getMetadata().nodes().stream().map(NodeInfo::id).toList()
+                : List.of();
+        Check check = new Check(request.clientId(), relayIds, 0, callback);
         check.sendDirectly();
         if (request.relayCount() > 1) {
-            check.sendThroughPeers(List.of(), 1);
+            check.sendThroughPeers(1);
         }
     }
 
     void tick() {
-        if (dueRelays.isEmpty()) {
-            return;
+        if (!pendingChecks.isEmpty()) {
+            List.copyOf(pendingChecks).forEach(Check::tick);
         }
-        long nowMillis = node.getNowMillis();
-        List<Map.Entry<Check, Relay>> due = dueRelays.entrySet().stream()
-                .takeWhile(entry -> nowMillis >= entry.getValue().dueMillis())
-                .filter(entry -> nowMillis - unansweredSinceMillis.getOrDefault(entry.getKey().homeShard, nowMillis)
-                        >= MIN_OUTAGE_MILLIS)
-                .map(Map.Entry::copyOf)
-                .toList();
-        for (Map.Entry<Check, Relay> entry : due) {
-            entry.getKey().sendThroughPeers(entry.getValue().voterIds(), 2);
-            dueRelays.remove(entry.getKey());
-        }
+    }
+
+    private boolean isSmallCluster() {
+        return node.getMetadata().nodes().size() <= SMALL_CLUSTER_NODE_COUNT;
+    }
+
+    private boolean isDirectRouteDown(int homeShard) {
+        return node.getNowMillis() - unansweredSinceMillis.getOrDefault(homeShard, node.getNowMillis())
+                >= (isSmallCluster() ? SMALL_CLUSTER_OUTAGE_MILLIS : LARGE_CLUSTER_OUTAGE_MILLIS);
     }
 
     /** Returns the voters according to the local replica. During a membership change they differ from the placement. */
@@ -82,37 +96,63 @@ final class GrantChecks {
         return replica == null ? List.of() : replica.getMembership().voters();
     }
 
-    /** Ends with the reply on the direct route, or with an earlier success on another. */
+    /** Ends with the first success on any route, or with the last failure on the direct one. */
     private final class Check {
         private final int homeShard;
         private final String clientId;
+        private final List<Integer> relayIds;
+        private final long retryDeadlineMillis;
         private final Consumer<Reply> callback;
+        private long relayMillis;
+        private long retryMillis = NEVER;
         private boolean completed;
 
-        Check(String clientId, Consumer<Reply> callback) {
+        Check(String clientId, List<Integer> relayIds, long retryTimeoutMillis, Consumer<Reply> callback) {
             homeShard = Sharding.getHomeShard(clientId, node.getMetadata().shardCount());
             this.clientId = clientId;
+            this.relayIds = relayIds;
+            retryDeadlineMillis = node.getNowMillis() + retryTimeoutMillis;
             this.callback = callback;
+            relayMillis = node.getNowMillis() + RELAY_AFTER_MILLIS;
+        }
+
+        void tick() {
+            if (node.getNowMillis() >= relayMillis && isDirectRouteDown(homeShard)) {
+                relayMillis = NEVER;
+                sendThroughPeers(2);
+            }
+            if (node.getNowMillis() >= retryMillis) {
+                retryMillis = NEVER;
+                sendDirectly();
+            }
         }
 
         void sendDirectly() {
-            router.route(homeShard, new Request.GetEpoch(clientId), false, reply -> {
-                if (reply instanceof Reply.Epoch) {
-                    unansweredSinceMillis.remove(homeShard);
-                }
-                complete(reply);
-            });
+            router.route(homeShard, new Request.GetEpoch(clientId), false, this::onDirectReply);
         }
 
-        /** Asks the home shard's known voters, and other nodes, which ask the voters that they know if they may relay twice. */
-        void sendThroughPeers(List<Integer> otherNodeIds, int maxRelayCount) {
+        /** Asks the home shard's known voters, and other nodes, which pass the check on if they may relay twice. */
+        void sendThroughPeers(int maxRelayCount) {
             Map<Integer, Integer> relayCountByNode = new TreeMap<>();
-            otherNodeIds.forEach(nodeId -> relayCountByNode.put(nodeId, maxRelayCount));
+            relayIds.forEach(nodeId -> relayCountByNode.put(nodeId, maxRelayCount));
             node.getMetadata().getPlacement(homeShard).forEach(nodeId -> relayCountByNode.put(nodeId, maxRelayCount));
             getVoters(homeShard).forEach(nodeId -> relayCountByNode.put(nodeId, 1));
             relayCountByNode.remove(node.nodeId);
             relayCountByNode.forEach((nodeId, relayCount) -> forwarder.forward(
                     nodeId, homeShard, new Request.GetEpoch(clientId, relayCount), this::onRelayedReply));
+        }
+
+        private void onDirectReply(Reply reply) {
+            if (reply instanceof Reply.Epoch) {
+                unansweredSinceMillis.remove(homeShard);
+            }
+            if (reply instanceof Reply.Failure failure
+                    && (failure.code() == ErrorCode.LEADER_CHANGED || failure.code() == ErrorCode.NO_QUORUM)
+                    && node.getNowMillis() < retryDeadlineMillis) {
+                retryMillis = node.getNowMillis() + RETRY_DELAY_MILLIS;
+            } else {
+                complete(reply);
+            }
         }
 
         private void onRelayedReply(Reply reply) {
@@ -124,7 +164,7 @@ final class GrantChecks {
         private void complete(Reply reply) {
             if (!completed) {
                 completed = true;
-                dueRelays.remove(this);
+                pendingChecks.remove(this);
                 callback.accept(reply);
             }
         }

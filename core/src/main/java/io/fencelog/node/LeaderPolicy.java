@@ -68,11 +68,23 @@ final class LeaderPolicy {
                 // without reaching some followers and clients.
                 if (node.peers.canLead(nodeId)
                         && node.peers.getContactMillis(nodeId) >= node.tuning.warmUpMillis()
+                        && !hasLaggedRecently(nodeId)
                         && leader.transferTo(nodeId)) {
                     return;
                 }
             }
         }
+    }
+
+    /**
+     * A slow disk may impair its node only at times, and would gain and lose leaders in between. The comparison is with
+     * the other replicas, so leaders are still balanced when all disks are slow.
+     */
+    private boolean hasLaggedRecently(int nodeId) {
+        long sinceMillis = node.getNowMillis() - node.tuning.warmUpMillis() / 2;
+        return node.replicas.getAll().stream()
+                .map(Replica::findLeadership)
+                .anyMatch(leader -> leader != null && leader.getLastLagMillis(nodeId) > sinceMillis);
     }
 
     /** Starts a transfer to the most preferred peer. If {@code required}, one that is still warming up qualifies too. */

@@ -238,6 +238,9 @@ public final class Node {
     }
 
     private void onRaftMessage(int senderId, RaftMessage message) {
+        if (message instanceof RaftMessage.ProbeReply) {
+            forwarder.recordRoundTrip(senderId);
+        }
         Replica replica = replicas.find(message.shard());
         if (replica == null) {
             // A removed replica stays silent, so that it cannot complete a former majority.

@@ -126,6 +126,12 @@ public final class Leader implements Role, Leadership {
         return true;
     }
 
+    @Override
+    public long getLastLagMillis(int nodeId) {
+        Progress follower = findFollower(nodeId);
+        return follower == null ? 0 : follower.getLastLagMillis();
+    }
+
     void onAppendReply(int senderId, RaftMessage.AppendReply reply) {
         Progress follower = findFollower(senderId);
         if (follower != null && reply.index() <= log.getLastIndex()) {
@@ -155,6 +161,9 @@ public final class Leader implements Role, Leadership {
             sampleMillis = nowMillis;
             caughtUpIndex = sampledCommitIndex;
             sampledCommitIndex = log.getCommitIndex();
+            for (Progress follower : followers) {
+                follower.sampleLag(caughtUpIndex);
+            }
         }
         if (transferTarget != null
                 && (nowMillis >= transferDeadlineMillis || !raft.context.peers().isAlive(transferTarget.nodeId))) {

@@ -10,6 +10,9 @@ public interface Leadership {
     /** Returns whether {@code nodeId} is a live, recovered follower with the recent log and every retained record. */
     boolean isCaughtUp(int nodeId);
 
+    /** Returns when {@code nodeId} last stored entries much later than the majority did, or 0 if it never has. */
+    long getLastLagMillis(int nodeId);
+
     /** Starts a transfer to a caught-up voter. Returns false if there is none, or if a transfer has just failed. */
     boolean transferTo(int nodeId);
 

@@ -34,6 +34,7 @@ final class Progress {
     private long sentCommitIndex;
     private long rejoinIndex;
     private long sendMillis;
+    private long lastLagMillis;
     private long exchangeMillis;
     private long awaitingSinceMillis = NOT_AWAITING;
     private boolean replyRequired = true;
@@ -193,6 +194,17 @@ final class Progress {
         return (lastReply == null || isActive())
                 && raft.context.peers().getSilenceMillis(nodeId) <= timeoutMillis
                 && raft.context.getNowMillis() - awaitingSinceMillis <= timeoutMillis;
+    }
+
+    /** Notes if this follower takes part in the shard but has not stored {@code caughtUpIndex}. */
+    void sampleLag(long caughtUpIndex) {
+        if (matchIndex < caughtUpIndex && isActive() && isInContact()) {
+            lastLagMillis = raft.context.getNowMillis();
+        }
+    }
+
+    long getLastLagMillis() {
+        return lastLagMillis;
     }
 
     boolean isHistoryComplete() {

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -44,6 +45,7 @@ final class Recovery {
     /** The voters whose answers the last skipped term was based on; empty if a leader has been seen since. */
     private List<Integer> termSkippedFor = List.of();
 
+    private long leaderContactTerm;
     private @Nullable Copy copy;
 
     private record Copy(int donorId, RaftMessage.LogFetch fetch, long deadlineMillis) {}
@@ -65,6 +67,7 @@ final class Recovery {
 
     void onLeaderContact() {
         leaderContactMillis = raft.context.getNowMillis();
+        leaderContactTerm = raft.getTerm();
         termSkippedFor = List.of();
         copy = null;
     }
@@ -102,6 +105,8 @@ final class Recovery {
             }
         } else if (canRecoverFromPeers(membership)) {
             recoverFromPeers(membership);
+        } else if (canCopyWithoutQuorum()) {
+            findDonor().ifPresent(this::copyWithoutQuorum);
         }
     }
 
@@ -135,7 +140,7 @@ final class Recovery {
         long nowMillis = raft.context.getNowMillis();
         boolean leaderWaitOver = nowMillis - leaderContactMillis >= LEADER_WAIT_MILLIS;
         if (haveAllAnswered(membership)) {
-            return leaderWaitOver || answers.values().stream().noneMatch(RaftMessage.ProbeReply::leaderKnown);
+            return leaderWaitOver || !isLeaderReported();
         }
         return leaderWaitOver
                 && raft.getDiskTrust() == DiskTrust.INTACT
@@ -149,22 +154,47 @@ final class Recovery {
             termSkippedFor = membership.voters();
             raft.skipTerm();
         }
-        Map.Entry<Integer, RaftMessage.ProbeReply> best = answers.entrySet().stream()
-                .max(Map.Entry.comparingByValue(Comparator.comparingLong(RaftMessage.ProbeReply::lastTerm)
-                        .thenComparingLong(RaftMessage.ProbeReply::lastIndex)))
-                .orElse(null);
-        if (best == null
-                || log.compareEnd(best.getValue().lastIndex(), best.getValue().lastTerm()) >= 0) {
-            raft.finishRecovery(false, 0);
-        } else {
-            // After a crash, logs usually differ in their last few entries only.
-            long guessIndex = Math.min(log.getLastIndex(), best.getValue().lastIndex() - 1);
-            fetchAfter(
-                    best.getKey(),
-                    Math.max(log.getCommitIndex(), guessIndex),
-                    best.getValue().lastIndex(),
-                    best.getValue().lastTerm());
+        findDonor().ifPresentOrElse(this::startCopy, () -> raft.finishRecovery(false, 0));
+    }
+
+    private boolean canCopyWithoutQuorum() {
+        return raft.getDiskTrust() != DiskTrust.LOST
+                && raft.getLeaderId() == NodeInfo.NO_NODE
+                && raft.context.getNowMillis() - leaderContactMillis >= LEADER_WAIT_MILLIS
+                && !isLeaderReported();
+    }
+
+    /**
+     * The donor's tail may hold a membership of which the answers are a majority, while a voter of the known one has
+     * deleted its replica and never answers. The copy alone does not end recovery.
+     */
+    private void copyWithoutQuorum(Map.Entry<Integer, RaftMessage.ProbeReply> donor) {
+        if (leaderContactTerm == raft.getTerm()) {
+            // The copy may replace entries that this boot has acknowledged to the leader of this term.
+            raft.skipTerm();
         }
+        startCopy(donor);
+    }
+
+    private boolean isLeaderReported() {
+        return answers.values().stream().anyMatch(RaftMessage.ProbeReply::leaderKnown);
+    }
+
+    /** Returns the answer with the most up-to-date log, if that log is ahead of this one. */
+    private Optional<Map.Entry<Integer, RaftMessage.ProbeReply>> findDonor() {
+        return answers.entrySet().stream()
+                .filter(answer -> log.compareEnd(
+                                answer.getValue().lastIndex(), answer.getValue().lastTerm())
+                        < 0)
+                .max(Map.Entry.comparingByValue(Comparator.comparingLong(RaftMessage.ProbeReply::lastTerm)
+                        .thenComparingLong(RaftMessage.ProbeReply::lastIndex)));
+    }
+
+    private void startCopy(Map.Entry<Integer, RaftMessage.ProbeReply> donor) {
+        RaftMessage.ProbeReply answer = donor.getValue();
+        // After a crash, logs usually differ in their last few entries only.
+        long guessIndex = Math.min(log.getLastIndex(), answer.lastIndex() - 1);
+        fetchAfter(donor.getKey(), Math.max(log.getCommitIndex(), guessIndex), answer.lastIndex(), answer.lastTerm());
     }
 
     private void onLogChunk(Copy current, RaftMessage.LogChunk chunk) {

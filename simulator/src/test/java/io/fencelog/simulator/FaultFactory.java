@@ -1,6 +1,7 @@
 package io.fencelog.simulator;
 
 import io.fencelog.node.Node;
+import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.TrafficClass;
 import io.fencelog.simulator.SimulatedNode.CrashMode;
@@ -50,6 +51,7 @@ final class FaultFactory {
             case ONE_WAY_PARTITION -> dropOneDirection(node.id, random.nextBoolean());
             case PARTIAL_PARTITION -> dropRandomLinks(Packet::isBetweenNodes);
             case ISOLATE_NEW_LEADERS -> isolateNewLeaders();
+
             case PACKET_LOSS -> dropRandomPackets(random.nextDouble(0.5));
             case PACKET_DELAY -> delayPackets(node.id, random.nextLong(1, 200));
             case STALLED_CONNECTIONS ->
@@ -152,6 +154,31 @@ final class FaultFactory {
             return packet.message() instanceof RaftMessage.VoteRequest request
                     && request.preVote()
                     && droppedByCampaign.computeIfAbsent(request.nonce(), campaign -> random.nextBoolean());
+        });
+    }
+
+    /** Two nodes lead in turns and replicate only entries of earlier terms, as in figure 8 of the Raft paper. */
+    ActiveFault alternateLeaders() {
+        Map<List<Number>, Long> isolationMillisByTerm = new HashMap<>();
+        Map<Integer, Integer> leaderByShard = new HashMap<>();
+        Map<Integer, Integer> previousLeaderByShard = new HashMap<>();
+        return network.dropPackets(packet -> {
+            if (packet.message() instanceof RaftMessage.AppendEntries append) {
+                Integer previousId = leaderByShard.put(append.shard(), packet.senderId());
+                if (previousId != null && previousId != packet.senderId()) {
+                    previousLeaderByShard.put(append.shard(), previousId);
+                }
+                long nowMillis = context.events().getNowMillis();
+                return nowMillis
+                                >= isolationMillisByTerm.computeIfAbsent(
+                                        List.of(append.shard(), append.term()), term -> nowMillis + 200)
+                        || previousLeaderByShard.getOrDefault(append.shard(), NodeInfo.NO_NODE) == packet.receiverId()
+                        || append.entries().stream().anyMatch(entry -> entry.term() == append.term());
+            }
+            return packet.message() instanceof RaftMessage.VoteRequest request
+                    && (leaderByShard.getOrDefault(request.shard(), NodeInfo.NO_NODE) == packet.senderId()
+                            || previousLeaderByShard.getOrDefault(request.shard(), packet.senderId())
+                                    != packet.senderId());
         });
     }
 

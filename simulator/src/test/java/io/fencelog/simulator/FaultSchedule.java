@@ -37,6 +37,9 @@ final class FaultSchedule {
 
     /** Runs the simulation under faults for about {@code durationMillis}. All of them are healed on return. */
     void injectFaults(long durationMillis) {
+        if (context.drawChance(0.1)) {
+            alternateLeadersAlone();
+        }
         long endMillis = events.getNowMillis() + durationMillis;
         long meanGapMillis = context.drawElement(List.of(100L, 300L, 800L));
         long meanFaultMillis = context.drawElement(List.of(100L, 500L, 1500L));
@@ -80,6 +83,15 @@ final class FaultSchedule {
             events.scheduleMillis(durationMillis, factory.startFault(kind, node, durationMillis)::heal);
             lastHealMillis = Math.max(lastHealMillis, events.getNowMillis() + durationMillis + 1);
         }
+    }
+
+    /** Truncating an entry that a majority holds takes four terms, which another fault would nearly always disturb. */
+    private void alternateLeadersAlone() {
+        events.runFor(300);
+        Trace.LOG.info("alternating leaders");
+        ActiveFault fault = factory.alternateLeaders();
+        events.runFor(context.random().nextLong(2500, 3500));
+        fault.heal();
     }
 
     /** A rollback without evidence is tolerated only while stale and unreachable nodes together are a minority. */

@@ -2,9 +2,16 @@ package io.fencelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.api.Sharding;
+import io.fencelog.protocol.Command;
+import io.fencelog.protocol.Message;
 import io.fencelog.protocol.RaftMessage;
+import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.SessionId;
 import io.fencelog.protocol.Setting;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -37,6 +44,47 @@ class PartialPartitionScenarioTest extends Scenario {
     }
 
     @Test
+    void forwardedCallFailsPromptlyWhenOnlyTheLeadersMessagesArrive() {
+        network.dropPackets(packet -> packet.senderId() == 2 && packet.receiverId() == 1);
+        CompletableFuture<Reply> reply = sendAppend(2, 1);
+        events.runFor(800);
+
+        assertThat(reply).isCompletedWithValueMatching(Reply.Failure.class::isInstance);
+        assertThat(getReplica(2).getLeaderId()).isEqualTo(1);
+    }
+
+    @Test
+    void forwardedCallWaitsForALeaderThatAnswersProbes() {
+        ALL_NODE_IDS.forEach(nodeId ->
+                events.scheduleMillis(1200, cluster.getNode(nodeId).getProcess().hangDisk()::heal));
+
+        assertThat(awaitReply(sendAppend(2, 1))).isInstanceOf(Reply.Applied.class);
+    }
+
+    @Test
+    void firstOpenSucceedsAlthoughTheDirectGrantCheckFails() {
+        startCluster(Profile.createFixed(2));
+        Command.Open open = createOpenWithHomeShard(1);
+        List<Integer> leaderIds = getLeaderIds();
+        network.dropPackets(packet -> leaderIds.stream().allMatch(packet::hasEndpoint));
+
+        assertThat(awaitReply(sendCall(leaderIds.get(SHARD), open))).isInstanceOf(Reply.Done.class);
+    }
+
+    @Test
+    void grantCheckIsRelayedThroughANodeThatIsNotKnownAsAVoter() {
+        startCluster(Profile.createFixed(2).withNodes(7, 3));
+        Command.Open open = createOpenWithHomeShard(1);
+        assertThat(cluster.getNode(7).getReplicas()).isEmpty();
+        List<Integer> leaderIds = getLeaderIds();
+        network.dropPackets(packet -> packet.message() instanceof Message.Call
+                && packet.receiverId() == leaderIds.get(1)
+                && packet.senderId() != 7);
+
+        assertThat(awaitReply(sendCall(leaderIds.get(SHARD), open))).isInstanceOf(Reply.Done.class);
+    }
+
+    @Test
     void balancingToAPreferredNodeThatCannotWinLeavesTimeToCommit() {
         crashNodes(List.of(1));
         simulation.operator.setSetting(Setting.LEADER_BALANCING, 1);
@@ -64,6 +112,16 @@ class PartialPartitionScenarioTest extends Scenario {
 
         events.runFor(warmUpMillis);
         assertThat(getReplica(1).isServing()).isTrue();
+    }
+
+    private Command.Open createOpenWithHomeShard(int homeShard) {
+        String clientId = IntStream.range(0, 100)
+                .mapToObj(index -> "client-" + index)
+                .filter(candidate -> Sharding.getHomeShard(candidate, 2) == homeShard)
+                .findFirst()
+                .orElseThrow();
+        callWithRetries(new Command.GrantEpoch(clientId, 0, "nonce"), homeShard);
+        return new Command.Open(new SessionId(clientId, 1));
     }
 
     private List<Integer> getLeaderIds() {

@@ -83,6 +83,23 @@ record Profile(
         return new Profile(5, 5, shardCount, tuning, SMALL_FILES, 8192, 200, 500, 0, 2, 20, 200, true);
     }
 
+    Profile withNodes(int nodeCount, int replicaCount) {
+        return new Profile(
+                nodeCount,
+                replicaCount,
+                shardCount,
+                tuning,
+                storageOptions,
+                snapshotIntervalBytes,
+                networkMicros,
+                diskMicros,
+                diskOutlierShare,
+                clientCount,
+                requestIntervalMillis,
+                maxMemoBytes,
+                encodesMessages);
+    }
+
     int getToleratedFailures() {
         return (replicaCount - 1) / 2;
     }

@@ -23,9 +23,7 @@ class RandomFaultTest {
                 .toList()
                 .forEach(result -> coverage.addAll(result.coverage()));
 
-        // About one seed in a thousand reaches the exception. Long runs require it, and GhostWriteScenarioTest forces
-        // it.
-        assertThat(coverage.findUnreachedStates()).isSubsetOf(RareState.MAJORITY_HELD_TAIL_TRUNCATED.name());
+        assertThat(coverage.findUnreachedStates()).isEmpty();
     }
 
     @ParameterizedTest(name = "seed {0}")

@@ -56,6 +56,27 @@ class RecoveryScenarioTest extends Scenario {
     }
 
     @Test
+    void replicaLearnsFromAnUncommittedTailThatASilentVoterWasRemoved() {
+        startCluster(Profile.createFixed(1).withNodes(3, 3));
+        crashNodes(List.of(3));
+        // Node 4 stores the removal of node 2, but is not told that it committed.
+        network.dropPackets(packet -> packet.message() instanceof RaftMessage.AppendEntries append
+                && append.shard() == SHARD
+                && packet.senderId() == 1
+                && !getLog(1).getMembership().voters().contains(2)
+                && append.commitIndex() >= getLog(1).getMembershipIndex());
+        simulation.operator.replaceNode(2);
+        simulation.waitUntil(
+                "node-2-deletes-its-replica",
+                () -> cluster.getNode(2).findReplica(SHARD).isEmpty());
+        assertThat(getLog(4).getCommitIndex()).isLessThan(getLog(4).getMembershipIndex());
+        crashNodes(List.of(1));
+        startNodes(List.of(3));
+
+        simulation.checkWritesResume();
+    }
+
+    @Test
     void recoveredReplicaDoesNotVoteInTheTermAfterTheHighestReportedOne() {
         long reportedTerm = getReplica(1).getRaft().getTerm();
         restrictCandidates(List.of());

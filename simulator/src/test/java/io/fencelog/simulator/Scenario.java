@@ -185,7 +185,7 @@ abstract class Scenario {
         }
     }
 
-    private Reply callWithRetries(Request request, int shard) {
+    final Reply callWithRetries(Request request, int shard) {
         CompletableFuture<Reply> reply = new CompletableFuture<>();
         retryingClient.core.call(shard, request, reply::complete);
         assertThat(awaitReply(reply)).isNotInstanceOf(Reply.Failure.class);

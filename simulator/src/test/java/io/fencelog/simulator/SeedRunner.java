@@ -19,7 +19,7 @@ public final class SeedRunner {
     private SeedRunner() {}
 
     /** What one seed did. Two runs of a seed have the same {@code digest}. */
-    record Result(long digest, long simulatedMillis, Coverage coverage) {}
+    record Result(long seed, long digest, long simulatedMillis, long maxResumeMillis, Coverage coverage) {}
 
     /** Exits with 1 if a seed fails or a large range misses a rare state, and with 2 for invalid arguments. */
     public static void main(String[] arguments) throws InterruptedException {
@@ -35,14 +35,15 @@ public final class SeedRunner {
     /** Runs one seed, or throws an {@link AssertionError} with the command that replays it. */
     static Result runSeed(long seed) {
         try {
-            return simulate(new SplittableRandom(seed));
+            return simulate(seed);
         } catch (RuntimeException | Error e) {
             throw new AssertionError(
                     "seed=" + seed + " failed (replay: TRACE=info simulator/run " + seed + "): " + e, e);
         }
     }
 
-    private static Result simulate(SplittableRandom random) {
+    private static Result simulate(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
         Simulation simulation = new Simulation(Profile.draw(random), random);
         EventQueue events = simulation.context.events();
         Workload workload = new Workload(simulation.context, simulation.cluster, random.nextBoolean());
@@ -63,12 +64,18 @@ public final class SeedRunner {
             simulation.checkWritesResume();
         }
         simulation.checkConvergence();
-        return new Result(events.getDigest(), events.getNowMillis(), simulation.context.coverage());
+        return new Result(
+                seed,
+                events.getDigest(),
+                events.getNowMillis(),
+                simulation.getMaxResumeMillis(),
+                simulation.context.coverage());
     }
 
     private static boolean runRange(long firstSeed, long seedCount, ExecutorService executor)
             throws InterruptedException {
         Coverage coverage = new Coverage();
+        ResumeTimes resumeTimes = new ResumeTimes();
         long failureCount = 0;
         long simulatedMillis = 0;
         for (long finishedCount = 0; finishedCount < seedCount; ) {
@@ -79,6 +86,7 @@ public final class SeedRunner {
             for (Future<Result> result : results) {
                 try {
                     coverage.addAll(result.get().coverage());
+                    resumeTimes.add(result.get().seed(), result.get().maxResumeMillis());
                     simulatedMillis += result.get().simulatedMillis();
                 } catch (ExecutionException e) {
                     failureCount++;
@@ -89,7 +97,7 @@ public final class SeedRunner {
             System.out.printf(
                     "seeds=%d failed=%d simulatedSeconds=%d%n", finishedCount, failureCount, simulatedMillis / 1000);
         }
-        System.out.printf("%s%nunreached=%s%n", coverage, coverage.findUnreachedStates());
+        System.out.printf("%s%n%s%nunreached=%s%n", coverage, resumeTimes, coverage.findUnreachedStates());
         return failureCount == 0
                 && (seedCount < FULL_COVERAGE_SEED_COUNT
                         || coverage.findUnreachedStates().isEmpty());

@@ -16,6 +16,7 @@ final class Simulation {
     final SimulationContext context;
     final SimulatedCluster cluster;
     final Operator operator;
+    private long maxResumeMillis;
 
     /** Founds the cluster and starts its nodes. */
     Simulation(Profile profile, SplittableRandom random) {
@@ -40,9 +41,18 @@ final class Simulation {
         for (int shard = 0; shard < context.profile().shardCount(); shard++) {
             probe.submitPayment(Payment.createDeposit(context, shard, 0));
         }
+        long startMillis = context.events().getNowMillis();
         if (!context.events().runUntil(probe::isSettled, WRITE_RESUME_MILLIS)) {
             throw createTimeout("writes-resume", probe.toString());
         }
+        long resumeMillis = context.events().getNowMillis() - startMillis;
+        Trace.LOG.info("writes resumed after {} ms", resumeMillis);
+        maxResumeMillis = Math.max(maxResumeMillis, resumeMillis);
+    }
+
+    /** Returns the longest duration of {@link #checkWritesResume}. */
+    long getMaxResumeMillis() {
+        return maxResumeMillis;
     }
 
     /** Stops {@code workload}, and requires that each of its payments commits. */
