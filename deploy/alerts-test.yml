@@ -267,6 +267,32 @@ tests:
             exp_annotations:
               summary: The heap of n1 is filling
               runbook: docs/monitoring.md#fencelogheapfilling
+  - name: FencelogStateNearLimit does not fire
+    interval: 1m
+    input_series:
+      - series: 'fencelog_state_bytes{job="fencelog",instance="n1"}'
+        values: 790x5
+      - series: 'fencelog_state_limit_bytes{job="fencelog",instance="n1"}'
+        values: 1000x5
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: FencelogStateNearLimit
+        exp_alerts: []
+  - name: FencelogStateNearLimit fires
+    interval: 1m
+    input_series:
+      - series: 'fencelog_state_bytes{job="fencelog",instance="n1"}'
+        values: 810x5
+      - series: 'fencelog_state_limit_bytes{job="fencelog",instance="n1"}'
+        values: 1000x5
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: FencelogStateNearLimit
+        exp_alerts:
+          - exp_labels: {severity: critical, job: fencelog, instance: n1}
+            exp_annotations:
+              summary: The replicated state of n1 is near its limit
+              runbook: docs/monitoring.md#fencelogstatenearlimit
   - name: FencelogDiskFilling does not fire
     interval: 1m
     input_series:

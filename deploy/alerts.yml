@@ -76,6 +76,12 @@ groups:
         annotations:
           summary: 'The heap of {{ $labels.instance }} is filling'
           runbook: docs/monitoring.md#fencelogheapfilling
+      - alert: FencelogStateNearLimit
+        expr: fencelog_state_bytes > 0.8 * fencelog_state_limit_bytes
+        labels: {severity: critical}
+        annotations:
+          summary: 'The replicated state of {{ $labels.instance }} is near its limit'
+          runbook: docs/monitoring.md#fencelogstatenearlimit
       - alert: FencelogDiskFilling
         expr: fencelog_disk_time_until_full_seconds < 6 * 3600 or fencelog_disk_free_bytes < 2 * 1024 ^ 3
         for: 15m

@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- Each message mirrors the record of the same name in io.fencelog.protocol, which documents its fields. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="io.fencelog.protocol.codec.sbe"
-                   id="19526" version="0" byteOrder="littleEndian">
+                   id="19526" version="1" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -23,6 +23,8 @@
     </composite>
     <type name="flag" primitiveType="int8" description="0 is false; anything else is true"/>
     <type name="ordinal" primitiveType="int8" description="The position of a constant in its Java enum"/>
+    <type name="optionalFlag" primitiveType="int8" presence="optional" nullValue="0"/>
+    <type name="mask" primitiveType="int32" presence="optional" nullValue="0"/>
   </types>
 
   <!-- Connection and cluster -->
@@ -78,6 +80,7 @@
     <field name="formatVersion" id="5" type="int32"/>
     <field name="machineVersion" id="6" type="int32"/>
     <field name="canLead" id="7" type="flag"/>
+    <field name="refusedGrowthMask" id="8" type="mask" sinceVersion="1"/>
   </sbe:message>
   <sbe:message name="TopologyPoll" id="8">
     <field name="knownVersion" id="1" type="int64"/>
@@ -155,6 +158,8 @@
   <sbe:message name="Failure" id="203">
     <field name="code" id="1" type="ordinal"/>
     <field name="detail" id="2" type="int64"/>
+    <field name="stateFull" id="4" type="optionalFlag" sinceVersion="1"
+           description="Refines the code INVALID_REQUEST to STATE_FULL, which version 0 lacks"/>
     <data name="message" id="3" type="text"/>
   </sbe:message>
   <sbe:message name="Epoch" id="204">

@@ -21,7 +21,9 @@ public enum ErrorCode {
     /** The session is closed, or a higher epoch of the client ID is open. */
     FENCED(false),
     OFFSET_TRIMMED(false),
-    FORBIDDEN(false);
+    FORBIDDEN(false),
+    /** The request would add replicated state for which a node has no heap left. */
+    STATE_FULL(false);
 
     private final boolean retriable;
 

@@ -52,6 +52,22 @@ public interface StateMachine {
         return 0;
     }
 
+    /**
+     * Returns an incrementally maintained estimate of the heap that the state occupies. Nodes refuse appends before these
+     * estimates exhaust their heap, so a machine whose state can grow must implement it.
+     */
+    default long getHeapBytes() {
+        return 0;
+    }
+
+    /**
+     * Returns whether to refuse {@code record} once the heap has no room for more state. A leader calls it before it
+     * appends the record, which therefore has no offset yet. It must not change state.
+     */
+    default boolean growsState(RecordView record) {
+        return true;
+    }
+
     /** Returns the highest {@link RecordView#getMachineVersion()} that this code implements. */
     default int getSupportedVersion() {
         return 1;

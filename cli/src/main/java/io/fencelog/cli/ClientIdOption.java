@@ -20,7 +20,7 @@ final class ClientIdOption {
 
     FencelogClient connectClient(ClusterOptions cluster) throws IOException {
         String id = clientId == null ? "cli." + UUID.randomUUID().toString().substring(24) : clientId;
-        return cluster.createBuilder().clientId(id).connect();
+        return cluster.createBuilder().clientId(id).sessionsOnDemand(true).connect();
     }
 
     /** Makes an invalid client ID a usage error. */

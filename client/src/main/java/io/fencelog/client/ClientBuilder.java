@@ -26,6 +26,7 @@ public final class ClientBuilder {
     private List<ServerAddress> servers = List.of();
     private String clusterId = "";
     private @Nullable String clientId;
+    private boolean sessionsOnDemand;
     private long requestTimeoutMillis = ClientOptions.DEFAULT.requestTimeoutMillis();
     private long deadlineMillis = ClientOptions.DEFAULT.deadlineMillis();
     private TimeoutPolicy timeoutPolicy = ClientOptions.DEFAULT.timeoutPolicy();
@@ -58,6 +59,16 @@ public final class ClientBuilder {
     public ClientBuilder clientId(String clientId) {
         Limits.checkName("clientId", clientId);
         this.clientId = clientId;
+        return this;
+    }
+
+    /**
+     * Makes {@link #connect} with a new client ID open a session only on the shards that the client uses. A short-lived
+     * process then leaves far less permanent state. It is off by default, because the first use of each shard takes one
+     * more commit and needs the ID's home shard. See journal/state-limit.md.
+     */
+    public ClientBuilder sessionsOnDemand(boolean onDemand) {
+        sessionsOnDemand = onDemand;
         return this;
     }
 
@@ -124,7 +135,10 @@ public final class ClientBuilder {
         try {
             CompletableFuture<ClientEpoch> epoch = new CompletableFuture<>();
             loop.submit(core -> core.connectClient(
-                    id, epoch::complete, failure -> epoch.completeExceptionally(Replies.toException(failure))));
+                    id,
+                    sessionsOnDemand,
+                    epoch::complete,
+                    failure -> epoch.completeExceptionally(Replies.toException(failure))));
             return new FencelogClient(loop, Futures.await(epoch), true);
         } catch (RuntimeException e) {
             loop.stop();

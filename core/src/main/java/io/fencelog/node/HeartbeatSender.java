@@ -56,6 +56,7 @@ final class HeartbeatSender {
                                     Message.FORMAT_VERSION,
                                     machineVersion,
                                     canLead,
+                                    node.stateLimit.getOwnRefusalMask(),
                                     leaders));
         }
     }

@@ -21,6 +21,7 @@ import io.fencelog.replica.CatchUpPacer;
 import io.fencelog.replica.Replica;
 import io.fencelog.replica.ReplicaContext;
 import io.fencelog.replica.ReplicaHost;
+import io.fencelog.replica.StateGrowth;
 import io.fencelog.replica.Tuning;
 import io.fencelog.storage.Storage;
 import java.util.LinkedHashSet;
@@ -191,6 +192,7 @@ public final class Node {
             forwarder.expireCalls();
         }
         if (heartbeatInterval.tryRestart(nowMillis)) {
+            state.stateLimit.update(heartbeats.getPeerIds());
             heartbeats.send(leaderPolicy.canLead(), intake.getWaitingPeers());
         }
         if (maintenanceInterval.tryRestart(nowMillis)) {
@@ -325,6 +327,11 @@ public final class Node {
         @Override
         public void fetchGrantedEpoch(int openingShard, String clientId, Consumer<Reply> callback) {
             grantChecks.fetchGrantedEpoch(openingShard, clientId, callback);
+        }
+
+        @Override
+        public @Nullable String findStateRefusal(Replica replica, StateGrowth growth) {
+            return state.stateLimit.findRefusal(replica, growth);
         }
 
         @Override

@@ -17,6 +17,7 @@ final class NodeState {
     final DiskPositions positions;
     final PeerTable peers;
     final ReplicaSet replicas = new ReplicaSet();
+    final StateLimit stateLimit;
 
     /** Volatile because state machines are created on storage threads too. */
     private volatile ClusterMetadata metadata;
@@ -30,6 +31,7 @@ final class NodeState {
         clock = new LoopClock(environment.time());
         positions = new DiskPositions(environment.storage(), environment.time());
         peers = new PeerTable(tuning, environment.network(), clock, positions);
+        stateLimit = new StateLimit(nodeId, tuning.maxStateBytes(), replicas, peers);
         byte[] stored = environment.storage().getNodeValue(METADATA_STORAGE_KEY);
         metadata = stored.length == 0 ? seedMetadata : MetadataCodec.decode(stored);
     }

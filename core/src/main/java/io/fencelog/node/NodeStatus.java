@@ -7,6 +7,7 @@ import java.util.List;
 /**
  * An immutable view of one node.
  *
+ * @param stateBytes the heap that the sessions and state machines of all replicas need
  * @param problems why the node is unhealthy, apart from the problems of its replicas
  * @param replicas the hosted replicas in shard order, including one of the metadata shard
  */
@@ -14,6 +15,8 @@ public record NodeStatus(
         int nodeId,
         ClusterMetadata metadata,
         long diskLagMillis,
+        long stateBytes,
+        long maxStateBytes,
         List<Integer> unreachablePeers,
         List<String> problems,
         List<ReplicaStatus> replicas) {}

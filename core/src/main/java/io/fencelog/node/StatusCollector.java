@@ -10,7 +10,7 @@ final class StatusCollector {
     private StatusCollector() {}
 
     static NodeStatus collect(NodeState node, Set<Integer> peerIds) {
-        List<String> problems = new ArrayList<>();
+        List<String> problems = new ArrayList<>(node.stateLimit.findProblems());
         String impairment = node.findImpairment();
         if (impairment != null) {
             problems.add(impairment);
@@ -22,6 +22,8 @@ final class StatusCollector {
                 node.nodeId,
                 node.getMetadata(),
                 node.environment.storage().getLagMillis(),
+                node.stateLimit.getStateBytes(),
+                node.tuning.maxStateBytes(),
                 peerIds.stream().filter(peerId -> !node.peers.isAlive(peerId)).toList(),
                 List.copyOf(problems),
                 node.replicas.getAll().stream().map(Replica::getStatus).toList());

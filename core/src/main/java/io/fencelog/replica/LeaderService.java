@@ -28,7 +28,7 @@ final class LeaderService {
         proposals = new ProposalQueue(context, leader);
         reads = new ReadQueue(context, applied, leader, log);
         opener = new SessionOpener(replica.getShard(), context.host(), proposals, replica::requestFlush);
-        sessions = new SessionRequests(context, applied, proposals, opener);
+        sessions = new SessionRequests(context, applied, proposals, opener, new GrowthFilter(replica, context.host()));
     }
 
     void serve(Request request, Consumer<Reply> callback) {
@@ -42,6 +42,8 @@ final class LeaderService {
             sessions.append(append, callback);
         } else if (request instanceof Command.Resolve resolve) {
             sessions.resolve(resolve, callback);
+        } else if (request instanceof Command.GrantEpoch grant) {
+            sessions.grantEpoch(grant, callback);
         } else if (request instanceof Command.Open open) {
             sessions.open(open, callback);
         } else if (request instanceof Command.Close close) {

@@ -4,6 +4,7 @@ import io.fencelog.api.StateMachine;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Reply;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The node around a {@link Replica}. */
 public interface ReplicaHost {
@@ -14,6 +15,10 @@ public interface ReplicaHost {
 
     /** Asks the client's home shard for its last granted epoch. {@code callback} runs exactly once. */
     void fetchGrantedEpoch(int openingShard, String clientId, Consumer<Reply> callback);
+
+    /** Returns why the leader {@code replica} must refuse {@code growth}, or null. */
+    @Nullable
+    String findStateRefusal(Replica replica, StateGrowth growth);
 
     /** Schedules {@link Replica#flush} for the end of this loop iteration. */
     void requestFlush(Replica replica);

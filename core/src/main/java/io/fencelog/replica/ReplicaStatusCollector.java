@@ -30,11 +30,20 @@ final class ReplicaStatusCollector {
                 info.endOffset(),
                 replica.getSnapshots().getLatest().index(),
                 replica.countMissingRecords(),
-                replica.getState().getStateHash(),
+                getStateHash(replica),
                 log.getMembership().voters(),
                 log.getMembership().learners(),
                 info.checkpoints(),
                 findProblem(replica));
+    }
+
+    /** Returns 0 if the state machine throws. The next hash check then halts the shard, with the reason. */
+    private static long getStateHash(Replica replica) {
+        try {
+            return replica.getState().getStateHash();
+        } catch (RuntimeException | AssertionError | LinkageError | StackOverflowError exception) {
+            return 0;
+        }
     }
 
     private static ReplicaRole getRole(int nodeId, Replica replica) {

@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves Append, Resolve, Open and Close on a leader. Every verdict comes from applied state: a sequence that is not
+ * Serves Append, Resolve, GrantEpoch, Open and Close on a leader. Every verdict comes from applied state: a sequence that is not
  * settled there goes through the log first.
  */
 final class SessionRequests {
@@ -22,14 +22,21 @@ final class SessionRequests {
     private final AppliedState applied;
     private final ProposalQueue proposals;
     private final SessionOpener opener;
+    private final GrowthFilter growth;
     /** The last sequence in flight per session. It only keeps batches without effect out of the log. */
     private final Map<SessionId, Long> proposedThrough = new HashMap<>();
 
-    SessionRequests(ReplicaContext context, AppliedState applied, ProposalQueue proposals, SessionOpener opener) {
+    SessionRequests(
+            ReplicaContext context,
+            AppliedState applied,
+            ProposalQueue proposals,
+            SessionOpener opener,
+            GrowthFilter growth) {
         this.context = context;
         this.applied = applied;
         this.proposals = proposals;
         this.opener = opener;
+        this.growth = growth;
     }
 
     void append(Command.Append append, Consumer<Reply> callback) {
@@ -39,6 +46,15 @@ final class SessionRequests {
 
     void resolve(Command.Resolve resolve, Consumer<Reply> callback) {
         new Attempt(resolve, resolve.session(), resolve.firstSequence(), resolve.count(), callback).start();
+    }
+
+    void grantEpoch(Command.GrantEpoch grant, Consumer<Reply> callback) {
+        Reply.Failure refusal = growth.findRefusal(grant);
+        if (refusal == null) {
+            proposals.add(grant, callback);
+        } else {
+            callback.accept(refusal);
+        }
     }
 
     void open(Command.Open open, Consumer<Reply> callback) {
@@ -90,7 +106,8 @@ final class SessionRequests {
             } else if (settledThrough >= lastSequence) {
                 replyWithVerdicts(Long.MAX_VALUE);
             } else {
-                Reply.Failure refusal = command instanceof Command.Append ? findRefusal(settledThrough) : null;
+                Reply.Failure refusal =
+                        command instanceof Command.Append append ? findRefusal(append, settledThrough) : null;
                 if (refusal == null) {
                     proposedThrough.merge(session, lastSequence, Math::max);
                     proposals.add(command, this);
@@ -115,10 +132,21 @@ final class SessionRequests {
             }
         }
 
-        private Reply.@Nullable Failure findRefusal(long settledThrough) {
+        private Reply.@Nullable Failure findRefusal(Command.Append append, long settledThrough) {
             Reply.Failure refusal = context.admission().findRefusal();
+            if (refusal != null) {
+                return refusal;
+            }
             long acceptedThrough = Math.max(settledThrough, proposedThrough.getOrDefault(session, 0L));
-            return refusal == null && firstSequence > acceptedThrough + 1 ? createOutOfOrder(acceptedThrough) : refusal;
+            if (firstSequence > acceptedThrough + 1) {
+                return createOutOfOrder(acceptedThrough);
+            }
+            return growth.findRefusal(
+                    append, countThrough(lastSequence), countThrough(Math.min(acceptedThrough, lastSequence)));
+        }
+
+        private int countThrough(long sequence) {
+            return (int) (sequence - firstSequence + 1);
         }
 
         private Reply.Failure createOutOfOrder(long acceptedThrough) {
@@ -130,7 +158,7 @@ final class SessionRequests {
 
         private void replyWithVerdicts(long appliedFromOffset) {
             byte[] batch = command instanceof Command.Append append ? append.batch() : null;
-            int count = (int) (lastSequence - firstSequence + 1);
+            int count = countThrough(lastSequence);
             applied.reader.findVerdicts(session, firstSequence, count, batch, appliedFromOffset, reply -> {
                 if (reply instanceof Reply.Verdicts verdicts) {
                     for (RecordVerdict verdict : verdicts.verdicts()) {

@@ -15,6 +15,7 @@ package io.fencelog.replica;
  * @param maxInFlightBytes unacknowledged entries per follower and shard
  * @param chunkBytes the size at which an entry, a replication message or a catch-up chunk is cut
  * @param logCacheBytes applied entries kept in memory, in all shards; a follower behind them gets a snapshot
+ * @param maxStateBytes the heap for sessions and state machines, in all shards; see {@link StateGrowth}
  */
 public record Tuning(
         int heartbeatMillis,
@@ -26,10 +27,16 @@ public record Tuning(
         int maxWaitingCalls,
         int maxInFlightBytes,
         int chunkBytes,
-        long logCacheBytes) {
+        long logCacheBytes,
+        long maxStateBytes) {
     /** Returns the storage backlog above which writes arrive faster than the disk takes them. */
     public long getBusyBacklogBytes() {
         return maxUncommittedBytes / 4;
+    }
+
+    /** Leaves the rest of the heap to the log cache, the queues and the concurrent collector. */
+    public static long getMaxStateBytes(long heapBytes) {
+        return heapBytes / 100 * 45;
     }
 
     /** Returns the defaults for a node that may use {@code heapBytes}. */
@@ -44,6 +51,7 @@ public record Tuning(
                 200_000,
                 8 << 20,
                 256 << 10,
-                Math.min(heapBytes / 8, 256 << 20));
+                Math.min(heapBytes / 8, 256 << 20),
+                getMaxStateBytes(heapBytes));
     }
 }

@@ -76,7 +76,7 @@ public final class LedgerStateMachine implements StateMachine {
         }
         byte[] array = record.getArray();
         int index = record.getPayloadIndex();
-        if (record.getPayloadLength() == 0 || record.getPayloadLength() < OperationLayout.getLength(array[index])) {
+        if (isTruncated(record)) {
             return encodeResult(LedgerStatus.MALFORMED);
         }
         long account = OperationLayout.getAccount(array, index);
@@ -143,6 +143,30 @@ public final class LedgerStateMachine implements StateMachine {
     @Override
     public long getStateHash() {
         return Hashing.combine(internalAccounts.getContentHash(), balances.getContentHash());
+    }
+
+    @Override
+    public long getHeapBytes() {
+        return balances.getHeapBytes();
+    }
+
+    /** A credit is exempt: its money has left the debit account, and all later credits of its shard pair wait for it. */
+    @Override
+    public boolean growsState(RecordView record) {
+        byte[] array = record.getArray();
+        int index = record.getPayloadIndex();
+        if (isTruncated(record) || array[index] == OperationLayout.CREDIT) {
+            return false;
+        }
+        long account = array[index] == OperationLayout.TRANSFER
+                ? OperationLayout.getCreditAccount(array, index)
+                : OperationLayout.getAccount(array, index);
+        return account >= 0 && Accounts.getShard(account, shardCount) == shard && !balances.containsKey(account);
+    }
+
+    private static boolean isTruncated(RecordView record) {
+        return record.getPayloadLength() == 0
+                || record.getPayloadLength() < OperationLayout.getLength(record.getArray()[record.getPayloadIndex()]);
     }
 
     private byte[] applyDeposit(long account, long amount) {

@@ -18,6 +18,7 @@ public sealed interface PeerMessage extends Message
      * @param diskPosition the sender's durable disk position
      * @param observedDiskPosition the highest disk position of the receiver that the sender ever saw
      * @param canLead false while the sender is warming up, stopping or has a stalled disk
+     * @param refusedGrowthMask one bit for each kind of new state that the sender has no heap for
      * @param leaders the shards that the sender leads
      */
     record Heartbeat(
@@ -27,6 +28,7 @@ public sealed interface PeerMessage extends Message
             int formatVersion,
             int machineVersion,
             boolean canLead,
+            int refusedGrowthMask,
             List<ShardLeader> leaders)
             implements PeerMessage {}
 

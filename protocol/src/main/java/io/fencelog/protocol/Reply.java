@@ -9,10 +9,23 @@ public sealed interface Reply {
     /** Success without a value. */
     record Done() implements Reply {}
 
-    /** A refused attempt. {@code detail} is the first retained offset for {@code OFFSET_TRIMMED}, otherwise 0. */
+    /** A refused attempt. {@code detail} is the first retained offset for {@code OFFSET_TRIMMED}; see {@link #ofStateFull} too. */
     record Failure(ErrorCode code, String message, long detail) implements Reply {
         public Failure(ErrorCode code, String message) {
             this(code, message, 0);
+        }
+
+        /** Refuses a batch because of all its records but the first {@code leadingCount} and the last {@code trailingCount}. */
+        public static Failure ofStateFull(String message, int leadingCount, int trailingCount) {
+            return new Failure(ErrorCode.STATE_FULL, message, ((long) leadingCount << Integer.SIZE) | trailingCount);
+        }
+
+        public int getLeadingCount() {
+            return code == ErrorCode.STATE_FULL ? (int) (detail >>> Integer.SIZE) : 0;
+        }
+
+        public int getTrailingCount() {
+            return code == ErrorCode.STATE_FULL ? (int) detail : 0;
         }
     }
 

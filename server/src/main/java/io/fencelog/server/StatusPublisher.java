@@ -26,8 +26,8 @@ final class StatusPublisher {
     StatusPublisher(int nodeId, ClusterMetadata seedMetadata, int tickMillis, TimeSource time) {
         this.time = time;
         this.tickMillis = tickMillis;
-        NodeStatus recovering =
-                new NodeStatus(nodeId, seedMetadata, 0, List.of(), List.of("recovering the data directory"), List.of());
+        NodeStatus recovering = new NodeStatus(
+                nodeId, seedMetadata, 0, 0, 0, List.of(), List.of("recovering the data directory"), List.of());
         published = new ServerStatus(recovering, Phase.STARTING, 0, 0);
     }
 

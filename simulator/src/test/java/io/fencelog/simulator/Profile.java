@@ -123,7 +123,8 @@ record Profile(
                 maxWaitingCalls,
                 maxInFlightBytes,
                 chunkBytes,
-                logCacheBytes);
+                logCacheBytes,
+                DEFAULT_TUNING.maxStateBytes());
     }
 
     private static StorageOptions drawStorageOptions(RandomGenerator random) {

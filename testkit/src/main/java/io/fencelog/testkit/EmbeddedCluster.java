@@ -5,6 +5,7 @@ import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Reply;
 import io.fencelog.replica.ReplicaRole;
 import io.fencelog.replica.ReplicaStatus;
+import io.fencelog.replica.Tuning;
 import io.fencelog.server.ClusterInitializer;
 import io.fencelog.server.FencelogServer;
 import io.fencelog.server.ServerOptions;
@@ -358,7 +359,10 @@ public final class EmbeddedCluster implements AutoCloseable {
             int replicas = replicaCount.orElse(Math.min(nodeCount, MAX_DEFAULT_REPLICAS));
             return ClusterConfig.of("embedded-" + UUID.randomUUID(), shardCount, replicas, stateMachine, nodes)
                     .withTuning(TuningKey.FAILURE_TIMEOUT_MILLIS, 400)
-                    .withTuning(TuningKey.QUORUM_TIMEOUT_MILLIS, 800);
+                    .withTuning(TuningKey.QUORUM_TIMEOUT_MILLIS, 800)
+                    .withTuning(
+                            TuningKey.MAX_STATE_BYTES,
+                            Tuning.getMaxStateBytes(Runtime.getRuntime().maxMemory() / nodeCount));
         }
     }
 }

@@ -72,6 +72,11 @@ public final class LongArena {
         return size;
     }
 
+    /** Returns the size of the pages in constant time. */
+    public long getHeapBytes() {
+        return (long) pages.size() * PAGE_VALUES * Long.BYTES;
+    }
+
     /** Returns a hash of the non-zero values and their addresses in constant time. */
     public long getContentHash() {
         return contentHash;

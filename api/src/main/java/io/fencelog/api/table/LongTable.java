@@ -52,6 +52,7 @@ public final class LongTable {
     /** Of the latest snapshot. */
     private @Nullable UndoLog undoLog;
 
+    private long pageCount;
     private long size;
     private long contentHash;
 
@@ -68,6 +69,7 @@ public final class LongTable {
             depth++;
         }
         directory = new long[1 << depth][];
+        pageCount = directory.length;
         Arrays.setAll(directory, index -> createPage(depth));
     }
 
@@ -88,6 +90,13 @@ public final class LongTable {
         long hash = hashKey(key);
         long[] page = directory[getDirectoryIndex(hash)];
         return page[findSlot(page, key, hash) + 1];
+    }
+
+    /** Returns whether {@code key} was ever put, even with the value 0. */
+    public boolean containsKey(long key) {
+        long hash = hashKey(key);
+        long[] page = directory[getDirectoryIndex(hash)];
+        return page[findSlot(page, key, hash)] != 0;
     }
 
     /**
@@ -128,6 +137,11 @@ public final class LongTable {
     /** Returns the number of keys that were ever put. */
     public long size() {
         return size;
+    }
+
+    /** Returns the size of the pages in constant time. */
+    public long getHeapBytes() {
+        return pageCount * PAGE_LENGTH * Long.BYTES;
     }
 
     /** Returns a hash of the non-zero entries in constant time. */
@@ -247,6 +261,7 @@ public final class LongTable {
                 target[ENTRY_COUNT]++;
             }
         }
+        pageCount++;
         linkPage(low, hash & ~splitBit);
         linkPage(high, hash | splitBit);
         return (hash & splitBit) == 0 ? low : high;

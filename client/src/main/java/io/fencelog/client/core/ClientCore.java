@@ -87,11 +87,21 @@ public final class ClientCore {
 
     /** Takes the next epoch of {@code clientId} and opens it on every shard. Requires metadata. */
     public void connectClient(String clientId, Consumer<ClientEpoch> onConnected, Consumer<Reply.Failure> onFailure) {
+        connectClient(clientId, false, onConnected, onFailure);
+    }
+
+    /** With {@code onDemand}, a first epoch, which has no predecessor to fence, is opened only where it is used. */
+    public void connectClient(
+            String clientId, boolean onDemand, Consumer<ClientEpoch> onConnected, Consumer<Reply.Failure> onFailure) {
         Consumer<SessionId> onGranted = sessionId -> {
             ClientEpoch epoch = new ClientEpoch(context, sessionId, getShardCount());
             epochs.add(epoch);
             epoch.addStopListener(() -> epochs.remove(epoch));
-            epoch.open(() -> onConnected.accept(epoch));
+            if (onDemand && sessionId.epoch() == 1) {
+                onConnected.accept(epoch);
+            } else {
+                epoch.open(() -> onConnected.accept(epoch));
+            }
         };
         grantEpoch(clientId, onGranted, onFailure);
     }

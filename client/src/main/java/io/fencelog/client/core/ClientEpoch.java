@@ -35,6 +35,7 @@ public final class ClientEpoch {
 
     private final List<Runnable> stopListeners = new ArrayList<>();
     private State state = State.OPEN;
+    private boolean openedEverywhere;
     private long unreportedCount;
     private volatile boolean fenced;
 
@@ -96,7 +97,10 @@ public final class ClientEpoch {
         // A Resolve opens the session too.
         Request barrier =
                 unknownSequence == 0 ? new Command.Open(sessionId) : new Command.Resolve(sessionId, unknownSequence, 1);
-        Consumer<Reply> sendRead = unused -> context.startCall(shard, request, deadlineMillis, callback);
+        Consumer<Reply> sendRead = unused -> {
+            openedShards.set(shard);
+            context.startCall(shard, request, deadlineMillis, callback);
+        };
         context.startCall(shard, barrier, deadlineMillis, Replies.splitReply(sendRead, callback));
     }
 
@@ -133,6 +137,7 @@ public final class ClientEpoch {
 
     /** Opens every shard. {@code onOpened} waits a limited time for them; the others are retried in the background. */
     void open(Runnable onOpened) {
+        openedEverywhere = true;
         Countdown countdown = new Countdown(writers.length, onOpened);
         context.scheduler().runAt(context.getNowMillis() + context.options().requestTimeoutMillis(), countdown::expire);
         for (int index = 0; index < writers.length; index++) {
@@ -212,7 +217,13 @@ public final class ClientEpoch {
         Countdown countdown = new Countdown(writers.length, this::abandon);
         long deadlineMillis = context.getNowMillis() + context.options().requestTimeoutMillis();
         for (int shard = 0; shard < writers.length; shard++) {
-            startLifecycleCall(shard, new Command.Close(sessionId), deadlineMillis, unused -> countdown.decrement());
+            if (openedEverywhere || openedShards.get(shard) || lastSequences.get(shard) > 0) {
+                startLifecycleCall(
+                        shard, new Command.Close(sessionId), deadlineMillis, unused -> countdown.decrement());
+            } else {
+                // No request ID names this shard, so a tombstone there would settle nothing.
+                countdown.decrement();
+            }
         }
     }
 

@@ -231,15 +231,22 @@ final class SessionWriter extends RoutedTask {
 
     private void onFailure(Batch batch, Reply.Failure failure) {
         ErrorCode code = failure.code();
-        // OVERLOADED says nothing against the earlier batches; after OUT_OF_ORDER one of them was lost.
-        rewind(code == ErrorCode.OVERLOADED ? batch.firstSequence : 0);
+        // These two say nothing against the earlier batches; after OUT_OF_ORDER one of them was lost.
+        rewind(code == ErrorCode.OVERLOADED || code == ErrorCode.STATE_FULL ? batch.firstSequence : 0);
         stalled = true;
         inFlightLimitBytes = code == ErrorCode.OVERLOADED ? 1 : MAX_BATCH_BYTES;
-        recordFailure(batch.link, code);
+        if (code == ErrorCode.STATE_FULL) {
+            // The leader works, and accepts the records around the refused ones.
+            schedule();
+        } else {
+            recordFailure(batch.link, code);
+        }
         if (code == ErrorCode.FENCED) {
             epoch.onFenced();
         } else if (!code.isRetriable()) {
-            outcomes.reportFailure(batch.firstSequence, batch.count, failure, !batch.isResolve());
+            int refusedCount = batch.count - failure.getLeadingCount() - failure.getTrailingCount();
+            outcomes.reportFailure(
+                    batch.firstSequence + failure.getLeadingCount(), refusedCount, failure, !batch.isResolve());
         }
     }
 

@@ -15,6 +15,7 @@ import io.fencelog.api.TimeoutPolicy;
 import io.fencelog.client.core.ScriptedCluster.SentCall;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.RecordBatch;
+import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.SessionId;
@@ -39,6 +40,33 @@ class SessionTest {
                         new Committed(RequestId.parse("engine:0:1:2"), 71, new byte[] {8, 9}, false));
         appendRecords(1);
         cluster.expectCall("Append 3..3");
+    }
+
+    @Test
+    void failsOnlyTheRecordsThatAddState() {
+        appendRecords(4);
+        cluster.reply(cluster.expectCall("Append 1..4"), Reply.Failure.ofStateFull("scripted", 1, 1));
+        cluster.apply(cluster.expectCall("Append 1..1"));
+        cluster.replyVerdicts(
+                cluster.expectCall("Resolve 2..3"), RecordVerdict.Status.NEVER, RecordVerdict.Status.NEVER);
+        cluster.apply(cluster.expectCall("Append 4..4"));
+        assertThat(events).containsExactly("STATE_FULL 2", "STATE_FULL 3", "Committed 1", "Committed 4");
+    }
+
+    @Test
+    void newClientIdWithSessionsOnDemandClosesOnlyTheShardThatItUsed() {
+        epoch = connectOnDemand(1).get(0);
+        appendRecords(1);
+        cluster.apply(cluster.expectCall("Append 1..1"));
+        epoch.close(() -> events.add("closed"));
+        cluster.reply(cluster.expectCall("Close"), new Reply.Done());
+        assertThat(events).containsExactly("Committed 1", "closed");
+    }
+
+    @Test
+    void usedClientIdWithSessionsOnDemandStillFencesEveryShard() {
+        assertThat(connectOnDemand(2)).isEmpty();
+        cluster.expectCalls("Open", "Open");
     }
 
     @Test
@@ -277,6 +305,13 @@ class SessionTest {
         epochs.get(0).read(1, new Request.Describe(), reply -> {});
         cluster.reply(cluster.expectCall("Open"), new Reply.Done());
         cluster.expectCall("Describe");
+    }
+
+    private List<ClientEpoch> connectOnDemand(long grantedEpoch) {
+        List<ClientEpoch> epochs = new ArrayList<>();
+        cluster.core.connectClient("script", true, epochs::add, failure -> {});
+        cluster.reply(cluster.takeCall(), new Reply.Epoch(true, grantedEpoch));
+        return epochs;
     }
 
     private List<SentCall> appendSeparately(int count) {

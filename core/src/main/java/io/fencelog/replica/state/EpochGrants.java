@@ -44,6 +44,10 @@ final class EpochGrants {
         return getEpoch(grants.findRow(key.setName(clientId)));
     }
 
+    long getHeapBytes() {
+        return grants.getHeapBytes();
+    }
+
     long getContentHash() {
         return grants.getContentHash();
     }

@@ -9,6 +9,11 @@ public final class LogStateMachine implements StateMachine {
     private static final byte[] EMPTY_RESULT = new byte[0];
 
     @Override
+    public boolean growsState(RecordView record) {
+        return false;
+    }
+
+    @Override
     public byte[] apply(RecordView record) {
         return EMPTY_RESULT;
     }

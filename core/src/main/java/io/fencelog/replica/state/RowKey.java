@@ -45,6 +45,15 @@ final class RowKey {
         return this;
     }
 
+    /** Sets this key to the one that is stored at {@code address}. */
+    RowKey readWords(SparseArena arena, long address) {
+        wordCount = 0;
+        do {
+            words[wordCount] = arena.get(address + wordCount);
+        } while (words[wordCount++] >= 0);
+        return this;
+    }
+
     int getWordCount() {
         return wordCount;
     }

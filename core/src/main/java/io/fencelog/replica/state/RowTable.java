@@ -5,21 +5,38 @@ import io.fencelog.api.table.Hashing;
 import io.fencelog.api.table.LongArena;
 import io.fencelog.api.table.LongTable;
 import java.io.DataInput;
+import java.io.DataOutputStream;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.PrimitiveIterator;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 
 /**
  * Rows of {@code long} columns under exact keys. A row is stored in an arena as its columns followed by its key, and is
  * never moved or removed. The index maps a key's hash to the row; a key whose hash is taken uses the next free value.
+ *
+ * <p>The content hash and the snapshot are those of a {@link LongTable} from hash to row and a {@link LongArena}.
+ * Replicas of different releases compare the one and exchange the other, so neither may change.
  */
 final class RowTable {
     /** The address of no row and no allocation. */
     static final long NONE = 0;
 
+    private static final int MAP_ENTRY_BYTES = 88;
+
     private final int columnCount;
     private final ToLongFunction<RowKey> hashFunction;
-    private LongTable index = new LongTable();
-    private LongArena arena = new LongArena();
+    private final RowKey storedKey = new RowKey();
+    /** The rows whose own hash was taken, by the value that they use instead. {@link #index} has all others. */
+    private final SortedMap<Long, Long> displacedRows = new TreeMap<>();
+
+    private SparseArena arena = new SparseArena();
+    private RowIndex index;
+    private long indexHash;
 
     RowTable(int columnCount) {
         this(columnCount, RowKey::computeHash);
@@ -28,13 +45,14 @@ final class RowTable {
     RowTable(int columnCount, ToLongFunction<RowKey> hashFunction) {
         this.columnCount = columnCount;
         this.hashFunction = hashFunction;
+        index = createIndex(0);
         arena.allocate(1); // Reserves the address NONE.
     }
 
     /** Returns the address of the row's first column, or {@link #NONE}. */
     long findRow(RowKey key) {
         for (long hash = hashFunction.applyAsLong(key); ; hash++) {
-            long row = index.get(hash);
+            long row = findRowByHash(hash);
             if (row == NONE || hasKey(row, key)) {
                 return row;
             }
@@ -47,11 +65,7 @@ final class RowTable {
         for (int word = 0; word < key.getWordCount(); word++) {
             arena.set(row + columnCount + word, key.getWord(word));
         }
-        long hash = hashFunction.applyAsLong(key);
-        while (index.get(hash) != NONE) {
-            hash++;
-        }
-        index.put(hash, row);
+        indexRow(row);
         return row;
     }
 
@@ -69,16 +83,76 @@ final class RowTable {
     }
 
     long getContentHash() {
-        return Hashing.combine(index.getContentHash(), arena.getContentHash());
+        return Hashing.combine(indexHash, arena.getContentHash());
+    }
+
+    long getHeapBytes() {
+        return arena.getHeapBytes() + index.getHeapBytes() + (long) displacedRows.size() * MAP_ENTRY_BYTES;
     }
 
     StateMachine.Snapshot snapshot() {
-        return StateMachine.Snapshot.concat(index.snapshot(), arena.snapshot());
+        SparseArena frozenArena = arena.freeze();
+        IntStream rows = index.freezeRows(arena.getSize());
+        SortedMap<Long, Long> frozenDisplacedRows = new TreeMap<>(displacedRows);
+        long rowCount = index.getRowCount() + displacedRows.size();
+        return stream -> {
+            DataOutputStream output = new DataOutputStream(stream);
+            output.writeLong(rowCount);
+            RowKey key = new RowKey();
+            for (PrimitiveIterator.OfInt iterator = rows.iterator(); iterator.hasNext(); ) {
+                int row = iterator.nextInt();
+                output.writeLong(hashRow(frozenArena, row, key));
+                output.writeLong(row);
+            }
+            for (Map.Entry<Long, Long> displaced : frozenDisplacedRows.entrySet()) {
+                output.writeLong(displaced.getKey());
+                output.writeLong(displaced.getValue());
+            }
+            frozenArena.writeTo(output);
+        };
     }
 
+    /** Loads a snapshot into this empty table. */
     void restore(DataInput input) throws IOException {
-        index = LongTable.restore(input);
-        arena = LongArena.restore(input);
+        int[] rows = new int[Math.toIntExact(input.readLong())];
+        for (int position = 0; position < rows.length; position++) {
+            input.readLong();
+            rows[position] = Math.toIntExact(input.readLong());
+        }
+        arena = SparseArena.restore(input);
+        index = createIndex(rows.length);
+        // In the order of their insertion, the rows get the hashes that were skipped above.
+        Arrays.sort(rows);
+        for (int row : rows) {
+            indexRow(row);
+        }
+    }
+
+    private RowIndex createIndex(int expectedRowCount) {
+        return new RowIndex(row -> hashRow(arena, row, storedKey), expectedRowCount);
+    }
+
+    private void indexRow(long row) {
+        long ownHash = hashRow(arena, row, storedKey);
+        long hash = ownHash;
+        while (findRowByHash(hash) != NONE) {
+            hash++;
+        }
+        if (hash == ownHash) {
+            index.addRow(row, hash);
+        } else {
+            displacedRows.put(hash, row);
+        }
+        indexHash += Hashing.hashChange(hash, NONE, row);
+    }
+
+    private long findRowByHash(long hash) {
+        long row = index.findRow(hash);
+        return row == NONE ? displacedRows.getOrDefault(hash, NONE) : row;
+    }
+
+    private long hashRow(SparseArena rows, long row, RowKey scratchKey) {
+        return hashFunction.applyAsLong(scratchKey.readWords(rows, row + columnCount));
     }
 
     private boolean hasKey(long row, RowKey key) {

@@ -122,6 +122,10 @@ final class SessionTable {
         return committed;
     }
 
+    long getHeapBytes() {
+        return latest.getHeapBytes() + superseded.getHeapBytes();
+    }
+
     long getContentHash() {
         return Hashing.combine(latest.getContentHash(), superseded.getContentHash());
     }

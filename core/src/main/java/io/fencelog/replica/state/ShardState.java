@@ -41,6 +41,8 @@ public final class ShardState {
 
     /** Covers every result so far, so that replicas detect divergence in a machine without a hash of its own. */
     private long resultsHash;
+    /** Read after each entry, so that an exception in the machine halts only this shard. */
+    private long machineBytes;
 
     private final RecordBatch batch = new RecordBatch();
     private final RecordBatch lookahead = new RecordBatch();
@@ -68,6 +70,7 @@ public final class ShardState {
         state.sessions.restore(input);
         state.grants.restore(input);
         freshMachine.restore(stream);
+        state.machineBytes = freshMachine.getHeapBytes();
         return state;
     }
 
@@ -106,6 +109,7 @@ public final class ShardState {
                 }
             }
         }
+        machineBytes = machine.getHeapBytes();
         return new AppliedEntry(entry, firstOffset, (int) (endOffset - firstOffset), results.copyFrom(0));
     }
 
@@ -120,6 +124,31 @@ public final class ShardState {
     /** Returns the last epoch that this shard granted to {@code clientId}, or 0. */
     public long getGrantedEpoch(String clientId) {
         return grants.getGrantedEpoch(clientId);
+    }
+
+    /** Returns the heap size of the sessions and grants. */
+    public long getSessionBytes() {
+        return sessions.getHeapBytes() + grants.getHeapBytes();
+    }
+
+    /** See {@link StateMachine#getHeapBytes}. */
+    public long getMachineBytes() {
+        return machineBytes;
+    }
+
+    /** Returns the indexes in a valid batch for which {@link StateMachine#growsState} holds or throws. */
+    public BitSet findGrowingRecords(byte[] records) {
+        BitSet growing = new BitSet();
+        view.setContext(records, timestampMillis, versions.getMachineVersion());
+        batch.wrap(records, 0);
+        for (int index = 0; batch.next(); index++) {
+            try {
+                growing.set(index, machine.growsState(view.setRecord(-1, batch)));
+            } catch (RuntimeException | AssertionError | LinkageError | StackOverflowError exception) {
+                growing.set(index);
+            }
+        }
+        return growing;
     }
 
     /** See {@link StateMachine#query}. */

@@ -3,12 +3,23 @@ package io.fencelog.replica.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.Limits;
+import io.fencelog.api.StateMachine;
+import io.fencelog.api.table.Hashing;
+import io.fencelog.api.table.LongArena;
+import io.fencelog.api.table.LongTable;
+import io.fencelog.protocol.SessionId;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInput;
+import java.io.DataInputStream;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.ToLongFunction;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -32,6 +43,75 @@ class SessionStorageTest {
             byte[] bytes = invalid.getBytes(StandardCharsets.ISO_8859_1);
             assertThat(table.findRow(key.setName(bytes, 0, bytes.length))).isEqualTo(RowTable.NONE);
         }
+    }
+
+    /** Release 0.1.0 kept the rows in a {@link LongTable} and a {@link LongArena}. */
+    @Property(tries = 10)
+    void rowTableKeepsTheHashAndSnapshotOfFormat1(@ForAll long seed) throws IOException {
+        SplittableRandom random = new SplittableRandom(seed);
+        ToLongFunction<RowKey> collidingHash = key -> key.computeHash() % 20_000;
+        RowTable table = new RowTable(2, collidingHash);
+        LongTable expectedIndex = new LongTable();
+        LongArena expectedArena = new LongArena();
+        expectedArena.allocate(1);
+        RowKey key = new RowKey();
+        long[] rows = new long[3000];
+        for (int number = 0; number < rows.length; number++) {
+            rows[number] = table.addRow(key.setPair(number, 1));
+            assertThat(rows[number]).isEqualTo(expectedArena.allocate(4));
+            expectedArena.set(rows[number] + 2, key.getWord(0));
+            expectedArena.set(rows[number] + 3, key.getWord(1));
+            long hash = collidingHash.applyAsLong(key);
+            while (expectedIndex.get(hash) != RowTable.NONE) {
+                hash++;
+            }
+            expectedIndex.put(hash, rows[number]);
+            long address = rows[random.nextInt(number + 1)] + random.nextInt(2);
+            long value = random.nextInt(4) == 0 ? random.nextLong() : random.nextInt(-2, 3);
+            table.set(address, value);
+            expectedArena.set(address, value);
+        }
+        long expectedHash = Hashing.combine(expectedIndex.getContentHash(), expectedArena.getContentHash());
+        assertThat(table.getContentHash()).isEqualTo(expectedHash);
+
+        StateMachine.Snapshot snapshot = table.snapshot();
+        for (long row : rows) {
+            table.set(row, random.nextInt(3));
+            table.addRow(key.setPair(row, 2));
+        }
+        DataInput written = writeSnapshot(snapshot);
+        assertThat(Hashing.combine(
+                        LongTable.restore(written).getContentHash(),
+                        LongArena.restore(written).getContentHash()))
+                .isEqualTo(expectedHash);
+
+        RowTable restored = new RowTable(2, collidingHash);
+        restored.restore(
+                writeSnapshot(StateMachine.Snapshot.concat(expectedIndex.snapshot(), expectedArena.snapshot())));
+        assertThat(restored.getContentHash()).isEqualTo(expectedHash);
+        for (int number = 0; number < rows.length; number++) {
+            assertThat(restored.findRow(key.setPair(number, 1))).isEqualTo(rows[number]);
+            assertThat(restored.get(rows[number])).isEqualTo(expectedArena.get(rows[number]));
+        }
+    }
+
+    @Test
+    void unusedSessionTakesUnder30Bytes() {
+        SessionTable sessions = new SessionTable();
+        int sessionCount = 10_000;
+        for (int number = 0; number < sessionCount; number++) {
+            SessionId session = new SessionId("client-%010d".formatted(number), 1);
+            sessions.open(session);
+            sessions.close(session);
+        }
+
+        assertThat(sessions.getHeapBytes() / sessionCount).isBetween(16L, 29L);
+    }
+
+    private static DataInput writeSnapshot(StateMachine.Snapshot snapshot) throws IOException {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        snapshot.writeTo(output);
+        return new DataInputStream(new ByteArrayInputStream(output.toByteArray()));
     }
 
     @Property(tries = 10)

@@ -153,12 +153,16 @@ public final class MessageCodec {
                 .metadataVersion(heartbeat.metadataVersion())
                 .formatVersion(heartbeat.formatVersion())
                 .machineVersion(heartbeat.machineVersion())
-                .canLead(toFlag(heartbeat.canLead()));
+                .canLead(toFlag(heartbeat.canLead()))
+                .refusedGrowthMask(heartbeat.refusedGrowthMask());
         encodeLeaders(heartbeat.leaders());
     }
 
     private Message decodeHeartbeat() {
-        HeartbeatDecoder fields = input.begin(heartbeatDecoder);
+        HeartbeatDecoder fields = input.begin(
+                heartbeatDecoder,
+                HeartbeatDecoder.refusedGrowthMaskSinceVersion(),
+                HeartbeatDecoder.refusedGrowthMaskEncodingOffset());
         return new PeerMessage.Heartbeat(
                 fields.diskPosition(),
                 fields.observedDiskPosition(),
@@ -166,6 +170,7 @@ public final class MessageCodec {
                 fields.formatVersion(),
                 fields.machineVersion(),
                 fields.canLead() != 0,
+                fields.refusedGrowthMask(),
                 decodeLeaders());
     }
 

@@ -42,6 +42,11 @@ final class MessageInput {
 
     /** Consumes the header and the fixed fields of the next message. The previous one must be wholly consumed. */
     <D extends MessageDecoderFlyweight> D begin(D decoder) {
+        return begin(decoder, 0, 0);
+    }
+
+    /** For a message whose fixed fields ended at {@code earlierBlockLength} before schema version {@code sinceVersion}. */
+    <D extends MessageDecoderFlyweight> D begin(D decoder, int sinceVersion, int earlierBlockLength) {
         if (peekTemplateId() != decoder.sbeTemplateId() || header.schemaId() != MessageHeaderDecoder.SCHEMA_ID) {
             throw new IllegalArgumentException("expected schemaId=%d and templateId=%d, found %d and %d"
                     .formatted(
@@ -50,7 +55,8 @@ final class MessageInput {
                             header.schemaId(),
                             header.templateId()));
         }
-        checkBlockLength(header.blockLength(), decoder.sbeBlockLength());
+        checkBlockLength(
+                header.blockLength(), header.version() < sinceVersion ? earlierBlockLength : decoder.sbeBlockLength());
         decoder.wrap(
                 buffer, header.offset() + MessageHeaderDecoder.ENCODED_LENGTH, header.blockLength(), header.version());
         current = decoder;

@@ -64,8 +64,10 @@ final class ReplyCodec {
         } else if (reply instanceof Reply.Done) {
             output.begin(doneEncoder);
         } else if (reply instanceof Reply.Failure failure) {
+            boolean stateFull = failure.code() == ErrorCode.STATE_FULL;
             output.begin(failureEncoder)
-                    .code(toOrdinal(failure.code()))
+                    .code(toOrdinal(stateFull ? ErrorCode.INVALID_REQUEST : failure.code()))
+                    .stateFull(toFlag(stateFull))
                     .detail(failure.detail())
                     .message(failure.message());
         } else if (reply instanceof Reply.Epoch epoch) {
@@ -96,8 +98,12 @@ final class ReplyCodec {
                 yield new Reply.Done();
             }
             case FailureDecoder.TEMPLATE_ID -> {
-                FailureDecoder fields = input.begin(failureDecoder);
-                yield new Reply.Failure(ERROR_CODES[fields.code()], input.readText(), fields.detail());
+                FailureDecoder fields = input.begin(
+                        failureDecoder,
+                        FailureDecoder.stateFullSinceVersion(),
+                        FailureDecoder.stateFullEncodingOffset());
+                ErrorCode code = fields.stateFull() == 0 ? ERROR_CODES[fields.code()] : ErrorCode.STATE_FULL;
+                yield new Reply.Failure(code, input.readText(), fields.detail());
             }
             case EpochDecoder.TEMPLATE_ID -> {
                 EpochDecoder fields = input.begin(epochDecoder);

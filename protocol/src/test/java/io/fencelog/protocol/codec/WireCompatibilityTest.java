@@ -6,8 +6,10 @@ import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.Message;
+import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.RecordVerdict;
+import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.SessionId;
 import io.fencelog.protocol.TrafficClass;
 import io.netty.buffer.ByteBuf;
@@ -46,6 +48,20 @@ class WireCompatibilityTest {
                 .startsWith("APPLIED", "DUPLICATE", "DETAILS_TRIMMED", "PAYLOAD_MISMATCH", "NEVER");
         assertThat(LogEntry.Kind.values()).extracting(Enum::name).startsWith("BARRIER", "MEMBERSHIP", "COMMANDS");
         assertThat(TrafficClass.values()).extracting(Enum::name).startsWith("CONTROL", "REPLICATION", "BULK");
+    }
+
+    @Test
+    void decodesMessagesOfSchemaVersion0() {
+        String failure = "0800 0300 464c 0000 0700000000000000 0900 cb00 464c 0000 07 0000000000000000 01000000 78";
+        String heartbeat =
+                "2100 0700 464c 0000" + "00".repeat(24) + "01000000 01000000 01 0000 0600 464c 0000 1000 00000000";
+        ByteBuf frame = Unpooled.wrappedBuffer(ByteBufUtil.decodeHexDump((failure + heartbeat).replace(" ", "")));
+        MessageCodec codec = new MessageCodec();
+
+        assertThat(List.of(codec.decode(frame), codec.decode(frame)))
+                .containsExactly(
+                        new Message.CallReply(7, new Reply.Failure(ErrorCode.INVALID_REQUEST, "x")),
+                        new PeerMessage.Heartbeat(0, 0, 0, 1, 1, true, 0, List.of()));
     }
 
     @Test

@@ -13,7 +13,8 @@ public enum TuningKey implements NumericKey {
     MAX_WAITING_CALLS("maxWaitingCalls", 1, Integer.MAX_VALUE),
     MAX_IN_FLIGHT_BYTES("maxInFlightBytes", 1024, 32 << 20),
     CHUNK_BYTES("chunkBytes", 1024, 512 << 10),
-    LOG_CACHE_BYTES("logCacheBytes", 0, 1L << 40);
+    LOG_CACHE_BYTES("logCacheBytes", 0, 1L << 40),
+    MAX_STATE_BYTES("maxStateBytes", 64 << 10, 1L << 44);
 
     private final String key;
     private final long minimum;

@@ -107,6 +107,9 @@ final class NodeCollector implements MultiCollector {
                         "loop_lag_seconds", "Longest recent stall of the event loop.", status.loopLagMillis() / 1e3),
                 createGauge(
                         "disk_lag_seconds", "Age of the oldest write that is not durable.", node.diskLagMillis() / 1e3),
+                createGauge("state_bytes", "Heap size of the sessions and state machines.", (double) node.stateBytes()),
+                createGauge("state_limit_bytes", "State size at which records that add state are refused.", (double)
+                        node.maxStateBytes()),
                 createGauge("disk_free_bytes", "Free space on the data volume.", diskSpace.getFreeBytes()),
                 createGauge(
                         "disk_time_until_full_seconds",

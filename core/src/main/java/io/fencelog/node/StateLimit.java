@@ -1,0 +1,92 @@
+package io.fencelog.node;
+
+import io.fencelog.protocol.PeerMessage;
+import io.fencelog.replica.Replica;
+import io.fencelog.replica.StateGrowth;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps replicated state within the heaps of the nodes that hold it. Each node measures its own state and reports in
+ * its heartbeats what it has no room for. Only leaders refuse, before they propose, so apply stays deterministic.
+ */
+final class StateLimit {
+    private final int ownId;
+    private final long maxStateBytes;
+    private final ReplicaSet replicas;
+    private final PeerTable peers;
+    /** Only the live nodes that refuse something, so the map is normally empty. */
+    private final SortedMap<Integer, Integer> refusalMasksByNode = new TreeMap<>();
+
+    private long stateBytes;
+
+    StateLimit(int ownId, long maxStateBytes, ReplicaSet replicas, PeerTable peers) {
+        this.ownId = ownId;
+        this.maxStateBytes = maxStateBytes;
+        this.replicas = replicas;
+        this.peers = peers;
+    }
+
+    void update(Set<Integer> peerIds) {
+        long sessionBytes = 0;
+        long totalBytes = 0;
+        long largestBytes = 0;
+        for (Replica replica : replicas.getAll()) {
+            long replicaBytes =
+                    replica.getState().getSessionBytes() + replica.getState().getMachineBytes();
+            sessionBytes += replica.getState().getSessionBytes();
+            totalBytes += replicaBytes;
+            largestBytes = Math.max(largestBytes, replicaBytes);
+        }
+        // A replica that loads a peer's snapshot briefly holds two states. Half of the second fits above the limit.
+        stateBytes = totalBytes + largestBytes / 2;
+        refusalMasksByNode.clear();
+        for (StateGrowth growth : StateGrowth.values()) {
+            if (growth.isRefused(stateBytes, sessionBytes, maxStateBytes)) {
+                refusalMasksByNode.put(ownId, getOwnRefusalMask() | growth.getMask());
+            }
+        }
+        for (int peerId : peerIds) {
+            PeerMessage.Heartbeat heartbeat = peers.getHeartbeat(peerId);
+            if (heartbeat != null && heartbeat.refusedGrowthMask() != 0) {
+                refusalMasksByNode.put(peerId, heartbeat.refusedGrowthMask());
+            }
+        }
+    }
+
+    long getStateBytes() {
+        return stateBytes;
+    }
+
+    int getOwnRefusalMask() {
+        return refusalMasksByNode.getOrDefault(ownId, 0);
+    }
+
+    List<String> findProblems() {
+        return Stream.of(StateGrowth.values())
+                .filter(growth -> (getOwnRefusalMask() & growth.getMask()) != 0)
+                .map(growth -> growth.describeRefusal(ownId))
+                .toList();
+    }
+
+    /** A record affects the members of its shard. An epoch is opened on every shard, so it affects all peers. */
+    @Nullable
+    String findRefusal(Replica replica, StateGrowth growth) {
+        if (refusalMasksByNode.isEmpty()) {
+            return null;
+        }
+        for (Map.Entry<Integer, Integer> refusals : refusalMasksByNode.entrySet()) {
+            int nodeId = refusals.getKey();
+            if ((refusals.getValue() & growth.getMask()) != 0
+                    && (growth.isEpoch() || replica.getMembership().getMembers().contains(nodeId))) {
+                return growth.describeRefusal(nodeId);
+            }
+        }
+        return null;
+    }
+}
