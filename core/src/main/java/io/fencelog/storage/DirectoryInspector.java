@@ -24,7 +24,7 @@ public final class DirectoryInspector {
         this.header = header;
     }
 
-    /** Reads every file. Throws if {@code disk} is not a data directory of this format version. */
+    /** Reads every file. Throws if {@code disk} is not a data directory of a supported format version. */
     public static DirectoryReport inspectDirectory(Disk disk) throws IOException {
         Identity identity = Identity.readRequired(disk);
         return new DirectoryInspector(disk, FileHeader.of(identity.clusterId())).createReport(identity);
@@ -45,7 +45,7 @@ public final class DirectoryInspector {
         return new DirectoryReport(
                 identity.clusterId(),
                 identity.nodeId(),
-                FileHeader.FORMAT_VERSION,
+                identity.formatVersion(),
                 identity.generation(),
                 scan.layout.liveBytes(),
                 shards,

@@ -24,6 +24,7 @@ final class DirectoryScan {
     final List<String> damage;
     final List<StoredShard> shards = new ArrayList<>();
     final List<FileName> obsoleteFiles = new ArrayList<>();
+    final List<Long> releasedArchiveIds = new ArrayList<>();
 
     /** The limit that this scan has applied to the trust of every shard. */
     final DiskTrust trust;
@@ -55,6 +56,9 @@ final class DirectoryScan {
                         .add(name);
             } else if (name.kind() == FileName.Kind.ALLOCATING) {
                 obsoleteFiles.add(name);
+            } else if (name.kind() == FileName.Kind.ARCHIVE
+                    && !layout.liveFiles().containsValue(name)) {
+                releasedArchiveIds.add(name.getFileId());
             }
         }
         nextGeneration = Math.max(generation, layout.generation()) + 1;

@@ -70,7 +70,8 @@ final class DiskShardStore implements ShardStore {
         unrecoveredFiles = stored.files();
         log = new ShardLog(wal, stored);
         snapshotWriter = new SnapshotWriter(context, replica);
-        history = new ShardHistory(resources, replica, this::onHistorySynced);
+        history = new ShardHistory(
+                resources, replica, stored.files().isEmpty(), log::findArchivingIndex, this::onHistorySynced);
     }
 
     @Override
@@ -213,8 +214,8 @@ final class DiskShardStore implements ShardStore {
 
     /** Entries below a snapshot are never applied again, so their results must be durable before the snapshot is. */
     private void publishSnapshot(SnapshotFile file, Runnable callback) {
-        syncHistory(isSynced -> {
-            long index = file.base().index();
+        long index = file.base().index();
+        syncHistory(index, isSynced -> {
             if (!isSynced || (latestSnapshot != null && latestSnapshot.getInfo().index() > index)) {
                 context.deleter.deleteLater(file.name());
                 callback.run();
@@ -291,7 +292,7 @@ final class DiskShardStore implements ShardStore {
      * callback} receives the bytes rewritten, and runs even if the replica is deleted.
      */
     void evacuateEntriesBefore(long writeId, LongConsumer callback) {
-        syncHistory(isSynced -> callback.accept(isDeleted ? 0 : log.rewriteEntriesBefore(writeId)));
+        syncHistory(0, isSynced -> callback.accept(isDeleted ? 0 : log.rewriteEntriesBefore(writeId)));
     }
 
     void scrubSnapshot(Consumer<Boolean> callback) {
@@ -308,11 +309,11 @@ final class DiskShardStore implements ShardStore {
         wal.runWhenDurable(history::deleteAllFiles);
     }
 
-    private void syncHistory(Consumer<Boolean> callback) {
+    private void syncHistory(long minIndex, Consumer<Boolean> callback) {
         if (isDeleted) {
             callback.accept(false);
         } else {
-            history.sync(isSynced -> callback.accept(isSynced && !isDeleted));
+            history.sync(minIndex, isSynced -> callback.accept(isSynced && !isDeleted));
         }
     }
 

@@ -31,7 +31,6 @@ import org.slf4j.LoggerFactory;
 /** {@link Storage} in the files of one directory. docs/storage.md describes them. */
 public final class DiskStorage implements Storage, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(DiskStorage.class);
-    private static final int SPACE_CHECK_MILLIS = 100;
     private static final byte[] NO_VALUE = new byte[0];
 
     private final StorageContext context;
@@ -41,14 +40,13 @@ public final class DiskStorage implements Storage, AutoCloseable {
     private final SegmentResources segmentResources;
     final NavigableMap<Integer, DiskShardStore> shards = new TreeMap<>();
     private final SortedMap<Integer, byte[]> nodeValues;
+    private final SpaceManager space;
     private final Checkpointer checkpointer;
     private final List<Scrubber> scrubbers;
 
     /** Stands in for all executors after {@link #openOffline}; otherwise empty. */
     private Queue<Runnable> offlineTasks = new ArrayDeque<>();
 
-    private boolean isFull;
-    private long nextSpaceCheckMillis;
     private boolean isClosed;
 
     private DiskStorage(StorageContext context, Closeable lock, Identity identity, DirectoryScan scan)
@@ -56,10 +54,11 @@ public final class DiskStorage implements Storage, AutoCloseable {
         this.context = context;
         this.lock = lock;
 
-        wal = new WriteAheadLog(context, identity.getFrameFormat(), identity.generation(), scan.layout);
+        segmentResources = new SegmentResources(context);
+        space = new SpaceManager(context, segmentResources, shards);
+        wal = new WriteAheadLog(context, identity.getFrameFormat(), identity.generation(), scan.layout, space);
         // The WAL is fsynced by now. Otherwise a power loss could restore the boot record of the copy rewritten here.
         bootRecord = rewriteIdentity(context.disk, identity, scan);
-        segmentResources = new SegmentResources(context);
         nodeValues = scan.nodeValues;
         checkpointer = new Checkpointer(wal, context.options, shards.values(), this::releaseWalFilesBefore);
         scrubbers = Scrubber.createAll(shards, context.options);
@@ -151,8 +150,10 @@ public final class DiskStorage implements Storage, AutoCloseable {
         }
         List<FileName> obsoleteFiles = scan.obsoleteFiles;
         wal.runWhenDurable(() -> obsoleteFiles.forEach(context.deleter::deleteLater));
+        List<Long> archiveIds = scan.releasedArchiveIds;
+        wal.runWhenDurable(() -> space.addStoredArchives(archiveIds));
         wal.flushAtStartup();
-        setFreeBytes(context.disk.getFreeBytes());
+        space.setFreeBytes(context.disk.getFreeBytes());
     }
 
     @Override
@@ -212,7 +213,7 @@ public final class DiskStorage implements Storage, AutoCloseable {
 
     @Override
     public boolean isFull() {
-        return isFull;
+        return space.isFull();
     }
 
     @Override
@@ -227,10 +228,7 @@ public final class DiskStorage implements Storage, AutoCloseable {
         for (Scrubber scrubber : scrubbers) {
             scrubber.tick(nowMillis);
         }
-        if (nowMillis >= nextSpaceCheckMillis) {
-            nextSpaceCheckMillis = Long.MAX_VALUE;
-            context.reader.submit(context.disk::getFreeBytes, this::setFreeBytes);
-        }
+        space.tick(nowMillis);
         wal.flush();
     }
 
@@ -291,19 +289,5 @@ public final class DiskStorage implements Storage, AutoCloseable {
     private void releaseWalFilesBefore(long sequence) {
         rewriteNodeState();
         wal.append(WalRecord.ofNumber(WalRecord.Type.RELEASE, 0, sequence));
-    }
-
-    private void setFreeBytes(long freeBytes) {
-        long reserveBytes = context.options.reserveBytes();
-        if (isFull != (freeBytes < reserveBytes)) {
-            isFull = !isFull;
-            LOGGER.warn(
-                    "dataDirectory={} has freeBytes={}, {} reserveBytes={}",
-                    context.disk,
-                    freeBytes,
-                    isFull ? "below" : "again above",
-                    reserveBytes);
-        }
-        nextSpaceCheckMillis = context.time.getMonotonicMillis() + SPACE_CHECK_MILLIS;
     }
 }

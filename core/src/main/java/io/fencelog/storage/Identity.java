@@ -26,11 +26,19 @@ import java.util.stream.Stream;
  * Every format version keeps the header and the final checksum, so that a newer directory is never taken for damage.
  *
  * @param generation counts boots
+ * @param formatVersion the version of the whole directory. Its other files keep the version in {@link FileHeader}, because
+ *     peers of any release exchange their contents
  */
-record Identity(String clusterId, int nodeId, int generation, long salt) {
+record Identity(String clusterId, int nodeId, int generation, long salt, int formatVersion) {
+    /** Version 2 only adds to version 1, so a boot migrates a directory by rewriting its identity. */
+    static final int FORMAT_VERSION = 2;
 
     private static final int FIXED_BYTES = FileHeader.BYTES + 20;
     private static final int MAX_BYTES = 1 << 16;
+
+    Identity(String clusterId, int nodeId, int generation, long salt) {
+        this(clusterId, nodeId, generation, salt, FORMAT_VERSION);
+    }
 
     static String getFileName(int copy) {
         return "identity_" + copy;
@@ -56,16 +64,20 @@ record Identity(String clusterId, int nodeId, int generation, long salt) {
             return Optional.empty();
         }
         int version = input.getInt(FileHeader.VERSION_FIELD);
-        if (version != FileHeader.FORMAT_VERSION) {
+        if (version < 1 || version > FORMAT_VERSION) {
             throw new IOException(
-                    "cannot open dataDirectory=%s: expected formatVersion=%d, found %d; run the release that wrote it"
-                            .formatted(disk, FileHeader.FORMAT_VERSION, version));
+                    "cannot open dataDirectory=%s: expected formatVersion=1..%d, found %d; run the release that wrote it"
+                            .formatted(disk, FORMAT_VERSION, version));
         }
         int nodeId = input.position(FileHeader.BYTES).getInt();
         int generation = input.getInt();
         long salt = input.getLong();
         return Optional.of(new Identity(
-                StandardCharsets.UTF_8.decode(input.limit(checksumIndex)).toString(), nodeId, generation, salt));
+                StandardCharsets.UTF_8.decode(input.limit(checksumIndex)).toString(),
+                nodeId,
+                generation,
+                salt,
+                version));
     }
 
     /** Like {@link #readLatest}, for tools that need an existing data directory. */
@@ -93,6 +105,7 @@ record Identity(String clusterId, int nodeId, int generation, long salt) {
         byte[] name = clusterId.getBytes(StandardCharsets.UTF_8);
         ByteBuffer output = LittleEndian.wrap(new byte[FIXED_BYTES + name.length]);
         output.put(FileHeader.of(clusterId).encode())
+                .putInt(FileHeader.VERSION_FIELD, formatVersion)
                 .putInt(nodeId)
                 .putInt(generation)
                 .putLong(salt)

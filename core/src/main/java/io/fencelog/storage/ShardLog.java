@@ -2,10 +2,12 @@ package io.fencelog.storage;
 
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.raft.InvariantViolationError;
+import io.fencelog.storage.wal.WalProgress;
 import io.fencelog.storage.wal.WalRecord;
 import io.fencelog.storage.wal.WriteAheadLog;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 
 /**
@@ -43,6 +45,21 @@ final class ShardLog {
 
     List<LogEntry> getTail() {
         return tail.stream().map(element -> element.entry).toList();
+    }
+
+    /** Returns the index from which entries are still being written to an archive, or {@link Long#MAX_VALUE}. */
+    long findArchivingIndex() {
+        WalProgress progress = wal.getProgress();
+        long index = Long.MAX_VALUE;
+        for (Iterator<TailEntry> elements = tail.descendingIterator();
+                progress.isHeadArchive() && elements.hasNext(); ) {
+            TailEntry element = elements.next();
+            if (element.writeId <= progress.durableWriteId()) {
+                break;
+            }
+            index = element.entry.index();
+        }
+        return index;
     }
 
     long appendEntry(LogEntry entry, long appliedIndex) {

@@ -9,6 +9,8 @@ import java.util.function.LongConsumer;
  *
  * @param walFileBytes the size of a write-ahead log file
  * @param walRetainedBytes the length of the write-ahead log above which its oldest file is recycled; start-up reads it
+ * @param archiveFrameBytes the average entry data per fsync from which write-ahead log files are kept as archives,
+ *     so that segments need not copy the data
  * @param segmentBytes the size at which a segment is sealed
  * @param blockBytes the size at which a block, the unit of checksums, indexes and reads in a segment, is cut
  * @param ioBytes the size of one background write, which bounds how long it can delay a write-ahead log write
@@ -19,6 +21,7 @@ import java.util.function.LongConsumer;
 public record StorageOptions(
         int walFileBytes,
         long walRetainedBytes,
+        int archiveFrameBytes,
         int segmentBytes,
         int blockBytes,
         int ioBytes,
@@ -26,11 +29,13 @@ public record StorageOptions(
         long scrubBytesPerSecond,
         LongConsumer syncNanosListener) {
     private static final int MAX_FILE_BYTES = 1 << 30;
+    private static final int MAX_REFERENCES_PER_BLOCK = 256;
 
     public StorageOptions {
         checkPageMultiple("walFileBytes", walFileBytes, 4);
         checkPageMultiple("ioBytes", ioBytes, 1);
         Limits.checkRange("walRetainedBytes", walRetainedBytes, walFileBytes, Long.MAX_VALUE);
+        Limits.checkRange("archiveFrameBytes", archiveFrameBytes, 1, Integer.MAX_VALUE);
         Limits.checkRange("segmentBytes", segmentBytes, 1, MAX_FILE_BYTES);
         Limits.checkRange("blockBytes", blockBytes, 1, segmentBytes);
         Limits.checkRange("reserveBytes", reserveBytes, 0, Long.MAX_VALUE);
@@ -43,6 +48,7 @@ public record StorageOptions(
         return new StorageOptions(
                 walFileBytes,
                 4L * walFileBytes,
+                32 << 10,
                 64 << 20,
                 64 << 10,
                 256 << 10,
@@ -55,12 +61,18 @@ public record StorageOptions(
         return new StorageOptions(
                 walFileBytes,
                 walRetainedBytes,
+                archiveFrameBytes,
                 segmentBytes,
                 blockBytes,
                 ioBytes,
                 reserveBytes,
                 scrubBytesPerSecond,
                 listener);
+    }
+
+    /** Returns the size of the smallest entry that a segment leaves in an archive, which bounds the reads per block. */
+    public int getMinReferencedBytes() {
+        return Math.max(1, blockBytes / MAX_REFERENCES_PER_BLOCK);
     }
 
     private static void checkPageMultiple(String field, int bytes, int minimumPages) {

@@ -9,13 +9,15 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 import net.jqwik.api.constraints.IntRange;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CrashRecoveryTest {
-    @Test
-    void recoversPrefixOfWritesAfterCrashBeforeEveryDiskOperation() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {1, Integer.MAX_VALUE})
+    void recoversPrefixOfWritesAfterCrashBeforeEveryDiskOperation(int archiveFrameBytes) throws IOException {
         int operationCount = 0;
-        while (crashesAt(operationCount)) {
+        while (crashesAt(operationCount, StorageFixture.createOptions(archiveFrameBytes, 8 << 10))) {
             operationCount++;
         }
         assertThat(operationCount).isGreaterThan(400);
@@ -25,10 +27,23 @@ class CrashRecoveryTest {
     void recoversPrefixOfWritesAfterRepeatedCrashes(
             @ForAll long seed, @ForAll @IntRange(min = 25, max = 500) int meanOperationCount) throws IOException {
         RandomGenerator random = new SplittableRandom(seed);
-        new CrashWorkload(seed, operation -> random.nextInt(meanOperationCount) == 0).runSteps(800);
+        new CrashWorkload(seed, StorageFixture.OPTIONS, operation -> random.nextInt(meanOperationCount) == 0)
+                .runSteps(800);
     }
 
-    private static boolean crashesAt(int crashPoint) throws IOException {
-        return new CrashWorkload(7, operation -> operation == crashPoint).runSteps(220) > 0;
+    @Property(tries = 150, seed = "1", shrinking = ShrinkingMode.OFF)
+    void recoversArchivedWritesAfterRepeatedCrashes(
+            @ForAll long seed,
+            @ForAll @IntRange(min = 25, max = 1000) int meanOperationCount,
+            @ForAll @IntRange(min = 1, max = 300) int archiveFrameBytes,
+            @ForAll @IntRange(min = 4 << 10, max = 64 << 10) int segmentBytes)
+            throws IOException {
+        RandomGenerator random = new SplittableRandom(seed);
+        StorageOptions options = StorageFixture.createOptions(archiveFrameBytes, segmentBytes);
+        new CrashWorkload(seed, options, operation -> random.nextInt(meanOperationCount) == 0).runSteps(800);
+    }
+
+    private static boolean crashesAt(int crashPoint, StorageOptions options) throws IOException {
+        return new CrashWorkload(7, options, operation -> operation == crashPoint).runSteps(220) > 0;
     }
 }

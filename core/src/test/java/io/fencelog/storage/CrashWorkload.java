@@ -29,8 +29,9 @@ final class CrashWorkload {
 
     private int crashCount;
 
-    CrashWorkload(long seed, IntPredicate crashPoints) {
+    CrashWorkload(long seed, StorageOptions options, IntPredicate crashPoints) {
         fixture = new StorageFixture(new MemoryDisk(), seed);
+        fixture.options = options;
         random = fixture.random;
         fixture.crashBefore(crashPoints);
     }
@@ -61,6 +62,9 @@ final class CrashWorkload {
             }
             try {
                 fixture.open();
+                assertThat(DirectoryInspector.inspectDirectory(fixture.disk).shards())
+                        .flatMap(shard -> shard.history().damage())
+                        .isEmpty();
                 compareLogs(durableWriteId);
                 model.getCurrent().replicas().forEach(this::compareHistory);
                 return;

@@ -239,15 +239,9 @@ class DamageTest {
     }
 
     private static boolean crashesDuringBoot(StorageFixture fixture, int crashPoint) throws IOException {
-        fixture.crashBefore(operation -> operation == crashPoint);
-        try {
+        return fixture.crashesAt(crashPoint, () -> {
             fixture.start();
             fixture.runMillis(500);
-            return false;
-        } catch (StorageFixture.CrashError e) {
-            return true;
-        } finally {
-            fixture.crashBefore(operation -> false);
-        }
+        });
     }
 }

@@ -55,12 +55,12 @@ class LocalDirectoryTest {
     void refusesOtherFormatVersion() throws IOException {
         Path identity = directory.resolve("identity_0");
         byte[] bytes = Files.readAllBytes(identity);
-        LittleEndian.putInt(bytes, FileHeader.VERSION_FIELD, 2);
+        LittleEndian.putInt(bytes, FileHeader.VERSION_FIELD, 3);
         LittleEndian.putInt(
                 bytes, bytes.length - 4, FileBytes.computeChecksum(ByteBuffer.wrap(bytes), 0, bytes.length - 4));
         Files.write(identity, bytes);
         assertThatThrownBy(() -> recoverLog(directory, entry -> {}))
-                .hasMessageContaining("expected formatVersion=1, found 2");
+                .hasMessageContaining("expected formatVersion=1..2, found 3");
     }
 
     @Test

@@ -9,11 +9,13 @@ import io.fencelog.raft.DiskTrust;
 import io.fencelog.raft.HardState;
 import io.fencelog.raft.LogBase;
 import io.fencelog.storage.disk.MemoryDisk;
+import io.fencelog.storage.file.TaskRunner;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
@@ -29,12 +31,15 @@ import java.util.stream.LongStream;
 final class StorageFixture implements TimeSource {
     static final String CLUSTER_ID = "test-cluster";
     static final int NODE_ID = 1;
-    static final StorageOptions OPTIONS =
-            new StorageOptions(32 << 10, 64 << 10, 8 << 10, 400, 4 << 10, 64 << 10, 400 << 10, nanos -> {});
+    static final StorageOptions OPTIONS = createOptions(Integer.MAX_VALUE, 8 << 10);
 
     final RandomGenerator random;
     MemoryDisk disk;
+    StorageOptions options = OPTIONS;
     DiskStorage storage;
+
+    /** The size of every payload; if empty, sizes vary. */
+    OptionalInt payloadBytes = OptionalInt.empty();
 
     private final List<Queue<Runnable>> queues = new ArrayList<>();
     private long nowMillis;
@@ -53,6 +58,11 @@ final class StorageFixture implements TimeSource {
     StorageFixture(MemoryDisk disk, long seed) {
         this.disk = disk;
         random = new SplittableRandom(seed);
+    }
+
+    static StorageOptions createOptions(int archiveFrameBytes, int segmentBytes) {
+        return new StorageOptions(
+                32 << 10, 64 << 10, archiveFrameBytes, segmentBytes, 400, 4 << 10, 64 << 10, 400 << 10, nanos -> {});
     }
 
     /** Returns an open storage whose shard 0 is trusted and has applied {@code entryCount} entries of term 1. */
@@ -81,7 +91,7 @@ final class StorageFixture implements TimeSource {
                 disk,
                 CLUSTER_ID,
                 NODE_ID,
-                OPTIONS,
+                options,
                 new StorageExecutors(addQueue(), addQueue(), addQueue(), addQueue(), addQueue()),
                 this);
     }
@@ -96,6 +106,19 @@ final class StorageFixture implements TimeSource {
         });
     }
 
+    /** Returns whether {@code action} was interrupted before its change to the disk with the number {@code crashPoint}. */
+    boolean crashesAt(int crashPoint, TaskRunner.IoTask action) throws IOException {
+        crashBefore(operation -> operation == crashPoint);
+        try {
+            action.run();
+            return false;
+        } catch (CrashError e) {
+            return true;
+        } finally {
+            crashBefore(operation -> false);
+        }
+    }
+
     /** Cuts the power once storage is idle. */
     void stop() {
         runMillis(1000);
@@ -105,6 +128,12 @@ final class StorageFixture implements TimeSource {
     Recovered start() throws IOException {
         open();
         return recoverShard(0);
+    }
+
+    AppliedEntry createApplied(long index, long term) {
+        return payloadBytes.isPresent()
+                ? TestEntries.createApplied(index, term, payloadBytes.getAsInt())
+                : TestEntries.createApplied(index, term);
     }
 
     ShardStore getStore() {
@@ -127,7 +156,7 @@ final class StorageFixture implements TimeSource {
         long appliedIndex = index + entries.size();
         entries.addAll(log.tail());
         for (LogEntry entry : entries) {
-            LogEntry expected = TestEntries.createApplied(++index, entry.term()).entry();
+            LogEntry expected = createApplied(++index, entry.term()).entry();
             assertThat(TestEntries.describeEntry(entry)).isEqualTo(TestEntries.describeEntry(expected));
         }
         return new Recovered(log.hardState(), base.get(), appliedIndex, entries);
@@ -135,7 +164,7 @@ final class StorageFixture implements TimeSource {
 
     void applyEntries(long fromIndex, long toIndex) {
         for (long index = fromIndex; index <= toIndex; index++) {
-            AppliedEntry applied = TestEntries.createApplied(index, 1);
+            AppliedEntry applied = createApplied(index, 1);
             long writeId = getStore().appendEntry(applied.entry());
             getStore().appendApplied(applied);
             waitUntilDurable(writeId);
@@ -204,7 +233,7 @@ final class StorageFixture implements TimeSource {
     /** Asserts that a read of shard 0 returns exactly the records of these entries of term 1. */
     void assertHistory(long fromIndex, long toIndex) {
         List<List<Object>> expected = LongStream.rangeClosed(fromIndex, toIndex)
-                .mapToObj(index -> TestEntries.createApplied(index, 1))
+                .mapToObj(index -> createApplied(index, 1))
                 .filter(applied -> applied.recordCount() > 0)
                 .map(TestEntries::describeApplied)
                 .toList();

@@ -19,6 +19,10 @@ enum RareState {
     CRASH_INSIDE_STORAGE_TASK,
     CRASH_DURING_START_UP,
     FAILED_FSYNC,
+    /** An archive was read after start-up, so through a segment's reference. */
+    ARCHIVED_ENTRY_READ,
+    ARCHIVE_REUSED,
+    ARCHIVE_DELETED,
     COPIED_DIRECTORY_RECOVERED,
     LOST_DISK_RECOVERED,
     NODE_REMOVED

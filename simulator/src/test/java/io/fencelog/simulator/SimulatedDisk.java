@@ -2,6 +2,7 @@ package io.fencelog.simulator;
 
 import io.fencelog.storage.disk.MemoryDisk;
 import java.io.IOException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedDisk {
     private static final int DISARMED = -1;
 
+    private final Coverage coverage;
+    private final BooleanSupplier isNodeRunning;
     private MemoryDisk files;
 
     private long extraDelayMicros;
@@ -22,7 +25,9 @@ final class SimulatedDisk {
         private static final long serialVersionUID = 1;
     }
 
-    SimulatedDisk() {
+    SimulatedDisk(Coverage coverage, BooleanSupplier isNodeRunning) {
+        this.coverage = coverage;
+        this.isNodeRunning = isNodeRunning;
         replaceFiles(new MemoryDisk());
     }
 
@@ -71,7 +76,20 @@ final class SimulatedDisk {
         return triggeredFailure;
     }
 
+    private void countArchiveOperation(MemoryDisk.Operation operation) {
+        if (operation == MemoryDisk.Operation.READ && isNodeRunning.getAsBoolean()) {
+            coverage.count(RareState.ARCHIVED_ENTRY_READ);
+        } else if (operation == MemoryDisk.Operation.RENAME) {
+            coverage.count(RareState.ARCHIVE_REUSED);
+        } else if (operation == MemoryDisk.Operation.DELETE) {
+            coverage.count(RareState.ARCHIVE_DELETED);
+        }
+    }
+
     private void beforeOperation(MemoryDisk.Operation operation, String name) throws IOException {
+        if (name.startsWith("archive")) {
+            countArchiveOperation(operation);
+        }
         if (operation == MemoryDisk.Operation.READ) {
             return;
         }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** One machine. Its disk and clock outlive each {@link NodeProcess}. */
 final class SimulatedNode {
     final int id;
-    final SimulatedDisk disk = new SimulatedDisk();
+    final SimulatedDisk disk;
     final SimulatedClock clock;
 
     private final SimulationContext context;
@@ -34,6 +34,7 @@ final class SimulatedNode {
         this.id = id;
         this.context = context;
         this.cluster = cluster;
+        disk = new SimulatedDisk(context.coverage(), this::isRunning);
         clock = new SimulatedClock(context.events());
     }
 

@@ -14,8 +14,12 @@ public final class FileDeleter {
     private final TaskRunner reader;
     private final TaskRunner writer;
     private final Queue<FileName> queue = new ArrayDeque<>();
+    private final Queue<Waiter> waiters = new ArrayDeque<>();
+    private long queuedTotal;
     private boolean isDeleting;
     private long lastStartMillis;
+
+    private record Waiter(long queuedTotal, Runnable callback) {}
 
     FileDeleter(Disk disk, TaskRunner reader, TaskRunner writer) {
         this.disk = disk;
@@ -26,6 +30,12 @@ public final class FileDeleter {
     /** Queues a file that no later read will use. Reads that are already submitted still find it. */
     public void deleteLater(FileName name) {
         queue.add(name);
+        queuedTotal++;
+    }
+
+    /** Runs {@code callback} once the files queued so far are durably deleted, and the reads submitted so far have ended. */
+    public void runAfterDeletions(Runnable callback) {
+        waiters.add(new Waiter(queuedTotal, callback));
     }
 
     /** Deletes the queued files durably. Blocks; for offline tools only. */
@@ -37,13 +47,24 @@ public final class FileDeleter {
     }
 
     public void tick(long nowMillis) {
-        if (isDeleting || queue.isEmpty() || nowMillis - lastStartMillis < INTERVAL_MILLIS / queue.size()) {
+        if (isDeleting) {
             return;
         }
+        if (!waiters.isEmpty() && waiters.element().queuedTotal <= queuedTotal - queue.size()) {
+            runAfterReads(disk::syncDirectory, waiters.remove().callback);
+        } else if (!queue.isEmpty() && nowMillis - lastStartMillis >= INTERVAL_MILLIS / queue.size()) {
+            lastStartMillis = nowMillis;
+            FileName name = queue.remove();
+            runAfterReads(() -> disk.delete(name.toString()), () -> {});
+        }
+    }
+
+    /** The reader is serial, so passing through its queue waits for every read that refers to a queued file. */
+    private void runAfterReads(TaskRunner.IoTask task, Runnable callback) {
         isDeleting = true;
-        lastStartMillis = nowMillis;
-        FileName name = queue.remove();
-        // The reader is serial, so passing through its queue waits for every read that refers to the file.
-        reader.execute(() -> writer.execute(() -> disk.delete(name.toString()), () -> isDeleting = false));
+        reader.execute(() -> writer.execute(task, () -> {
+            isDeleting = false;
+            callback.run();
+        }));
     }
 }

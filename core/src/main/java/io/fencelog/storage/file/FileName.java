@@ -20,19 +20,27 @@ public record FileName(Kind kind, List<Long> fields) {
         WAL(1),
         /** A WAL file that is being filled with zeros. */
         ALLOCATING(1),
+        /** A WAL file that is kept for as long as segments refer to the entries in it. */
+        ARCHIVE(1),
         SNAPSHOT(3),
         /** A segment that still grows. */
         OPEN(3),
-        /** A sealed segment. Five more fields describe it, so that start-up need not open it. */
-        SEGMENT(8),
+        /** A sealed segment. Five more fields describe it, and three its archives, so that start-up need not open it. */
+        SEGMENT(8, 11),
         /** A segment that failed verification, kept until its entries have been fetched again. */
         DAMAGED(3);
 
         private final int fieldCount;
+        private final int extendedFieldCount;
         private final String prefix = name().toLowerCase(Locale.ROOT);
 
         Kind(int fieldCount) {
+            this(fieldCount, fieldCount);
+        }
+
+        Kind(int fieldCount, int extendedFieldCount) {
             this.fieldCount = fieldCount;
+            this.extendedFieldCount = extendedFieldCount;
         }
     }
 
@@ -40,12 +48,17 @@ public record FileName(Kind kind, List<Long> fields) {
         return new FileName(kind, Arrays.stream(fields).boxed().toList());
     }
 
+    public static FileName ofArchive(long fileId) {
+        return of(Kind.ARCHIVE, fileId);
+    }
+
     /** Returns null for a name that storage did not create; such a file is never touched. */
     public static @Nullable FileName parse(String text) {
         String[] parts = text.split("_", -1);
+        Long[] fields = new Long[parts.length - 1];
         for (Kind kind : Kind.values()) {
-            if (kind.prefix.equals(parts[0]) && parts.length == kind.fieldCount + 1) {
-                Long[] fields = new Long[kind.fieldCount];
+            if (kind.prefix.equals(parts[0])
+                    && (fields.length == kind.fieldCount || fields.length == kind.extendedFieldCount)) {
                 try {
                     Arrays.setAll(fields, index -> Long.valueOf(parts[index + 1]));
                 } catch (NumberFormatException e) {

@@ -1,12 +1,16 @@
 package io.fencelog.storage.segment;
 
 import io.fencelog.protocol.AppliedEntry;
+import io.fencelog.protocol.LittleEndian;
 import io.fencelog.protocol.LogEntry;
+import io.fencelog.storage.file.ArchivedEntry;
 import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.file.EntryKinds;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 
 /**
@@ -16,10 +20,19 @@ import java.util.function.IntFunction;
  * int32 shard, int64 firstIndex, int64 firstOffset
  * per entry: int64 term, int8 kind, int32 recordCount, int32 dataLength, int32 resultsLength, data, results
  * </pre>
+ *
+ * If {@code dataLength} is -1, an {@link ArchiveReference} replaces the data. Blocks sent to peers hold no references.
  */
 final class EntryBlocks {
     private static final int PREFIX_BYTES = 20;
     private static final int ENTRY_HEADER_BYTES = 21;
+    private static final int REFERENCE_MARKER = -1;
+
+    /** Returns the data to which a block refers. */
+    @FunctionalInterface
+    interface ReferenceResolver<E extends IOException> {
+        byte[] readData(ArchiveReference reference) throws E;
+    }
 
     private EntryBlocks() {}
 
@@ -42,8 +55,17 @@ final class EntryBlocks {
         return entries.subList(0, count);
     }
 
-    /** Returns a complete block, in a little-endian buffer from {@code allocator}, which receives the size needed. */
-    static ByteBuffer encode(int shard, List<AppliedEntry> entries, IntFunction<ByteBuffer> allocator) {
+    /** Returns a complete block without references, in a new buffer. */
+    static ByteBuffer encode(int shard, List<AppliedEntry> entries) {
+        return encode(shard, entries, Map.of(), bytes -> LittleEndian.wrap(new byte[bytes]));
+    }
+
+    /** Returns a complete block, in a little-endian buffer from {@code allocator}, which receives a sufficient size. */
+    static ByteBuffer encode(
+            int shard,
+            List<AppliedEntry> entries,
+            Map<Long, ArchivedEntry> referencesByIndex,
+            IntFunction<ByteBuffer> allocator) {
         int blockBytes = Blocks.OVERHEAD_BYTES + PREFIX_BYTES;
         for (AppliedEntry applied : entries) {
             blockBytes += getEncodedBytes(applied);
@@ -55,8 +77,15 @@ final class EntryBlocks {
         for (AppliedEntry applied : entries) {
             LogEntry entry = applied.entry();
             block.putLong(entry.term()).put(EntryKinds.encode(entry.kind())).putInt(applied.recordCount());
-            block.putInt(entry.data().length).putInt(applied.results().length);
-            block.put(entry.data()).put(applied.results());
+            ArchivedEntry archived = referencesByIndex.get(entry.index());
+            block.putInt(archived == null ? entry.data().length : REFERENCE_MARKER)
+                    .putInt(applied.results().length);
+            if (archived == null) {
+                block.put(entry.data());
+            } else {
+                ArchiveReference.of(archived).encode(block);
+            }
+            block.put(applied.results());
         }
         return Blocks.finishBlock(block);
     }
@@ -69,7 +98,15 @@ final class EntryBlocks {
         return body.getLong(Integer.BYTES);
     }
 
+    /** Decodes a block that must not hold references. */
     static List<AppliedEntry> decode(int shard, ByteBuffer body) throws DamagedFileException {
+        return decode(shard, body, reference -> {
+            throw new DamagedFileException("a block holds " + reference + " instead of data");
+        });
+    }
+
+    static <E extends IOException> List<AppliedEntry> decode(int shard, ByteBuffer body, ReferenceResolver<E> resolver)
+            throws DamagedFileException, E {
         long index = getFirstIndex(shard, body);
         long offset = body.position(PREFIX_BYTES - Long.BYTES).getLong();
         List<AppliedEntry> entries = new ArrayList<>();
@@ -80,18 +117,25 @@ final class EntryBlocks {
             long term = body.getLong();
             LogEntry.Kind kind = EntryKinds.decode(body.get());
             int recordCount = body.getInt();
-            int dataLength = body.getInt();
+            int storedLength = body.getInt();
+            boolean isReference = storedLength == REFERENCE_MARKER;
+            int dataLength = isReference ? ArchiveReference.BYTES : storedLength;
             int resultsLength = body.getInt();
             if ((recordCount | dataLength | resultsLength) < 0
                     || (long) dataLength + resultsLength > body.remaining()) {
                 throw new DamagedFileException("the entry at index=" + index + " exceeds its block");
             }
-            byte[] data = new byte[dataLength];
-            byte[] results = new byte[resultsLength];
-            body.get(data).get(results);
+            byte[] data = isReference ? resolver.readData(ArchiveReference.decode(body)) : readBytes(body, dataLength);
+            byte[] results = readBytes(body, resultsLength);
             entries.add(new AppliedEntry(new LogEntry(index++, term, kind, data), offset, recordCount, results));
             offset += recordCount;
         }
         return entries;
+    }
+
+    private static byte[] readBytes(ByteBuffer body, int length) {
+        byte[] bytes = new byte[length];
+        body.get(bytes);
+        return bytes;
     }
 }

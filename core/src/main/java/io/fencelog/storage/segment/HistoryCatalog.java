@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -27,6 +28,18 @@ final class HistoryCatalog {
 
     List<ShardStore.HistoryGap> getGaps() {
         return gaps;
+    }
+
+    long countUnwrittenBytesAfter(long index) {
+        long bytes = 0;
+        for (Iterator<AppliedEntry> entries = unwritten.descendingIterator(); entries.hasNext(); ) {
+            AppliedEntry applied = entries.next();
+            if (applied.entry().index() <= index) {
+                break;
+            }
+            bytes += EntryBlocks.getEncodedBytes(applied);
+        }
+        return bytes;
     }
 
     /** Lists the missing ranges that hold untrimmed records or are needed for replay. */
@@ -69,12 +82,12 @@ final class HistoryCatalog {
             if (extent.lastIndex() > appliedIndex) {
                 continue;
             }
-            if (segment.fileBytes() >= remainingBytes) {
-                double retainedShare = (double) remainingBytes / segment.fileBytes();
+            if (segment.getTotalBytes() >= remainingBytes) {
+                double retainedShare = (double) remainingBytes / segment.getTotalBytes();
                 return extent.endOffset()
                         - (long) Math.ceil(retainedShare * (extent.endOffset() - extent.firstOffset()));
             }
-            remainingBytes -= segment.fileBytes();
+            remainingBytes -= segment.getTotalBytes();
         }
         return 0;
     }

@@ -15,6 +15,7 @@ import java.util.List;
 /**
  * The verified segments of one replica.
  *
+ * @param bytes the size of the segments and of the archived data to which they refer
  * @param ranges the stored entries, with adjacent segments merged
  * @param damage one description per damaged segment
  */
@@ -64,7 +65,7 @@ public record HistoryReport(int segmentCount, long bytes, List<Extent> ranges, L
             Extent extent = segment.extent();
             boolean isAdjacent = !ranges.isEmpty() && ranges.getLast().lastIndex() + 1 == extent.firstIndex();
             ranges.add(isAdjacent ? ranges.removeLast().extendThrough(extent) : extent);
-            bytes += segment.fileBytes();
+            bytes += segment.getTotalBytes();
         }
         List<String> damage = new ArrayList<>();
         stored.damageByFile.forEach((name, description) -> damage.add(name + ": " + description));

@@ -1,7 +1,6 @@
 package io.fencelog.storage.segment;
 
 import io.fencelog.protocol.AppliedEntry;
-import io.fencelog.protocol.LittleEndian;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.storage.ShardStore;
 import io.fencelog.storage.disk.Disk;
@@ -85,7 +84,7 @@ record HistoryView(
             if (!entries.isEmpty()) {
                 List<AppliedEntry> block = EntryBlocks.selectBlock(entries, Long.MAX_VALUE, chunkBytes);
                 collector.addBlock(
-                        EntryBlocks.encode(replica.shard(), block, bytes -> LittleEndian.wrap(new byte[bytes])),
+                        EntryBlocks.encode(replica.shard(), block),
                         block.get(block.size() - 1).entry().index());
             }
         }

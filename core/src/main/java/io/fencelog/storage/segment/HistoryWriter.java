@@ -5,19 +5,24 @@ import io.fencelog.storage.ShardStore;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.DiskFile;
 import io.fencelog.storage.disk.DiskFullException;
+import io.fencelog.storage.file.ArchivedEntry;
 import io.fencelog.storage.file.FileName;
 import io.fencelog.storage.file.ReplicaId;
 import io.fencelog.storage.file.StorageContext;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Owns the segment files of one replica. After start-up only the segment writer calls it. Every operation skips entries
@@ -31,6 +36,7 @@ final class HistoryWriter {
     private final Map<Source, SegmentWriter> writers = new EnumMap<>(Source.class);
     private final List<DiskFile> unusedHandles = new ArrayList<>();
     private final List<FileName> unusedFiles = new ArrayList<>();
+    private @Nullable SegmentRewrite rewrite;
     private boolean isDirectoryDirty;
 
     private enum Source {
@@ -62,8 +68,56 @@ final class HistoryWriter {
         return update;
     }
 
-    void appendApplied(List<AppliedEntry> entries) throws IOException {
-        writeEntries(Source.APPLIED, entries);
+    Collection<Segment> getSegments() {
+        return segments.values();
+    }
+
+    /** {@code archivedEntries} may include entries that were truncated since. */
+    void appendApplied(List<AppliedEntry> entries, List<ArchivedEntry> archivedEntries) throws IOException {
+        Map<Long, ArchivedEntry> archivedByIndex = new HashMap<>();
+        archivedEntries.forEach(archived -> archivedByIndex.put(archived.index(), archived));
+        writeEntries(Source.APPLIED, entries, archivedByIndex);
+    }
+
+    /**
+     * Runs the next step of replacing {@code planned} by a copy without references, and returns whether steps remain. The
+     * caller passes the same segment until then, or until this throws.
+     */
+    boolean continueRewrite(Segment planned) throws IOException {
+        boolean isRunning = false;
+        try {
+            isRunning = runRewriteStep(planned);
+            return isRunning;
+        } finally {
+            if (!isRunning && rewrite != null) {
+                unusedHandles.add(rewrite.file);
+                // A complete copy no longer has this name.
+                unusedFiles.add(rewrite.name);
+                rewrite = null;
+            }
+        }
+    }
+
+    /** The copy is durable under its sealed name before its source is deleted. */
+    private boolean runRewriteStep(Segment planned) throws IOException {
+        Segment source = findCurrent(planned);
+        if (source == null) {
+            return false;
+        }
+        if (source.open() != null) {
+            sealSegment(Source.APPLIED);
+            return true;
+        }
+        if (rewrite == null) {
+            rewrite = new SegmentRewrite(context, replica, source);
+        }
+        if (!rewrite.copyNextBlocks()) {
+            return true;
+        }
+        putSegment(sealFile(rewrite.writer));
+        syncDirectory();
+        unusedFiles.add(source.getFileName(replica));
+        return false;
     }
 
     /** Stores the entries that fall into {@code gaps}. An import that reaches the end of a gap is made durable. */
@@ -72,7 +126,7 @@ final class HistoryWriter {
             List<AppliedEntry> missing = new ArrayList<>(entries);
             missing.removeIf(applied ->
                     applied.entry().index() < gap.fromIndex() || applied.entry().index() > gap.toIndex());
-            writeEntries(Source.IMPORTED, missing);
+            writeEntries(Source.IMPORTED, missing, Map.of());
             if (!missing.isEmpty() && missing.get(missing.size() - 1).entry().index() == gap.toIndex()) {
                 sealSegment(Source.IMPORTED);
                 syncDirectory();
@@ -105,8 +159,8 @@ final class HistoryWriter {
 
     /** Quarantines the file of {@code damaged}, which may have been sealed or removed since it was read. */
     void quarantineSegment(Segment damaged) throws IOException {
-        Segment current = segments.get(damaged.extent().firstIndex());
-        if (current != null && current.fileId() == damaged.fileId()) {
+        Segment current = findCurrent(damaged);
+        if (current != null) {
             removeSegment(current);
             quarantineFile(current.getFileName(replica));
         }
@@ -124,7 +178,14 @@ final class HistoryWriter {
         context.disk.syncDirectory();
     }
 
-    private void writeEntries(Source source, List<AppliedEntry> entries) throws IOException {
+    /** Returns the present state of {@code earlier}, or null if it was removed. */
+    private @Nullable Segment findCurrent(Segment earlier) {
+        Segment current = segments.get(earlier.extent().firstIndex());
+        return current != null && current.fileId() == earlier.fileId() ? current : null;
+    }
+
+    private void writeEntries(Source source, List<AppliedEntry> entries, Map<Long, ArchivedEntry> archivedByIndex)
+            throws IOException {
         int position = 0;
         while (position < entries.size()) {
             long index = entries.get(position).entry().index();
@@ -137,11 +198,31 @@ final class HistoryWriter {
             List<AppliedEntry> block = EntryBlocks.selectBlock(
                     entries.subList(position, entries.size()), nextStoredIndex, context.options.blockBytes());
             SegmentWriter writer = prepareWriter(source, index);
+            Map<Long, ArchivedEntry> references = selectReferences(writer, block, archivedByIndex);
             writer.appendBlock(
-                    context.header, EntryBlocks.encode(replica.shard(), block, resources::getBlockBuffer), block);
+                    context.header,
+                    EntryBlocks.encode(replica.shard(), block, references, resources::getBlockBuffer),
+                    block,
+                    references.values());
             putSegment(writer.createView());
             position += block.size();
         }
+    }
+
+    /** Only a full block begins a segment's references. A shard with little load would pin many archives for few bytes. */
+    private Map<Long, ArchivedEntry> selectReferences(
+            SegmentWriter writer, List<AppliedEntry> block, Map<Long, ArchivedEntry> archivedByIndex) {
+        Map<Long, ArchivedEntry> references = new HashMap<>();
+        long blockBytes = 0;
+        for (AppliedEntry applied : block) {
+            blockBytes += EntryBlocks.getEncodedBytes(applied);
+            ArchivedEntry archived = archivedByIndex.get(applied.entry().index());
+            if (archived != null
+                    && Arrays.equals(archived.data(), applied.entry().data())) {
+                references.put(archived.index(), archived);
+            }
+        }
+        return writer.hasReferences() || blockBytes >= context.options.blockBytes() ? references : Map.of();
     }
 
     private SegmentWriter prepareWriter(Source source, long index) throws IOException {
@@ -157,20 +238,25 @@ final class HistoryWriter {
         return writer;
     }
 
-    /** The fsync precedes the rename, so a file with a sealed name is complete after any crash. */
     private void sealSegment(Source source) throws IOException {
         SegmentWriter writer = writers.get(source);
         if (writer == null || writer.isEmpty()) {
             return;
         }
         Segment open = writer.createView();
-        Segment sealed = writer.seal();
-        context.disk.rename(
-                open.getFileName(replica).toString(),
-                sealed.getFileName(replica).toString());
-        isDirectoryDirty = true;
+        Segment sealed = sealFile(writer);
         removeSegment(open);
         putSegment(sealed);
+    }
+
+    /** The fsync precedes the rename, so a file with a sealed name is complete after any crash. */
+    private Segment sealFile(SegmentWriter writer) throws IOException {
+        Segment sealed = writer.seal();
+        context.disk.rename(
+                replica.getFileName(FileName.Kind.OPEN, writer.getFileId()).toString(),
+                sealed.getFileName(replica).toString());
+        isDirectoryDirty = true;
+        return sealed;
     }
 
     private SyncPoint.FilePrefix syncSegment(Source source) throws IOException {

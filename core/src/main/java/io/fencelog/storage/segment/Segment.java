@@ -3,6 +3,8 @@ package io.fencelog.storage.segment;
 import io.fencelog.storage.disk.DiskFile;
 import io.fencelog.storage.file.FileName;
 import io.fencelog.storage.file.ReplicaId;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +17,7 @@ record Segment(
         long fileId,
         Extent extent,
         long fileBytes,
+        ArchiveUsage archiveUsage,
         @Nullable OpenState open) {
     /** Readers share the writer's file, because sealing renames it. */
     record OpenState(DiskFile file, BlockTable blocks, SequenceTable sequences, long syncedLength) {}
@@ -25,21 +28,25 @@ record Segment(
                 name.getFileId(),
                 new Extent(fields.get(3), fields.get(4), fields.get(5), fields.get(6)),
                 fields.get(7),
+                fields.size() > 8 ? new ArchiveUsage(fields.get(8), fields.get(9), fields.get(10)) : ArchiveUsage.NONE,
                 null);
     }
 
+    /** Returns the size of the file and of the data to which it refers. */
+    long getTotalBytes() {
+        return fileBytes + archiveUsage.bytes();
+    }
+
     FileName getFileName(ReplicaId replica) {
-        return open != null
-                ? replica.getFileName(FileName.Kind.OPEN, fileId)
-                : FileName.of(
-                        FileName.Kind.SEGMENT,
-                        replica.shard(),
-                        replica.incarnation(),
-                        fileId,
-                        extent.firstIndex(),
-                        extent.lastIndex(),
-                        extent.firstOffset(),
-                        extent.endOffset(),
-                        fileBytes);
+        if (open != null) {
+            return replica.getFileName(FileName.Kind.OPEN, fileId);
+        }
+        List<Long> fields = new ArrayList<>(List.of((long) replica.shard(), replica.incarnation(), fileId));
+        Collections.addAll(
+                fields, extent.firstIndex(), extent.lastIndex(), extent.firstOffset(), extent.endOffset(), fileBytes);
+        if (!archiveUsage.isEmpty()) {
+            Collections.addAll(fields, archiveUsage.firstId(), archiveUsage.lastId(), archiveUsage.bytes());
+        }
+        return new FileName(FileName.Kind.SEGMENT, List.copyOf(fields));
     }
 }

@@ -20,11 +20,13 @@ final class SegmentReader implements Closeable {
     private final Segment segment;
     private final Segment.@Nullable OpenState open;
     private final DiskFile file;
+    private final ArchiveReader archives;
 
     SegmentReader(Disk disk, ReplicaId replica, Segment segment) throws IOException {
         this.segment = segment;
         shard = replica.shard();
         open = segment.open();
+        archives = new ArchiveReader(disk);
         file = open != null ? open.file() : FileBytes.openExisting(disk, segment.getFileName(replica));
     }
 
@@ -54,8 +56,14 @@ final class SegmentReader implements Closeable {
                 : readSequencesBefore(Blocks.findStart(file, Blocks.findStart(file, segment.fileBytes())));
     }
 
-    /** Returns a whole entry block. */
+    /** Returns a whole entry block without references. */
     ByteBuffer readBlock(BlockTable table, int block) throws IOException {
+        return segment.archiveUsage().isEmpty()
+                ? readStoredBlock(table, block)
+                : EntryBlocks.encode(shard, readEntries(table, block));
+    }
+
+    private ByteBuffer readStoredBlock(BlockTable table, int block) throws IOException {
         ByteBuffer bytes = FileBytes.readExactly(file, table.getPosition(block), table.getLength(block));
         long firstIndex = EntryBlocks.getFirstIndex(shard, Blocks.decodeBody(bytes));
         if (bytes.hasRemaining() || firstIndex != table.getExtent(block).firstIndex()) {
@@ -66,11 +74,12 @@ final class SegmentReader implements Closeable {
     }
 
     List<AppliedEntry> readEntries(BlockTable table, int block) throws IOException {
-        ByteBuffer bytes = readBlock(table, block);
+        ByteBuffer bytes = readStoredBlock(table, block);
         return EntryBlocks.decode(
                 shard,
                 bytes.slice(Blocks.HEADER_BYTES, bytes.limit() - Blocks.OVERHEAD_BYTES)
-                        .order(ByteOrder.LITTLE_ENDIAN));
+                        .order(ByteOrder.LITTLE_ENDIAN),
+                archives::readData);
     }
 
     /** Verifies the file header and the stored indexes. */
@@ -91,8 +100,10 @@ final class SegmentReader implements Closeable {
 
     @Override
     public void close() throws IOException {
-        if (open == null) {
-            file.close();
+        try (archives) {
+            if (open == null) {
+                file.close();
+            }
         }
     }
 }

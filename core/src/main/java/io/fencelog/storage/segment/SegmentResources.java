@@ -3,9 +3,10 @@ package io.fencelog.storage.segment;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.file.StorageContext;
 import java.nio.ByteBuffer;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 
-/** The memory that the histories of all shards share. */
+/** The memory and bookkeeping that the histories of all shards share. */
 public final class SegmentResources {
     /** The indexes of all open segments may use this fraction of {@code walRetainedBytes}, which follows the heap. */
     private static final int INDEX_BUDGET_DIVISOR = 4;
@@ -13,7 +14,12 @@ public final class SegmentResources {
     private static final int MAX_INDEX_BYTES = 1 << 20;
 
     final StorageContext context;
-    final AtomicInteger historyCount = new AtomicInteger();
+
+    /** Includes the history of a deleted replica until the deletion is durable. */
+    final List<ShardHistory> histories = new CopyOnWriteArrayList<>();
+
+    /** Whether a segment was removed or an archive added since the last {@link ArchivePlan}. Event loop only. */
+    boolean isArchivePlanStale;
 
     /** Applied entries that wait for the segment writer, beyond each shard's incomplete block. Event loop only. */
     long backlogBytes;
@@ -32,7 +38,7 @@ public final class SegmentResources {
     long getMaxIndexBytes() {
         return Math.min(
                 MAX_INDEX_BYTES,
-                context.options.walRetainedBytes() / INDEX_BUDGET_DIVISOR / Math.max(1, historyCount.get()));
+                context.options.walRetainedBytes() / INDEX_BUDGET_DIVISOR / Math.max(1, histories.size()));
     }
 
     /** Returns a cleared buffer that is valid until the next call. Segment writer only. */

@@ -3,11 +3,13 @@ package io.fencelog.storage.segment;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.DiskFile;
+import io.fencelog.storage.file.ArchivedEntry;
 import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.file.FileHeader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 
@@ -16,13 +18,19 @@ import java.util.List;
  *
  * <pre>
  * file header
- * per fsync:   entry blocks, new sequence rows, new block rows, end of the previous footer, padding to a page
+ * per fsync:   entry blocks, new sequence rows, new block rows, link, padding to a page
  * when sealed: entry blocks, all sequence rows, all block rows, one sequence row per session
+ * link:        int64 end of the previous footer; if there are references, the three int64 of {@link ArchiveUsage}
  * </pre>
  *
  * Start-up restores the indexes by following the footers, without reading any entry.
  */
 final class SegmentWriter {
+    /** Bounds the burst of one fsync, in units of {@code ioBytes}. */
+    static final int MAX_UNSYNCED_WRITES = 16;
+
+    private static final int EXTENDED_LINK_BYTES = 4 * Long.BYTES;
+
     /** Bounds the reads with which start-up restores the indexes. */
     private static final int MAX_FOOTERS = 256;
 
@@ -30,6 +38,7 @@ final class SegmentWriter {
     private final DiskFile file;
     private final BlockTable blocks = new BlockTable();
     private final SequenceTable sequences = new SequenceTable();
+    private ArchiveUsage archiveUsage = ArchiveUsage.NONE;
     private long position;
     private long syncedLength;
     private int syncedBlockCount;
@@ -45,11 +54,15 @@ final class SegmentWriter {
         Deque<Long> tableEnds = new ArrayDeque<>();
         for (long footerEnd = length; footerEnd != 0; ) {
             ByteBuffer link = Blocks.readBodyBefore(file, footerEnd);
-            if (link.remaining() != Long.BYTES || link.getLong(0) >= footerEnd) {
+            boolean isExtended = link.remaining() == EXTENDED_LINK_BYTES;
+            if ((!isExtended && link.remaining() != Long.BYTES) || link.getLong(0) >= footerEnd) {
                 throw new DamagedFileException("no footer ends at position=" + footerEnd);
             }
-            tableEnds.push(footerEnd - Blocks.OVERHEAD_BYTES - Long.BYTES);
-            footerEnd = link.getLong(0);
+            tableEnds.push(footerEnd - Blocks.OVERHEAD_BYTES - link.remaining());
+            footerEnd = link.getLong();
+            if (isExtended && archiveUsage.isEmpty()) {
+                archiveUsage = new ArchiveUsage(link.getLong(), link.getLong(), link.getLong());
+            }
         }
         for (long tableEnd : tableEnds) {
             blocks.rows().addRows(Blocks.readBodyBefore(file, tableEnd));
@@ -70,19 +83,25 @@ final class SegmentWriter {
         return blocks.getBlockCount() == 0;
     }
 
+    boolean hasReferences() {
+        return !archiveUsage.isEmpty();
+    }
+
     /** Returns whether the entry at {@code index} is the next one and this segment is within its limits. */
-    boolean canAppend(long index, long maxFileBytes, long maxIndexBytes) {
+    boolean canAppend(long index, long maxTotalBytes, long maxIndexBytes) {
         return isEmpty()
                 || (index == getExtent().lastIndex() + 1
-                        && position < maxFileBytes
+                        && position + archiveUsage.bytes() < maxTotalBytes
                         && footerCount < MAX_FOOTERS
                         && (long) sequences.rows().getEncodedBytes(0)
                                         + blocks.rows().getEncodedBytes(0)
                                 < maxIndexBytes);
     }
 
-    /** Appends {@code block}, the encoding of {@code entries}. */
-    void appendBlock(FileHeader header, ByteBuffer block, List<AppliedEntry> entries) throws IOException {
+    /** Appends {@code block}, the encoding of {@code entries} with {@code references}. */
+    void appendBlock(
+            FileHeader header, ByteBuffer block, List<AppliedEntry> entries, Collection<ArchivedEntry> references)
+            throws IOException {
         if (position == 0) {
             position = writeBuffers(ByteBuffer.wrap(header.encode()));
         }
@@ -95,6 +114,9 @@ final class SegmentWriter {
                 (int) (endPosition - position),
                 sequences.rows().getRowCount());
         position = endPosition;
+        for (ArchivedEntry reference : references) {
+            archiveUsage = archiveUsage.withReference(reference);
+        }
     }
 
     SyncPoint.FilePrefix sync() throws IOException {
@@ -102,7 +124,7 @@ final class SegmentWriter {
             long length = writeBuffers(
                     sequences.rows().encodeBlock(blocks.getFirstSequenceRow(syncedBlockCount)),
                     blocks.rows().encodeBlock(syncedBlockCount),
-                    Blocks.finishBlock(Blocks.allocateBlock(Long.BYTES).putLong(syncedLength)));
+                    encodeLink());
             file.sync();
             footerCount++;
             markSynced(length);
@@ -118,7 +140,7 @@ final class SegmentWriter {
                 sequences.mergeBySession().rows().encodeBlock(0));
         file.truncate(length);
         file.sync();
-        return new Segment(fileId, getExtent(), length, null);
+        return new Segment(fileId, getExtent(), length, archiveUsage, null);
     }
 
     Segment createView() {
@@ -127,7 +149,15 @@ final class SegmentWriter {
                 new BlockTable(blocks.rows().createView()),
                 new SequenceTable(sequences.rows().createView()),
                 syncedLength);
-        return new Segment(fileId, getExtent(), position, state);
+        return new Segment(fileId, getExtent(), position, archiveUsage, state);
+    }
+
+    private ByteBuffer encodeLink() {
+        ByteBuffer link = Blocks.allocateBlock(EXTENDED_LINK_BYTES).putLong(syncedLength);
+        if (hasReferences()) {
+            link.putLong(archiveUsage.firstId()).putLong(archiveUsage.lastId()).putLong(archiveUsage.bytes());
+        }
+        return Blocks.finishBlock(link);
     }
 
     private Extent getExtent() {

@@ -6,6 +6,7 @@ import io.fencelog.protocol.SessionId;
 import io.fencelog.raft.InvariantViolationError;
 import io.fencelog.storage.ShardStore;
 import io.fencelog.storage.disk.Disk;
+import io.fencelog.storage.file.ArchivedEntry;
 import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.file.FileName;
 import io.fencelog.storage.file.ReplicaId;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,23 +29,27 @@ import org.slf4j.LoggerFactory;
 public final class ShardHistory {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardHistory.class);
 
-    /** Bounds the burst of one fsync, in units of {@code ioBytes}. */
-    private static final int MAX_UNSYNCED_WRITES = 16;
-
     private static final int MAX_UNSYNCED_MILLIS = 30_000;
     private static final int RETRY_MILLIS = 200;
+
+    /** After start-up, segment writer only. */
+    final HistoryWriter writer;
 
     private final SegmentResources resources;
     private final StorageContext context;
     private final ReplicaId replica;
     private final Consumer<SyncPoint> syncListener;
-    private final HistoryWriter writer;
+    private final LongSupplier archivingIndex;
     private final HistoryCatalog catalog = new HistoryCatalog();
     private final List<FileName> quarantinedFiles = new ArrayList<>();
+
+    /** Where unwritten and unapplied entries lie in archives that the write-ahead log has not released. */
+    private final List<ArchivedEntry> archivedEntries = new ArrayList<>();
 
     /** Damage found by {@link #recover}. Nothing is written until these files are quarantined. */
     private List<FileName> damagedFiles = List.of();
 
+    private boolean isLoaded;
     private long unwrittenBytes;
     private long unsyncedBytes;
     private long syncDeadlineMillis;
@@ -56,14 +62,26 @@ public final class ShardHistory {
         T run(HistoryView view) throws IOException;
     }
 
-    /** {@code syncListener} receives the result of every fsync. */
-    public ShardHistory(SegmentResources resources, ReplicaId replica, Consumer<SyncPoint> syncListener) {
+    /**
+     * Creates a history that is empty if {@code isNew}, and otherwise awaits {@link #recover}.
+     *
+     * @param archivingIndex supplies the index from which entries are still being written to an archive
+     * @param syncListener receives the result of every fsync
+     */
+    public ShardHistory(
+            SegmentResources resources,
+            ReplicaId replica,
+            boolean isNew,
+            LongSupplier archivingIndex,
+            Consumer<SyncPoint> syncListener) {
         this.resources = resources;
         this.replica = replica;
+        this.archivingIndex = archivingIndex;
         this.syncListener = syncListener;
+        isLoaded = isNew;
         context = resources.context;
         writer = new HistoryWriter(resources, replica);
-        resources.historyCount.incrementAndGet();
+        resources.histories.add(this);
     }
 
     /**
@@ -84,6 +102,7 @@ public final class ShardHistory {
         damagedFiles = List.copyOf(stored.damageByFile.keySet());
         quarantinedFiles.addAll(stored.quarantinedFiles);
         writer.restore(stored, syncPoint);
+        isLoaded = true;
         catalog.durableSnapshotIndex = catalog.snapshotIndex;
         catalog.updateGaps();
     }
@@ -130,6 +149,42 @@ public final class ShardHistory {
         int bytes = EntryBlocks.getEncodedBytes(applied);
         addUnwrittenBytes(bytes);
         addUnsyncedBytes(bytes);
+    }
+
+    public void addArchivedEntry(ArchivedEntry entry) {
+        archivedEntries.add(entry);
+    }
+
+    void removeArchivedEntries(long archiveId) {
+        archivedEntries.removeIf(entry -> entry.archiveId() == archiveId);
+    }
+
+    /** Returns whether {@link #writer} knows all stored segments. */
+    boolean isLoaded() {
+        return isLoaded;
+    }
+
+    /** Runs one step of {@link HistoryWriter#continueRewrite}. A damaged {@code segment} becomes a gap. */
+    void continueRewrite(Segment segment, Consumer<SegmentRewrite.Status> callback) {
+        submitWrite(
+                () -> {
+                    try {
+                        return writer.continueRewrite(segment)
+                                ? SegmentRewrite.Status.RUNNING
+                                : SegmentRewrite.Status.ENDED;
+                    } catch (DamagedFileException e) {
+                        logDamage(segment.getFileName(replica), String.valueOf(e.getMessage()));
+                        return SegmentRewrite.Status.DAMAGED;
+                    }
+                },
+                result -> {
+                    SegmentRewrite.Status status = result.orElse(SegmentRewrite.Status.NO_SPACE);
+                    if (status == SegmentRewrite.Status.DAMAGED) {
+                        quarantineSegment(segment, () -> callback.accept(status));
+                    } else {
+                        callback.accept(status);
+                    }
+                });
     }
 
     /** Notes the latest snapshot. If it is ahead of the applied entries, the range between them becomes a gap. */
@@ -228,25 +283,34 @@ public final class ShardHistory {
         if (runningWriteCount > 0 || nowMillis < retryMillis || !damagedFiles.isEmpty()) {
             return;
         }
-        if (unsyncedBytes >= (long) MAX_UNSYNCED_WRITES * context.options.ioBytes()
-                || (unsyncedBytes > 0 && nowMillis >= syncDeadlineMillis)) {
-            sync(isSynced -> {});
-        } else if (unwrittenBytes >= context.options.blockBytes()) {
-            writeApplied(() -> true, result -> {});
+        if (unsyncedBytes == 0) {
+            return;
+        }
+        long index = getWritableIndex(0);
+        long waitingBytes = catalog.countUnwrittenBytesAfter(index);
+        if (unsyncedBytes - waitingBytes >= (long) SegmentWriter.MAX_UNSYNCED_WRITES * context.options.ioBytes()
+                || nowMillis >= syncDeadlineMillis) {
+            sync(index, isSynced -> {});
+        } else if (unwrittenBytes - waitingBytes >= context.options.blockBytes()) {
+            writeApplied(index, () -> true, result -> {});
         }
     }
 
-    /** Makes all applied entries durable. {@code callback} may run at once, and receives false if space ran out. */
-    public void sync(Consumer<Boolean> callback) {
+    /**
+     * Makes the applied entries durable, except those after {@code minIndex} that are still being written to an archive.
+     * {@code callback} may run at once, and receives false if space ran out.
+     */
+    public void sync(long minIndex, Consumer<Boolean> callback) {
         if (unsyncedBytes == 0 && runningWriteCount == 0) {
             callback.accept(true);
         } else if (!damagedFiles.isEmpty()) {
             callback.accept(false);
         } else {
-            long index = catalog.appliedIndex;
+            long index = getWritableIndex(minIndex);
             long bytes = unsyncedBytes;
             unsyncedBytes = 0;
-            writeApplied(() -> writer.sync(index), syncPoint -> {
+            addUnsyncedBytes(catalog.countUnwrittenBytesAfter(index));
+            writeApplied(index, () -> writer.sync(index), syncPoint -> {
                 syncPoint.ifPresentOrElse(syncListener, () -> addUnsyncedBytes(bytes));
                 callback.accept(syncPoint.isPresent());
             });
@@ -270,7 +334,7 @@ public final class ShardHistory {
 
     /** Deletes all files of the replica. No other method may be called afterwards. */
     public void deleteAllFiles() {
-        resources.historyCount.decrementAndGet();
+        resources.histories.remove(this);
         removeUnwrittenThrough(Long.MAX_VALUE);
         changeFiles(writer::deleteAllFiles, () -> {});
     }
@@ -289,14 +353,20 @@ public final class ShardHistory {
         catalog.appliedEndOffset = applied.getEndOffset();
     }
 
-    /** Writes the unwritten entries, then runs {@code nextStep} in the same task. */
-    private <T> void writeApplied(TaskRunner.IoSupplier<T> nextStep, Consumer<Optional<T>> callback) {
+    /** Entries that are being written to an archive wait for that, or their data would be written twice. */
+    private long getWritableIndex(long minIndex) {
+        return Math.min(catalog.appliedIndex, Math.max(minIndex, archivingIndex.getAsLong() - 1));
+    }
+
+    /** Writes the unwritten entries through {@code index}, then runs {@code nextStep} in the same task. */
+    private <T> void writeApplied(long index, TaskRunner.IoSupplier<T> nextStep, Consumer<Optional<T>> callback) {
         List<AppliedEntry> entries = new ArrayList<>(catalog.unwritten);
-        long index = catalog.appliedIndex;
+        entries.removeIf(applied -> applied.entry().index() > index);
+        List<ArchivedEntry> archived = new ArrayList<>(archivedEntries);
         runningWriteCount++;
         submitWrite(
                 () -> {
-                    writer.appendApplied(entries);
+                    writer.appendApplied(entries, archived);
                     return nextStep.get();
                 },
                 result -> {
@@ -318,6 +388,7 @@ public final class ShardHistory {
                     return true;
                 },
                 result -> {
+                    resources.isArchivePlanStale = true;
                     catalog.updateGaps();
                     callback.run();
                 });
@@ -347,11 +418,15 @@ public final class ShardHistory {
                 context.reader.postCompletion(() -> callback.accept(result));
             } catch (DamagedSegmentException e) {
                 logDamage(e.segment.getFileName(replica), e.description);
-                context.reader.postCompletion(() -> changeFiles(() -> writer.quarantineSegment(e.segment), () -> {
-                    quarantinedFiles.add(replica.getFileName(FileName.Kind.DAMAGED, e.segment.fileId()));
-                    read(read, callback);
-                }));
+                context.reader.postCompletion(() -> quarantineSegment(e.segment, () -> read(read, callback)));
             }
+        });
+    }
+
+    private void quarantineSegment(Segment segment, Runnable callback) {
+        changeFiles(() -> writer.quarantineSegment(segment), () -> {
+            quarantinedFiles.add(replica.getFileName(FileName.Kind.DAMAGED, segment.fileId()));
+            callback.run();
         });
     }
 
@@ -380,6 +455,7 @@ public final class ShardHistory {
     }
 
     private void removeUnwrittenThrough(long index) {
+        archivedEntries.removeIf(entry -> entry.index() <= index);
         while (!catalog.unwritten.isEmpty()
                 && catalog.unwritten.element().entry().index() <= index) {
             addUnwrittenBytes(-EntryBlocks.getEncodedBytes(catalog.unwritten.remove()));

@@ -42,7 +42,10 @@ final class StoredSegments {
             }
         }
         // Segments overlap only if a crash undid a compaction. Whichever ends first is then below the trim offset.
-        found.sort(Comparator.comparingLong(segment -> -segment.extent().lastIndex()));
+        // A rewritten segment ends with its source, and is preferred.
+        found.sort(
+                Comparator.<Segment>comparingLong(segment -> -segment.extent().lastIndex())
+                        .thenComparingLong(segment -> segment.archiveUsage().bytes()));
         for (Segment segment : found) {
             if (segments.isEmpty() || segment.extent().lastIndex() < segments.firstKey()) {
                 segments.put(segment.extent().firstIndex(), segment);

@@ -23,7 +23,7 @@ final class FrameCursor implements Closeable {
     private FrameFormat.@Nullable Header current;
 
     FrameCursor(Disk disk, FileName name, FrameFormat format) throws IOException {
-        this.format = format;
+        this.format = format.forFile(name);
         file = FileBytes.openExisting(disk, name);
         fileBytes = WalFile.getUsableBytes(file);
     }

@@ -3,6 +3,7 @@ package io.fencelog.storage.wal;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.file.FileBytes;
 import io.fencelog.storage.file.FileHeader;
+import io.fencelog.storage.file.FileName;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ public record FrameFormat(FileHeader fileHeader, long salt) {
      * @param sequence the position of its file in the log; new each time the file is recycled
      * @param oldestSequence the first file that recovery needs
      * @param nextFileId in the last frame of a file, the file that follows; otherwise 0
+     * @param fileBytes the size of the file; in its last frame, the end of that frame
      * @param continuedBytes the leading payload bytes that belong to a record begun in an earlier frame
      */
     record Header(
@@ -47,6 +49,11 @@ public record FrameFormat(FileHeader fileHeader, long salt) {
         int getEndPosition() {
             return position + (int) Disk.alignToPage((long) HEADER_BYTES + payloadBytes);
         }
+    }
+
+    /** An archive adds its file ID to the salt, so the frames that a reused file held under its old name are invalid. */
+    FrameFormat forFile(FileName name) {
+        return name.kind() == FileName.Kind.ARCHIVE ? new FrameFormat(fileHeader, salt + name.getFileId()) : this;
     }
 
     /** Completes the frame whose payload is in {@code frame}, and leaves the buffer ready to be written. */

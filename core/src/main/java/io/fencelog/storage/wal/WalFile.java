@@ -6,7 +6,7 @@ import io.fencelog.storage.file.FileName;
 import io.fencelog.storage.file.StorageContext;
 import java.io.IOException;
 
-/** A fully allocated file, open for writing. Its name stays the same when it is recycled. */
+/** A file that is open for writing. Unless it is an archive, it is fully allocated, and recycled under its name. */
 record WalFile(FileName name, DiskFile file, int fileBytes) {
     static final Disk.Mode MODE = Disk.Mode.WRITE_DIRECT;
 
@@ -15,6 +15,10 @@ record WalFile(FileName name, DiskFile file, int fileBytes) {
     static WalFile open(StorageContext context, FileName name) throws IOException {
         DiskFile file = context.openFile(name, MODE);
         return new WalFile(name, file, getUsableBytes(file));
+    }
+
+    boolean isArchive() {
+        return name.kind() == FileName.Kind.ARCHIVE;
     }
 
     static int getUsableBytes(DiskFile file) throws IOException {

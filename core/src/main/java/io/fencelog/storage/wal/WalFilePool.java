@@ -36,7 +36,7 @@ final class WalFilePool {
             return;
         }
         WalProgress progress = log.getProgress();
-        if (progress.spareFileCount() == 0 || progress.liveFileCount() + progress.spareFileCount() < targetFileCount) {
+        if (progress.spareFileCount() == 0 || progress.pooledFileCount() < targetFileCount) {
             isBusy = true;
             context.reader.execute(this::extendFile);
         } else if (progress.spareFileCount() > targetFileCount) {

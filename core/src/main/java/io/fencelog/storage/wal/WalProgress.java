@@ -5,6 +5,7 @@ package io.fencelog.storage.wal;
  *
  * @param writtenBytes the length of the log at start-up plus all frames since
  * @param headFirstWriteId this write and all later ones lie wholly in the file {@code headSequence} or after it
+ * @param pooledFileCount the live and spare files that are not archives
  */
 public record WalProgress(
         long durableWriteId,
@@ -12,4 +13,7 @@ public record WalProgress(
         long headSequence,
         long headFirstWriteId,
         int liveFileCount,
-        int spareFileCount) {}
+        int spareFileCount,
+        int pooledFileCount,
+        boolean isHeadArchive,
+        boolean needsArchive) {}

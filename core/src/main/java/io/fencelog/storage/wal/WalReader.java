@@ -5,7 +5,8 @@ import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.file.FileName;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -24,7 +25,7 @@ public final class WalReader {
     private final FrameFormat format;
     private final Listener listener;
     private final NavigableMap<Long, FileName> liveFiles = new TreeMap<>();
-    private final List<FileName> usableFiles = new ArrayList<>();
+    private final Map<Long, FileName> usableFiles = new TreeMap<>();
     private boolean isIntact = true;
     private long liveBytes;
     private @Nullable WalRecord partialRecord;
@@ -56,10 +57,20 @@ public final class WalReader {
                 classifyFile(name);
             }
         }
+        // Archives are used in the order of their IDs, so start-up opens at most one that the log has released.
+        Iterator<FileName> archives = files.stream()
+                .filter(name -> name.kind() == FileName.Kind.ARCHIVE)
+                .sorted(Comparator.comparingLong(FileName::getFileId).reversed())
+                .iterator();
+        long archiveSequence = classifyNextUsedFile(archives);
         FrameFormat.Header last =
                 liveFiles.isEmpty() ? null : findLastFrame(liveFiles.lastEntry().getValue());
         if (last == null) {
-            return new WalLayout(new TreeMap<>(), usableFiles, 0, 0, 1, 0, 0, false);
+            liveFiles.clear();
+            return new WalLayout(liveFiles, findSpareFiles(), 0, 0, 1, 0, 0, false);
+        }
+        while (archiveSequence > last.oldestSequence()) {
+            archiveSequence = classifyNextUsedFile(archives);
         }
         liveFiles.headMap(last.oldestSequence()).clear();
         long expectedSequence = last.oldestSequence();
@@ -77,9 +88,9 @@ public final class WalReader {
         long headSequence = last.sequence();
         int headPosition = last.getEndPosition();
         if (last.nextFileId() != 0) {
-            FileName next = FileName.of(FileName.Kind.WAL, last.nextFileId());
-            if (!usableFiles.contains(next)) {
-                reportDamage(next + " is missing");
+            FileName next = usableFiles.get(last.nextFileId());
+            if (next == null) {
+                reportDamage("the WAL file with fileId=" + last.nextFileId() + " is missing");
             } else if (Objects.requireNonNullElse(findLastFrame(next), last).sequence() > last.sequence()) {
                 reportDamage(next + " has an invalid frame at position=0");
             } else {
@@ -88,10 +99,9 @@ public final class WalReader {
             }
         }
 
-        usableFiles.removeAll(liveFiles.values());
         return new WalLayout(
                 liveFiles,
-                usableFiles,
+                findSpareFiles(),
                 last.generation(),
                 last.oldestSequence(),
                 headSequence,
@@ -100,7 +110,23 @@ public final class WalReader {
                 isIntact);
     }
 
-    private void classifyFile(FileName name) throws IOException {
+    private List<FileName> findSpareFiles() {
+        return usableFiles.values().stream()
+                .filter(name -> name.kind() == FileName.Kind.WAL && !liveFiles.containsValue(name))
+                .toList();
+    }
+
+    /** Classifies files until one holds a frame, and returns its sequence, or 0 if none does. */
+    private long classifyNextUsedFile(Iterator<FileName> names) throws IOException {
+        long sequence = 0;
+        while (sequence == 0 && names.hasNext()) {
+            sequence = classifyFile(names.next());
+        }
+        return sequence;
+    }
+
+    /** Returns the sequence of the file, or 0 if it is unused. */
+    private long classifyFile(FileName name) throws IOException {
         try (FrameCursor cursor = new FrameCursor(disk, name, format)) {
             // Unused files are not read to the end. A longer run of damage shows as a missing sequence or in
             // createLayout.
@@ -110,8 +136,9 @@ public final class WalReader {
                 liveFiles.put(first.sequence(), name);
             }
             if (cursor.getFileBytes() > 0) {
-                usableFiles.add(name);
+                usableFiles.put(name.getFileId(), name);
             }
+            return first == null ? 0 : first.sequence();
         }
     }
 

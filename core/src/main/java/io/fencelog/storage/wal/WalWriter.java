@@ -1,6 +1,7 @@
 package io.fencelog.storage.wal;
 
 import io.fencelog.storage.disk.Disk;
+import io.fencelog.storage.disk.DiskFullException;
 import io.fencelog.storage.file.FileName;
 import io.fencelog.storage.file.StorageContext;
 import java.io.IOException;
@@ -12,42 +13,40 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
  * Copies records into frames and fsyncs them. After start-up, only the WAL executor calls it, except for {@link
  * #enqueueGroup}.
  *
  * <p>Invariant: at most one frame is not fsynced. {@link WalReader} relies on it to tell damage from a torn write.
+ *
+ * <p>An archive may be sparse, so each write to one also allocates the page after its frame. When space runs out, that
+ * page takes the archive's last frame, and the log continues in a spare file.
  */
 final class WalWriter {
     private final StorageContext context;
     private final FrameFormat format;
     private final int generation;
     private final ByteBuffer frame;
-    private final Queue<List<WalRecord>> groups = new ConcurrentLinkedQueue<>();
+    private final RecordQueue records;
+    private final Archiver archiver;
     private final NavigableMap<Long, WalFile> liveFiles = new TreeMap<>();
     private final Queue<WalFile> spareFiles = new ArrayDeque<>();
-    private long oldestSequence;
     private long headSequence;
     private int headPosition;
     private long headFirstWriteId = 1;
     private long writtenBytes;
-    private long copiedWriteId;
 
-    /** The next record of the first group. */
-    private int recordIndex;
-
-    /** The data bytes of that record in earlier frames, or -1 if its header is not written either. */
-    private int copiedBytes = -1;
-
-    WalWriter(StorageContext context, FrameFormat format, int generation, WalLayout layout) throws IOException {
+    WalWriter(StorageContext context, FrameFormat format, int generation, WalLayout layout, Archiver archiver)
+            throws IOException {
         this.context = context;
         this.format = format;
         this.generation = generation;
+        this.archiver = archiver;
         frame = context.disk.allocateBuffer(
-                (int) Math.min(FrameFormat.MAX_FRAME_BYTES, Disk.alignToPage(context.options.walFileBytes() / 4)));
-        oldestSequence = layout.oldestSequence();
+                (int) Math.min(FrameFormat.MAX_FRAME_BYTES, Disk.alignToPage(context.options.walFileBytes() / 4))
+                        + Disk.PAGE_BYTES);
+        records = new RecordQueue(layout.oldestSequence(), context.options.getMinReferencedBytes());
         // After damage the log continues beyond every sequence of an earlier boot. The skipped ones keep the damage
         // evident until its files are released, and a frame that becomes readable again can never pass as the newest.
         headSequence = layout.isIntact() ? layout.headSequence() : (long) generation << Integer.SIZE;
@@ -66,17 +65,21 @@ final class WalWriter {
 
     /** Queues a non-empty group. Thread-safe. */
     void enqueueGroup(List<WalRecord> group) {
-        groups.add(group);
+        records.addGroup(group);
     }
 
     boolean hasQueuedRecords() {
-        return !groups.isEmpty();
+        return !records.isEmpty();
     }
 
     void addFile(WalFile file) {
         if (liveFiles.putIfAbsent(headSequence, file) != null) {
             spareFiles.add(file);
         }
+    }
+
+    void addArchive(WalFile archive) throws IOException {
+        archiver.addArchive(archive);
     }
 
     /** Closes and returns the spare files beyond {@code keptCount}. */
@@ -91,88 +94,102 @@ final class WalWriter {
     }
 
     WalProgress getProgress() {
+        int pooledFileCount = spareFiles.size();
+        for (WalFile file : liveFiles.values()) {
+            pooledFileCount += file.isArchive() ? 0 : 1;
+        }
+        WalFile head = liveFiles.get(headSequence);
         return new WalProgress(
-                copiedWriteId, writtenBytes, headSequence, headFirstWriteId, liveFiles.size(), spareFiles.size());
+                records.getCopiedWriteId(),
+                writtenBytes,
+                headSequence,
+                headFirstWriteId,
+                liveFiles.size(),
+                spareFiles.size(),
+                pooledFileCount,
+                head != null && head.isArchive(),
+                archiver.needsArchive());
     }
 
     /** Writes and fsyncs as many queued records as fit in one frame; returns false if there is no record or no space. */
     boolean writeFrame() throws IOException {
         WalFile head = liveFiles.get(headSequence);
-        if (head == null || groups.isEmpty()) {
+        if (head == null || records.isEmpty()) {
             return false;
         }
         // The frame that fills a file names its successor, so that a missing newest file is detected.
         int availableBytes = head.fileBytes() - headPosition - (spareFiles.isEmpty() ? Disk.PAGE_BYTES : 0);
-        if (availableBytes <= 0) {
+        return availableBytes > 0 && (tryWriteFrame(head, availableBytes) || tryWriteFrame(head, Disk.PAGE_BYTES));
+    }
+
+    /** Returns false, and ends archiving, if {@code head} is an archive and space ran out. */
+    private boolean tryWriteFrame(WalFile head, int maxBytes) throws IOException {
+        Queue<WalFile> successors =
+                archiver.getPreparedArchives().isEmpty() ? spareFiles : archiver.getPreparedArchives();
+        FrameFormat.Header header = encodeFrame(head, maxBytes, successors);
+        long startNanos = context.time.getMonotonicNanos();
+        try {
+            head.file().write(frame, headPosition);
+        } catch (DiskFullException e) {
+            if (!head.isArchive()) {
+                throw e;
+            }
+            records.undoCopy();
+            archiver.deactivate();
             return false;
         }
-        frame.clear().limit(Math.min(frame.capacity(), availableBytes)).position(FrameFormat.HEADER_BYTES);
-        int continuedBytes = copyRecords();
-        boolean isFileFull = headPosition + Disk.alignToPage(frame.position()) == head.fileBytes();
-        long nextFileId = isFileFull ? spareFiles.element().name().getFileId() : 0;
-        int payloadBytes = frame.position() - FrameFormat.HEADER_BYTES;
-        format.encode(
-                new FrameFormat.Header(
-                        generation,
-                        headPosition,
-                        headSequence,
-                        oldestSequence,
-                        nextFileId,
-                        head.fileBytes(),
-                        payloadBytes,
-                        continuedBytes),
-                frame);
-
-        long startNanos = context.time.getMonotonicNanos();
-        head.file().write(frame, headPosition);
         head.file().sync();
         context.options.syncNanosListener().accept(context.time.getMonotonicNanos() - startNanos);
 
-        headPosition += frame.limit();
-        writtenBytes += frame.limit();
-        if (isFileFull) {
-            liveFiles.put(++headSequence, spareFiles.remove());
-            headPosition = 0;
-            headFirstWriteId = copiedWriteId + (copiedBytes < 0 ? 1 : 2);
-        }
-        while (liveFiles.firstKey() < oldestSequence) {
-            spareFiles.add(liveFiles.pollFirstEntry().getValue());
-        }
+        advanceHead(header, successors);
+        archiver.onFrameSynced(head, header.position(), records.getCopiedEntries());
+        records.commitCopy();
+        releaseOldFiles();
         return true;
     }
 
-    /** Fills the frame, and returns how many of its bytes continue a record. A record header is never split. */
-    private int copyRecords() {
-        int continuedBytes = 0;
-        for (List<WalRecord> group = groups.peek(); group != null; group = groups.peek()) {
-            for (; recordIndex < group.size(); recordIndex++) {
-                WalRecord record = group.get(recordIndex);
-                if (copiedBytes >= 0) {
-                    continuedBytes = copyData(record);
-                } else if (frame.remaining() >= WalRecord.HEADER_BYTES) {
-                    record.encodeHeader(frame);
-                    copiedBytes = 0;
-                    copyData(record);
-                }
-                if (copiedBytes < record.data().length) {
-                    return continuedBytes;
-                }
-                copiedBytes = -1;
-                copiedWriteId++;
-                if (record.type() == WalRecord.Type.RELEASE) {
-                    oldestSequence = record.index();
-                }
-            }
-            groups.remove();
-            recordIndex = 0;
+    private FrameFormat.Header encodeFrame(WalFile head, int maxBytes, Queue<WalFile> successors) {
+        frame.clear()
+                .limit(Math.min(frame.capacity() - Disk.PAGE_BYTES, maxBytes))
+                .position(FrameFormat.HEADER_BYTES);
+        int continuedBytes = records.copyRecords(frame);
+        int endPosition = headPosition + (int) Disk.alignToPage(frame.position());
+        boolean isLastFrame =
+                endPosition == head.fileBytes() || (head.isArchive() && !archiver.isActive() && !spareFiles.isEmpty());
+        FrameFormat.Header header = new FrameFormat.Header(
+                generation,
+                headPosition,
+                headSequence,
+                records.getOldestSequence(),
+                isLastFrame ? successors.element().name().getFileId() : 0,
+                isLastFrame ? endPosition : head.fileBytes(),
+                frame.position() - FrameFormat.HEADER_BYTES,
+                continuedBytes);
+        format.forFile(head.name()).encode(header, frame);
+        if (head.isArchive() && !isLastFrame) {
+            frame.limit(frame.limit() + Disk.PAGE_BYTES);
         }
-        return continuedBytes;
+        return header;
     }
 
-    private int copyData(WalRecord record) {
-        int length = Math.min(frame.remaining(), record.data().length - copiedBytes);
-        frame.put(record.data(), copiedBytes, length);
-        copiedBytes += length;
-        return length;
+    private void advanceHead(FrameFormat.Header written, Queue<WalFile> successors) {
+        headPosition = written.getEndPosition();
+        writtenBytes += headPosition - written.position();
+        if (written.nextFileId() != 0) {
+            liveFiles.put(++headSequence, successors.remove());
+            headPosition = 0;
+            headFirstWriteId = records.getFirstUnstartedWriteId();
+        }
+    }
+
+    private void releaseOldFiles() throws IOException {
+        while (liveFiles.firstKey() < records.getOldestSequence()) {
+            WalFile file = liveFiles.pollFirstEntry().getValue();
+            if (file.isArchive()) {
+                archiver.releaseArchive(file);
+            } else {
+                spareFiles.add(file);
+            }
+        }
     }
 }

@@ -19,11 +19,15 @@ public final class WriteAheadLog {
     /** After this long without a write, a marker makes damage to the last frame distinguishable from a torn write. */
     private static final int MARKER_DELAY_MILLIS = 100;
 
+    /** A write to an archive that is this late may be waiting for free space, which no event announces. */
+    private static final int RETRY_DELAY_MILLIS = 100;
+
     private static final WalRecord MARKER = WalRecord.ofNumber(WalRecord.Type.MARKER, 0, 0);
 
     private final StorageContext context;
     private final WalWriter writer;
     private final WalFilePool filePool;
+    private final ArchiveAllocator archiveAllocator;
     private final AtomicBoolean isWriteScheduled = new AtomicBoolean();
     private final Queue<SubmittedGroup> submittedGroups = new ArrayDeque<>();
     private final Queue<Waiter> waiters = new ArrayDeque<>();
@@ -40,12 +44,14 @@ public final class WriteAheadLog {
     private record Waiter(long writeId, Runnable callback) {}
 
     /** Continues the log that {@link WalReader} found. Blocks. */
-    public WriteAheadLog(StorageContext context, FrameFormat format, int generation, WalLayout layout)
+    public WriteAheadLog(
+            StorageContext context, FrameFormat format, int generation, WalLayout layout, ArchiveOwner archiveOwner)
             throws IOException {
         this.context = context;
-        writer = new WalWriter(context, format, generation, layout);
+        writer = new WalWriter(context, format, generation, layout, new Archiver(context, archiveOwner));
         progress = writer.getProgress();
         filePool = new WalFilePool(context, writer, this);
+        archiveAllocator = new ArchiveAllocator(context, writer, this, archiveOwner);
     }
 
     /** Adds {@code record} to the current group and returns its write ID. */
@@ -90,6 +96,10 @@ public final class WriteAheadLog {
 
     public void tick(long nowMillis) {
         filePool.tick(nowMillis);
+        archiveAllocator.tick(nowMillis);
+        if (progress.isHeadArchive() && getLagMillis() >= RETRY_DELAY_MILLIS) {
+            scheduleWrite();
+        }
         if (lastWriteId != markerWriteId
                 && lastWriteId == progress.durableWriteId()
                 && nowMillis - lastFlushMillis >= MARKER_DELAY_MILLIS) {

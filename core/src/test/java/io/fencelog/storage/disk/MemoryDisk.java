@@ -51,6 +51,11 @@ public final class MemoryDisk implements Disk {
 
     private static final class Inode {
         final BitSet dirtySectors = new BitSet();
+
+        /** Pages that a write beyond the end skipped. They take no space. */
+        final BitSet holes = new BitSet();
+
+        final BitSet unsyncedFilledHoles = new BitSet();
         byte[] bytes = new byte[0];
         byte[] durableBytes = new byte[0];
         int size;
@@ -87,6 +92,42 @@ public final class MemoryDisk implements Disk {
             size = durableSize;
             Arrays.fill(durableBytes, size, durableBytes.length, (byte) 0);
             bytes = durableBytes.clone();
+            unsyncedFilledHoles.stream()
+                    .filter(page -> keptShare < 1 && isZeroPage(page))
+                    .forEach(holes::set);
+            unsyncedFilledHoles.clear();
+            removeHolesBeyondSize();
+        }
+
+        void removeHolesBeyondSize() {
+            holes.clear(size / PAGE_BYTES, Integer.MAX_VALUE);
+        }
+
+        /** Allocates from {@code start} towards {@code end}, and returns the position that {@code freeBytes} reach. */
+        int allocateRange(int start, int end, long freeBytes) {
+            int firstPage = start / PAGE_BYTES;
+            long remainingBytes = Math.min(Integer.MAX_VALUE, freeBytes);
+            for (int page = holes.nextSetBit(firstPage);
+                    page >= 0 && page * PAGE_BYTES < end;
+                    page = holes.nextSetBit(page)) {
+                remainingBytes -= PAGE_BYTES;
+                if (remainingBytes < 0) {
+                    return page * PAGE_BYTES;
+                }
+                holes.clear(page);
+                unsyncedFilledHoles.set(page);
+            }
+            int skippedCount = Math.max(0, firstPage - (int) (Disk.alignToPage(size) / PAGE_BYTES));
+            int allocatedEnd = (int) Math.min(end, size + remainingBytes + (long) skippedCount * PAGE_BYTES);
+            if (start < allocatedEnd) {
+                holes.set(firstPage - skippedCount, firstPage);
+            }
+            return allocatedEnd;
+        }
+
+        private boolean isZeroPage(int page) {
+            return Arrays.equals(
+                    bytes, page * PAGE_BYTES, (page + 1) * PAGE_BYTES, new byte[PAGE_BYTES], 0, PAGE_BYTES);
         }
     }
 
@@ -101,7 +142,7 @@ public final class MemoryDisk implements Disk {
     public long getUsedBytes() {
         long usedBytes = 0;
         for (Inode inode : files.values()) {
-            usedBytes += inode.size;
+            usedBytes += inode.size - (long) inode.holes.cardinality() * PAGE_BYTES;
         }
         return usedBytes;
     }
@@ -142,6 +183,7 @@ public final class MemoryDisk implements Disk {
             Inode inode = new Inode();
             inode.bytes = original.bytes.clone();
             inode.durableBytes = original.bytes.clone();
+            inode.holes.or(original.holes);
             inode.size = original.size;
             inode.durableSize = original.size;
             inode.fingerprint = keepFingerprints ? original.fingerprint : ++copy.lastFingerprint;
@@ -272,9 +314,8 @@ public final class MemoryDisk implements Disk {
                 throw new IOException(
                         "invalid write: mode=%s, position=%d, length=%d".formatted(mode, position, source.remaining()));
             }
-            long maxSize = inode.size + Math.min(Integer.MAX_VALUE, getFreeBytes());
             int start = (int) position;
-            int end = (int) Math.min(position + source.remaining(), maxSize);
+            int end = inode.allocateRange(start, start + source.remaining(), getFreeBytes());
             if (start < end) {
                 inode.markDirty(start, end);
                 source.get(inode.bytes, start, end - start);
@@ -290,6 +331,7 @@ public final class MemoryDisk implements Disk {
         public void sync() throws IOException {
             beginOperation(Operation.SYNC);
             inode.persistSectors(sector -> true);
+            inode.unsyncedFilledHoles.clear();
             inode.durableSize = inode.size;
         }
 
@@ -305,6 +347,7 @@ public final class MemoryDisk implements Disk {
                 inode.markDirty((int) size, inode.size);
                 Arrays.fill(inode.bytes, (int) size, inode.size, (byte) 0);
                 inode.size = (int) size;
+                inode.removeHolesBeyondSize();
             }
         }
 

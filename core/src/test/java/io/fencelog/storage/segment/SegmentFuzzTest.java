@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.code_intelligence.jazzer.api.FuzzedDataProvider;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.fencelog.protocol.AppliedEntry;
-import io.fencelog.protocol.LittleEndian;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.DiskFile;
 import io.fencelog.storage.disk.MemoryDisk;
@@ -29,8 +28,7 @@ class SegmentFuzzTest {
         try {
             List<AppliedEntry> entries = HistoryChunk.decode(HEADER, 0, chunk.encode());
             new SequenceTable().addBlock(entries);
-            assertThat(EntryBlocks.encode(0, entries, bytes -> LittleEndian.wrap(new byte[bytes])))
-                    .isEqualTo(createBlock(body));
+            assertThat(EntryBlocks.encode(0, entries)).isEqualTo(createBlock(body));
         } catch (DamagedFileException e) {
             assertThat(e.getMessage()).isNotBlank();
         }
@@ -46,7 +44,7 @@ class SegmentFuzzTest {
         byte[] bytes = blocks.encode();
         ReplicaId replica = new ReplicaId(0, 1);
         FileName name = isSealed
-                ? new Segment(2, new Extent(0, 0, 0, 0), bytes.length, null).getFileName(replica)
+                ? new Segment(2, new Extent(0, 0, 0, 0), bytes.length, ArchiveUsage.NONE, null).getFileName(replica)
                 : replica.getFileName(FileName.Kind.OPEN, 2);
         MemoryDisk disk = new MemoryDisk();
         try (DiskFile file = disk.open(name.toString(), Disk.Mode.WRITE)) {

@@ -43,7 +43,8 @@ final class BitFlips implements Scenario {
                 "segment",
                 nodeIds,
                 old,
-                files -> files.findBytes(old.transfer().payload(), FileName.Kind.OPEN, FileName.Kind.SEGMENT));
+                files -> files.findBytes(
+                        old.transfer().payload(), FileName.Kind.OPEN, FileName.Kind.SEGMENT, FileName.Kind.ARCHIVE));
         damageNodes(context, "snapshot", nodeIds, old, BitFlips::findSnapshotMiddles);
         StoredRecord recent = storeRecord(context, client, nodeIds);
         damageNodes(
@@ -51,7 +52,7 @@ final class BitFlips implements Scenario {
                 "WAL",
                 nodeIds,
                 recent,
-                files -> files.findBytes(recent.transfer().payload(), FileName.Kind.WAL));
+                files -> files.findBytes(recent.transfer().payload(), FileName.Kind.WAL, FileName.Kind.ARCHIVE));
     }
 
     private static StoredRecord storeRecord(ScenarioContext context, RecordedClient client, List<Integer> nodeIds) {

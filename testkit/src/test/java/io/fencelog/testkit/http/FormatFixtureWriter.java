@@ -22,7 +22,11 @@ public final class FormatFixtureWriter {
     /** Together these deposits exceed one segment. Their memos are zeros, which keeps the archive small. */
     static final int BULK_DEPOSIT_COUNT = 130;
 
+    /** The size in the fixture of release 0.1.0. */
     static final int BULK_MEMO_BYTES = 512 << 10;
+
+    /** The size since format version 2. An entry must fit in one frame to stay in an archive. */
+    static final int ARCHIVED_MEMO_BYTES = 511 << 10;
 
     private FormatFixtureWriter() {}
 
@@ -68,7 +72,7 @@ public final class FormatFixtureWriter {
         node.call("PUT /v1/shards/1/consumers/ledger-relay", "{'offset':2}").assertSuccess();
         node.call("POST /v1/shards/1/trim", "{'beforeOffset':1}").assertSuccess();
         for (int sequence = 1; sequence <= BULK_DEPOSIT_COUNT; sequence++) {
-            postDeposit(node, "bulk:1:1:" + sequence, 1, BULK_MEMO_BYTES);
+            postDeposit(node, "bulk:1:1:" + sequence, 1, ARCHIVED_MEMO_BYTES);
             // Grows the log of the metadata shard beyond its snapshot interval.
             node.call("PUT /v1/config/snapshotIntervalBytes", "{'value':%d}".formatted(1024 + sequence))
                     .assertSuccess();

@@ -1,0 +1,131 @@
+package io.fencelog.storage.wal;
+
+import io.fencelog.storage.file.ArchivedEntry;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.ConcurrentLinkedDeque;
+
+/** The records that wait for a frame. Only the WAL executor calls it, except for {@link #addGroup}. */
+final class RecordQueue {
+    private final int minReferencedBytes;
+    private final Deque<List<WalRecord>> groups = new ConcurrentLinkedDeque<>();
+    private final Deque<List<WalRecord>> copiedGroups = new ArrayDeque<>();
+    private final List<CopiedEntry> copiedEntries = new ArrayList<>();
+    private long copiedWriteId;
+    private long oldestSequence;
+
+    /** The next record of the first group. */
+    private int recordIndex;
+
+    /** The data bytes of that record in earlier frames, or -1 if its header is not written either. */
+    private int copiedBytes = -1;
+
+    private Mark committed;
+
+    /** An entry of at least {@code minReferencedBytes} whose data lies wholly in the frame, at {@code position}. */
+    record CopiedEntry(WalRecord record, int position) {
+        ArchivedEntry locateIn(long archiveId, int framePosition) {
+            return new ArchivedEntry(record.key(), record.index(), record.data(), archiveId, framePosition + position);
+        }
+    }
+
+    private record Mark(long copiedWriteId, long oldestSequence, int recordIndex, int copiedBytes) {}
+
+    RecordQueue(long oldestSequence, int minReferencedBytes) {
+        this.oldestSequence = oldestSequence;
+        this.minReferencedBytes = minReferencedBytes;
+        commitCopy();
+    }
+
+    void addGroup(List<WalRecord> group) {
+        groups.add(group);
+    }
+
+    boolean isEmpty() {
+        return groups.isEmpty();
+    }
+
+    long getCopiedWriteId() {
+        return copiedWriteId;
+    }
+
+    /** Returns the first write of which no byte is copied. */
+    long getFirstUnstartedWriteId() {
+        return copiedWriteId + (copiedBytes < 0 ? 1 : 2);
+    }
+
+    /** Returns the first file that recovery needs after the copied records. */
+    long getOldestSequence() {
+        return oldestSequence;
+    }
+
+    /** The result is valid until the copy is committed or undone. */
+    List<CopiedEntry> getCopiedEntries() {
+        return copiedEntries;
+    }
+
+    /** Fills {@code frame}, and returns how many of its bytes continue a record. A record header is never split. */
+    int copyRecords(ByteBuffer frame) {
+        int continuedBytes = 0;
+        for (List<WalRecord> group = groups.peek(); group != null; group = groups.peek()) {
+            for (; recordIndex < group.size(); recordIndex++) {
+                WalRecord record = group.get(recordIndex);
+                if (copiedBytes >= 0) {
+                    continuedBytes = copyData(record, frame);
+                } else if (frame.remaining() >= WalRecord.HEADER_BYTES) {
+                    beginRecord(record, frame);
+                }
+                if (copiedBytes < record.data().length) {
+                    return continuedBytes;
+                }
+                copiedBytes = -1;
+                copiedWriteId++;
+                if (record.type() == WalRecord.Type.RELEASE) {
+                    oldestSequence = record.index();
+                }
+            }
+            copiedGroups.push(groups.remove());
+            recordIndex = 0;
+        }
+        return continuedBytes;
+    }
+
+    /** Drops the copied records, whose frame is durable. */
+    void commitCopy() {
+        copiedGroups.clear();
+        copiedEntries.clear();
+        committed = new Mark(copiedWriteId, oldestSequence, recordIndex, copiedBytes);
+    }
+
+    /** Queues the copied records again, because their frame was not written. */
+    void undoCopy() {
+        while (!copiedGroups.isEmpty()) {
+            groups.push(copiedGroups.pop());
+        }
+        copiedEntries.clear();
+        copiedWriteId = committed.copiedWriteId;
+        oldestSequence = committed.oldestSequence;
+        recordIndex = committed.recordIndex;
+        copiedBytes = committed.copiedBytes;
+    }
+
+    private void beginRecord(WalRecord record, ByteBuffer frame) {
+        record.encodeHeader(frame);
+        int length = record.data().length;
+        if (record.type() == WalRecord.Type.ENTRY && length >= minReferencedBytes && length <= frame.remaining()) {
+            copiedEntries.add(new CopiedEntry(record, frame.position()));
+        }
+        copiedBytes = 0;
+        copyData(record, frame);
+    }
+
+    private int copyData(WalRecord record, ByteBuffer frame) {
+        int length = Math.min(frame.remaining(), record.data().length - copiedBytes);
+        frame.put(record.data(), copiedBytes, length);
+        copiedBytes += length;
+        return length;
+    }
+}

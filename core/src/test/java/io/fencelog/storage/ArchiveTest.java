@@ -1,0 +1,280 @@
+package io.fencelog.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencelog.protocol.AppliedEntry;
+import io.fencelog.raft.DiskTrust;
+import io.fencelog.raft.HardState;
+import io.fencelog.storage.disk.Disk;
+import io.fencelog.storage.disk.DiskFile;
+import io.fencelog.storage.disk.MemoryDisk;
+import java.io.IOException;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+import org.junit.jupiter.api.Test;
+
+/** Four shards write at the same rate, in frames that are large enough to be archived. */
+class ArchiveTest {
+    private static final int SHARD_COUNT = 4;
+    private static final int ENTRY_COUNT = 400;
+    private static final int ENTRIES_PER_FLUSH = 20;
+    private static final StorageOptions OPTIONS = new StorageOptions(
+            128 << 10, 256 << 10, 2000, 64 << 10, 4 << 10, 16 << 10, 128 << 10, 400 << 10, nanos -> {});
+
+    private final StorageFixture node = createNode();
+
+    ArchiveTest() throws IOException {}
+
+    @Test
+    void segmentsReferToArchivedDataAcrossRestart() throws IOException {
+        assertThat(countBytes(node, "segment")).isLessThan(countBytes(node, "archive") * 3 / 4);
+        node.stop();
+        startShards(node);
+        node.runMillis(5000);
+        node.assertHistory(1, ENTRY_COUNT);
+    }
+
+    @Test
+    void returnsToRecycledFilesUnderLightLoad() {
+        releaseArchives(node);
+        Set<String> writtenFiles = recordFiles(node, MemoryDisk.Operation.WRITE);
+        releaseArchives(node);
+        assertThat(writtenFiles).isNotEmpty().noneMatch(name -> name.startsWith("archive"));
+    }
+
+    @Test
+    void startUpOpensOneReleasedArchive() throws IOException {
+        trimShards(node, 0, 0, ENTRY_COUNT);
+        releaseArchives(node);
+        node.disk.killProcess();
+        Set<String> readFiles = recordFiles(node, MemoryDisk.Operation.READ);
+        startShards(node);
+        assertThat(node.listFiles("archive")).hasSizeGreaterThan(5);
+        assertThat(readFiles).filteredOn(name -> name.startsWith("archive")).hasSize(1);
+    }
+
+    @Test
+    void keepsArchivesUntilEveryShardIsRecovered() throws IOException {
+        node.stop();
+        node.open();
+        node.runMillis(5000);
+        node.recoverShard(0);
+        node.assertHistory(1, ENTRY_COUNT);
+    }
+
+    @Test
+    void trimOfAllShardsDeletesAllArchives() {
+        trimShards(node, 0, ENTRY_COUNT, ENTRY_COUNT);
+        releaseArchives(node);
+        assertThat(node.listFiles("archive")).isEmpty();
+    }
+
+    @Test
+    void trimOfOneShardRewritesNothing() {
+        List<String> segments = node.listFiles("segment_0");
+        trimShards(node, SHARD_COUNT - 1, ENTRY_COUNT, ENTRY_COUNT);
+        releaseArchives(node);
+        assertThat(node.listFiles("segment_0")).containsAll(segments);
+    }
+
+    @Test
+    void reusesTrimmedArchivesUnderHeavyLoad() throws IOException {
+        Set<String> renamedFiles = recordFiles(node, MemoryDisk.Operation.RENAME);
+        for (int index = ENTRY_COUNT; index < 4 * ENTRY_COUNT; index += 100) {
+            trimShards(node, 0, index - 100, index);
+            applyEntries(node, index + 1, index + 100);
+        }
+        assertThat(renamedFiles).filteredOn(name -> name.startsWith("archive")).hasSizeGreaterThan(5);
+        node.stop();
+        assertThat(startShards(node).hardState().trust()).isEqualTo(DiskTrust.INTACT);
+        node.assertHistory(4 * ENTRY_COUNT - 199, 4 * ENTRY_COUNT);
+    }
+
+    @Test
+    void rewriteFreesArchivesThroughCrashAtAnyPoint() throws IOException {
+        releaseArchives(node);
+        boolean hasCrashed = true;
+        for (int crashPoint = 0; hasCrashed; crashPoint += 1 + crashPoint / 50) {
+            StorageFixture fixture = copyNode(crashPoint);
+            startShards(fixture);
+            hasCrashed = fixture.crashesAt(crashPoint, () -> deleteOtherShards(fixture));
+            fixture.disk.crash(fixture.random);
+            assertThat(DirectoryInspector.inspectDirectory(fixture.disk).damage())
+                    .isEmpty();
+            startShards(fixture);
+            deleteOtherShards(fixture);
+            fixture.assertHistory(1, ENTRY_COUNT);
+        }
+    }
+
+    @Test
+    void trimFreesSharedArchivesOnFullDisk() {
+        releaseArchives(node);
+        node.disk.setCapacityBytes(node.disk.getUsedBytes() + OPTIONS.reserveBytes() + OPTIONS.segmentBytes());
+        node.runUntil(node.storage::isFull);
+        trimShards(node, 1, ENTRY_COUNT, ENTRY_COUNT);
+        node.runUntil(() -> node.listFiles("archive").isEmpty());
+        assertThat(node.storage.isFull()).isFalse();
+        node.assertHistory(1, ENTRY_COUNT);
+    }
+
+    @Property(tries = 40, seed = "1", shrinking = ShrinkingMode.OFF)
+    void logContinuesWhenSpaceRunsOutInSparseArchive(@ForAll long seed) throws IOException {
+        StorageFixture fixture = copyNode(seed);
+        startShards(fixture);
+        int lastIndex = ENTRY_COUNT + fixture.random.nextInt(100, 200);
+        applyEntries(fixture, ENTRY_COUNT + 1, lastIndex);
+        fixture.disk.setCapacityBytes(fixture.disk.getUsedBytes() + fixture.random.nextInt(3 * Disk.PAGE_BYTES));
+        byte[] value = TestEntries.createBytes(seed, 3 * Disk.PAGE_BYTES);
+        fixture.waitUntilDurable(fixture.storage.putNodeValue(2, value));
+        fixture.stop();
+        StorageFixture.Recovered recovered = fixture.start();
+        assertThat(recovered.hardState().trust()).isEqualTo(DiskTrust.INTACT);
+        assertThat(recovered.getLastIndex()).isEqualTo(lastIndex);
+        assertThat(fixture.storage.getNodeValue(2)).isEqualTo(value);
+        releaseArchives(fixture);
+    }
+
+    @Test
+    void missingArchiveBecomesGapThatPeerFills() throws IOException {
+        releaseArchives(node);
+        String name = node.listFiles("archive").get(5);
+        node.disk.delete(name);
+        assertThat(DirectoryInspector.inspectDirectory(node.disk).damage()).anyMatch(text -> text.contains(name));
+        node.runUntil(() -> !node.getStore().getGaps().isEmpty());
+        node.fillGapsFrom(createNode());
+        node.assertHistory(1, ENTRY_COUNT);
+    }
+
+    @Property(tries = 100, seed = "1", shrinking = ShrinkingMode.OFF)
+    void damagedArchiveIsNeitherServedNorCopied(@ForAll long seed, @ForAll boolean isRewritten) throws IOException {
+        StorageFixture fixture = copyNode(seed);
+        startShards(fixture);
+        fixture.saveSnapshot(ENTRY_COUNT);
+        List<String> names = fixture.listFiles("archive");
+        fixture.disk.flipBit(
+                names.get(fixture.random.nextInt(names.size())), fixture.random.nextInt(8 * OPTIONS.walFileBytes()));
+        if (isRewritten) {
+            deleteOtherShards(fixture);
+        }
+        fixture.readFrom(fixture.getStore(), 0);
+        fixture.fillGapsFrom(node);
+        fixture.assertHistory(1, ENTRY_COUNT);
+    }
+
+    @Test
+    void lossOfArchiveThatRecoveryNeedsLowersTrust() throws IOException {
+        int lostCount = 0;
+        for (String name : node.listFiles("archive")) {
+            StorageFixture fixture = copyNode(0);
+            try (DiskFile file = fixture.disk.open(name, Disk.Mode.WRITE)) {
+                file.truncate(lostCount % 2 * file.getSize() / 2);
+            }
+            StorageFixture.Recovered recovered = fixture.start();
+            if (recovered.hardState().trust() == DiskTrust.LOST) {
+                lostCount++;
+            } else {
+                assertThat(recovered.getLastIndex()).isEqualTo(ENTRY_COUNT);
+            }
+        }
+        assertThat(lostCount).isGreaterThan(5);
+    }
+
+    private static StorageFixture createNode() throws IOException {
+        StorageFixture fixture = createFixture(new MemoryDisk(), 1);
+        fixture.open();
+        for (int shard = 0; shard < SHARD_COUNT; shard++) {
+            fixture.storage
+                    .createShard(shard)
+                    .saveHardState(new HardState(1, StorageFixture.NODE_ID, DiskTrust.INTACT));
+        }
+        fixture.runMillis(1000);
+        applyEntries(fixture, 1, ENTRY_COUNT);
+        return fixture;
+    }
+
+    private StorageFixture copyNode(long seed) {
+        return createFixture(node.disk.copy(true), seed);
+    }
+
+    private static StorageFixture createFixture(MemoryDisk disk, long seed) {
+        StorageFixture fixture = new StorageFixture(disk, seed);
+        fixture.options = OPTIONS;
+        fixture.payloadBytes = OptionalInt.of(400);
+        return fixture;
+    }
+
+    /** Recovers every shard, applies its tail, and returns what shard 0 recovered. */
+    private static StorageFixture.Recovered startShards(StorageFixture fixture) throws IOException {
+        StorageFixture.Recovered recovered = fixture.start();
+        for (int shard : fixture.storage.getShards().tailMap(1).keySet()) {
+            applyTail(fixture, shard, fixture.recoverShard(shard));
+        }
+        applyTail(fixture, 0, recovered);
+        return recovered;
+    }
+
+    private static void applyTail(StorageFixture fixture, int shard, StorageFixture.Recovered recovered) {
+        for (long index = recovered.appliedIndex() + 1; index <= recovered.getLastIndex(); index++) {
+            fixture.storage.getShards().get(shard).appendApplied(fixture.createApplied(index, 1));
+        }
+    }
+
+    private static void applyEntries(StorageFixture fixture, int fromIndex, int toIndex) {
+        for (int index = fromIndex; index <= toIndex; index++) {
+            AppliedEntry applied = fixture.createApplied(index, 1);
+            long writeId = 0;
+            for (ShardStore store : fixture.storage.getShards().values()) {
+                writeId = store.appendEntry(applied.entry());
+                store.appendApplied(applied);
+            }
+            if (index % ENTRIES_PER_FLUSH == 0 || index == toIndex) {
+                fixture.waitUntilDurable(writeId);
+                fixture.runMillis(25);
+            }
+        }
+    }
+
+    private static void trimShards(StorageFixture fixture, int firstShard, int lastTrimmedIndex, int snapshotIndex) {
+        for (ShardStore store : fixture.storage.getShards().tailMap(firstShard).values()) {
+            store.setTrimOffset(TestEntries.getEndOffset(lastTrimmedIndex));
+            fixture.awaitCallback(callback -> StorageFixture.startSnapshot(store, snapshotIndex, 1, callback));
+        }
+    }
+
+    /** Writes small frames until the log has passed through all of its files twice, and waits for the deletions. */
+    private static void releaseArchives(StorageFixture fixture) {
+        for (int count = 0; count < 400; count++) {
+            fixture.waitUntilDurable(fixture.storage.putNodeValue(1, new byte[1]));
+        }
+        fixture.runMillis(3000);
+    }
+
+    /** Leaves only shard 0, and waits until its segments are rewritten. */
+    private static void deleteOtherShards(StorageFixture fixture) {
+        IntStream.range(1, SHARD_COUNT).forEach(fixture.storage::deleteShard);
+        fixture.runUntil(() -> fixture.listFiles("archive").isEmpty());
+    }
+
+    private static Set<String> recordFiles(StorageFixture fixture, MemoryDisk.Operation recorded) {
+        Set<String> names = new TreeSet<>();
+        fixture.disk.setHook((operation, name) -> {
+            if (operation == recorded) {
+                names.add(name);
+            }
+        });
+        return names;
+    }
+
+    private static long countBytes(StorageFixture fixture, String prefix) {
+        return fixture.listFiles(prefix).stream()
+                .mapToLong(fixture.disk::getFileBytes)
+                .sum();
+    }
+}
