@@ -1,5 +1,6 @@
 package io.fencelog.node;
 
+import io.fencelog.protocol.Membership;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.ShardLeader;
@@ -36,9 +37,13 @@ final class HeartbeatSender {
 
     void send(boolean canLead, Set<Integer> additionalPeerIds) {
         List<ShardLeader> leaders = new ArrayList<>();
+        boolean withdrawn = false;
         for (Replica replica : node.replicas.getAll()) {
-            if (replica.isLeading()) {
+            if (replica.isLeading() && isMajorityAlive(replica.getMembership())) {
                 leaders.add(new ShardLeader(replica.getShard(), replica.getTerm(), node.nodeId));
+            } else {
+                // A leader that sends but does not receive would otherwise keep its followers until the quorum timeout.
+                withdrawn |= replica.isLeading();
             }
         }
         Set<Integer> receiverIds = new TreeSet<>(peerIds);
@@ -55,9 +60,17 @@ final class HeartbeatSender {
                                     node.getMetadata().version(),
                                     Message.FORMAT_VERSION,
                                     machineVersion,
-                                    canLead,
+                                    canLead && !withdrawn,
                                     node.stateLimit.getOwnRefusalMask(),
                                     leaders));
         }
+    }
+
+    private boolean isMajorityAlive(Membership membership) {
+        int aliveCount = 0;
+        for (int voterId : membership.voters()) {
+            aliveCount += voterId == node.nodeId || node.peers.isAlive(voterId) ? 1 : 0;
+        }
+        return aliveCount >= membership.getMajority();
     }
 }

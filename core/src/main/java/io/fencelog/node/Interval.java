@@ -9,6 +9,10 @@ final class Interval {
         this.periodMillis = periodMillis;
     }
 
+    long getRemainingMillis(long nowMillis) {
+        return dueMillis - nowMillis;
+    }
+
     /** Returns whether the period has passed, and if so starts the next one. */
     boolean tryRestart(long nowMillis) {
         if (nowMillis < dueMillis) {

@@ -169,7 +169,12 @@ public final class Node {
         clients.remove(connection);
     }
 
-    /** Runs timeouts and periodic work. Called every {@link #TICK_MILLIS}. */
+    /** Returns the time from the last tick until heartbeats are due. */
+    public long getHeartbeatDelayMillis() {
+        return heartbeatInterval.getRemainingMillis(state.getNowMillis());
+    }
+
+    /** Runs timeouts and periodic work. Called every {@link #TICK_MILLIS}, and less often while the node is idle. */
     public void tick() {
         state.clock.advance();
         long nowMillis = state.getNowMillis();
@@ -256,6 +261,7 @@ public final class Node {
     }
 
     private void onHeartbeat(int senderId, PeerMessage.Heartbeat heartbeat) {
+        List<ShardLeader> formerLeaders = state.peers.getAnnouncedLeaders(senderId);
         state.peers.onHeartbeat(senderId, heartbeat);
         checkDiskPosition(heartbeat.observedDiskPosition());
         metadataSync.onPeerVersion(senderId, heartbeat.metadataVersion());
@@ -264,6 +270,18 @@ public final class Node {
             Replica replica = replicas.find(leader.shard());
             if (replica != null) {
                 replica.onLeaderHeartbeat(senderId, leader.term());
+            }
+        }
+        if (!formerLeaders.equals(heartbeat.leaders())) {
+            withdrawLeaders(formerLeaders, Set.copyOf(heartbeat.leaders()));
+        }
+    }
+
+    private void withdrawLeaders(List<ShardLeader> formerLeaders, Set<ShardLeader> currentLeaders) {
+        for (ShardLeader leader : formerLeaders) {
+            Replica replica = replicas.find(leader.shard());
+            if (replica != null && !currentLeaders.contains(leader)) {
+                replica.onLeaderWithdrawn(leader.term());
             }
         }
     }

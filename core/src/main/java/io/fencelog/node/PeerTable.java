@@ -2,10 +2,12 @@ package io.fencelog.node;
 
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.RaftMessage;
+import io.fencelog.protocol.ShardLeader;
 import io.fencelog.protocol.TrafficClass;
 import io.fencelog.raft.Peers;
 import io.fencelog.replica.PeerNetwork;
 import io.fencelog.replica.Tuning;
+import java.util.List;
 import java.util.function.LongSupplier;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +49,12 @@ final class PeerTable implements Peers {
         }
         peer.connected = true;
         peer.messageMillis = clock.getAsLong();
+    }
+
+    /** Returns the shards that the last heartbeat of {@code nodeId} listed, however old it is. */
+    List<ShardLeader> getAnnouncedLeaders(int nodeId) {
+        PeerMessage.Heartbeat heartbeat = getPeer(nodeId).heartbeat;
+        return heartbeat == null ? List.of() : heartbeat.leaders();
     }
 
     void onHeartbeat(int nodeId, PeerMessage.Heartbeat heartbeat) {

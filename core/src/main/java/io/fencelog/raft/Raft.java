@@ -39,6 +39,11 @@ public final class Raft {
 
     private int failedElectionCount;
 
+    /** Until {@code withdrawalEndMillis}, only a heartbeat restores the leader of this term. */
+    private long withdrawnTerm;
+
+    private long withdrawalEndMillis;
+
     private record DeferredMessage(int nodeId, RaftMessage message, long writeId) {}
 
     /** Creates a recovering follower. {@code log} must write to {@code store}. */
@@ -111,7 +116,22 @@ public final class Raft {
     /** Handles a node heartbeat in which {@code leaderId} lists this shard. */
     public void onLeaderHeartbeat(int leaderId, long term) {
         observeTerm(term);
+        if (term == withdrawnTerm) {
+            withdrawalEndMillis = 0;
+        }
         follow(leaderId, term);
+    }
+
+    /**
+     * Handles a heartbeat in which the leader of {@code term} no longer lists this shard: it has stepped down, or receives
+     * nothing from a majority. In the second case it still sends retries, which must not cancel the election.
+     */
+    public void onLeaderWithdrawn(long term) {
+        if (term == getTerm() && role instanceof Follower follower && follower.getLeaderId() != NodeInfo.NO_NODE) {
+            withdrawnTerm = term;
+            withdrawalEndMillis = context.getNowMillis() + context.electionTimeoutMillis();
+            follower.dropLeader("its heartbeat no longer lists this shard");
+        }
     }
 
     public void onPeerDisconnected(int nodeId) {
@@ -311,6 +331,9 @@ public final class Raft {
         if (role instanceof Leader) {
             throw new InvariantViolationError("follow: nodes %d and %d both lead shard=%d in term=%d"
                     .formatted(leaderId, context.nodeId(), shard, term));
+        }
+        if (term == withdrawnTerm && context.getNowMillis() < withdrawalEndMillis) {
+            return null;
         }
         Follower follower = role instanceof Follower current ? current : new Follower(this);
         role = follower;

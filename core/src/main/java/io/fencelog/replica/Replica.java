@@ -104,6 +104,13 @@ public final class Replica {
         }
     }
 
+    public void onLeaderWithdrawn(long term) {
+        if (haltReason == null) {
+            raft.onLeaderWithdrawn(term);
+            onRaftInput();
+        }
+    }
+
     public void onPeerDisconnected(int nodeId) {
         if (haltReason == null) {
             raft.onPeerDisconnected(nodeId);

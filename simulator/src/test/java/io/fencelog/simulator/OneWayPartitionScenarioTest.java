@@ -1,0 +1,42 @@
+package io.fencelog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencelog.protocol.RaftMessage;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A leader whose packets arrive, while those of its followers are lost. */
+class OneWayPartitionScenarioTest extends Scenario {
+    @Test
+    void leaderThatReceivesNothingIsReplacedBeforeItsQuorumTimeout() {
+        network.dropPackets(packet -> packet.receiverId() == 1 && ALL_NODE_IDS.contains(packet.senderId()));
+        engine.submitPayment(createPayment(SHARD));
+
+        events.runFor(2L * simulation.context.profile().tuning().failureTimeoutMillis());
+
+        assertThat(engine.isSettled()).isTrue();
+    }
+
+    @Test
+    void retriesOfAWithdrawnLeaderDoNotCancelASlowElection() {
+        network.delayPackets(packet -> packet.message() instanceof RaftMessage.VoteRequest ? 100 : 0);
+        network.dropPackets(packet -> packet.receiverId() == 1 && ALL_NODE_IDS.contains(packet.senderId()));
+        engine.submitPayment(createPayment(SHARD));
+
+        events.runFor(simulation.context.profile().tuning().quorumTimeoutMillis());
+
+        assertThat(getReplica(2).getTerm()).isGreaterThan(getReplica(1).getTerm());
+    }
+
+    @Test
+    void leaderThatReceivesFromAMajorityKeepsItsTerm() {
+        long startTerm = getReplica(1).getTerm();
+        network.dropPackets(packet -> packet.receiverId() == 1 && List.of(2, 3).contains(packet.senderId()));
+
+        events.runFor(3000);
+        commitPayments(1);
+
+        assertThat(ALL_NODE_IDS).allMatch(nodeId -> getReplica(nodeId).getTerm() == startTerm);
+    }
+}
