@@ -41,12 +41,6 @@ import org.jspecify.annotations.Nullable;
 final class NodeRuntime implements NodeService {
     private static final int STATUS_INTERVAL_MILLIS = 50;
 
-    /** Ticks are most of an idle node's wake-ups, so a longer heartbeat interval lengthens them too. */
-    private static final int TICKS_PER_HEARTBEAT = 5;
-
-    /** Well below the largest step of the node's clock, which would otherwise run slow. */
-    private static final int MAX_TICK_MILLIS = 20;
-
     private static final long MIN_PEER_BUFFER_BYTES = 8 << 20;
     private static final long MAX_PEER_BUFFER_BYTES = 64 << 20;
 
@@ -60,7 +54,6 @@ final class NodeRuntime implements NodeService {
     private final NodeConfig nodeConfig;
     private final @Nullable TlsContexts tls;
     private final Tuning tuning;
-    private final int tickMillis;
     private final NodeLoop loop;
     private final NodeDriver driver;
     private final Sockets sockets;
@@ -81,9 +74,8 @@ final class NodeRuntime implements NodeService {
         this.tls = tls;
         this.loop = loop;
         tuning = config.createTuning(options.heapBytes());
-        tickMillis =
-                Math.max(Node.TICK_MILLIS, Math.min(MAX_TICK_MILLIS, tuning.heartbeatMillis() / TICKS_PER_HEARTBEAT));
-        driver = new NodeDriver(loop);
+        status = new StatusPublisher(nodeConfig.id(), config.createSeedMetadata(), TimeSource.SYSTEM);
+        driver = new NodeDriver(loop, tuning, status);
         sockets = new Sockets(loop, config.clusterId(), nodeConfig.id(), tls);
         long peerBufferBytes =
                 Math.max(MIN_PEER_BUFFER_BYTES, Math.min(MAX_PEER_BUFFER_BYTES, options.heapBytes() / 32));
@@ -95,7 +87,6 @@ final class NodeRuntime implements NodeService {
         CallAdmission admission = new CallAdmission(config, TimeSource.SYSTEM);
         clients = new ClientTransport(sockets, driver, admission, config, options.replyFilter());
         inProcessCalls = new InProcessCalls(loop, driver, admission, config);
-        status = new StatusPublisher(nodeConfig.id(), config.createSeedMetadata(), tickMillis, TimeSource.SYSTEM);
     }
 
     /** Binds both ports. Connections wait in the kernel's backlog until {@link #startNode} is done. */
@@ -166,9 +157,8 @@ final class NodeRuntime implements NodeService {
         ClusterMetadata seedMetadata = config.createSeedMetadata();
         peers.updateAddresses(seedMetadata.nodes());
         Node node = new Node(nodeConfig.id(), seedMetadata, tuning, environment, recoveryExecutor);
-        driver.start(node, tickMillis, status::recordTick);
+        driver.start(node);
         phase = Phase.RUNNING;
-        status.recordTick();
         publishStatus();
         loop.scheduleGuarded(this::publishStatus, STATUS_INTERVAL_MILLIS);
         sockets.startAccepting();

@@ -9,30 +9,29 @@ import java.util.List;
 
 /**
  * Hands the node's status to other threads. The event loop writes; any thread reads. A reader derives the current stall
- * from the time of the last tick, so a stuck loop cannot hide behind its last good status.
+ * from the time at which the next tick is due, so a stuck loop cannot hide behind its last good status.
  */
 final class StatusPublisher {
     /** How long a stall that has ended stays in the status, at least. */
     private static final long LAG_WINDOW_MILLIS = 2500;
 
     private final TimeSource time;
-    private final int tickMillis;
+
     private volatile ServerStatus published;
-    private volatile long lastTickMillis;
+    private volatile long tickDueMillis;
     private long windowStartMillis;
     private long windowLagMillis;
     private long previousWindowLagMillis;
 
-    StatusPublisher(int nodeId, ClusterMetadata seedMetadata, int tickMillis, TimeSource time) {
+    StatusPublisher(int nodeId, ClusterMetadata seedMetadata, TimeSource time) {
         this.time = time;
-        this.tickMillis = tickMillis;
         NodeStatus recovering = new NodeStatus(
                 nodeId, seedMetadata, 0, 0, 0, List.of(), List.of("recovering the data directory"), List.of());
         published = new ServerStatus(recovering, Phase.STARTING, 0, 0);
     }
 
-    /** Called every {@code tickMillis}, and once before the first {@link #publishStatus}. */
-    void recordTick() {
+    /** Called after each tick, and once before the first {@link #publishStatus}. */
+    void recordTick(int nextDelayMillis) {
         long nowMillis = time.getMonotonicMillis();
         if (nowMillis - windowStartMillis >= LAG_WINDOW_MILLIS) {
             windowStartMillis = nowMillis;
@@ -40,7 +39,7 @@ final class StatusPublisher {
             windowLagMillis = 0;
         }
         windowLagMillis = Math.max(windowLagMillis, getStallMillis(published));
-        lastTickMillis = nowMillis;
+        tickDueMillis = nowMillis + nextDelayMillis;
     }
 
     void publishStatus(NodeStatus node, Phase phase, int clientConnections) {
@@ -55,6 +54,6 @@ final class StatusPublisher {
     }
 
     private long getStallMillis(ServerStatus status) {
-        return status.phase() == Phase.STARTING ? 0 : time.getMonotonicMillis() - lastTickMillis - tickMillis;
+        return status.phase() == Phase.STARTING ? 0 : time.getMonotonicMillis() - tickDueMillis;
     }
 }

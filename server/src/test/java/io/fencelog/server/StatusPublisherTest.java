@@ -22,7 +22,7 @@ class StatusPublisherTest {
         NodeConfig node = NodeConfig.of(1, new Endpoints("localhost", 1, 2, 3), Path.of("unused"));
         ClusterMetadata metadata =
                 ClusterConfig.of("test", 1, 1, "log", List.of(node)).createSeedMetadata();
-        StatusPublisher publisher = new StatusPublisher(1, metadata, 5, new ManualClock());
+        StatusPublisher publisher = new StatusPublisher(1, metadata, new ManualClock());
         NodeStatus status = publisher.getStatus().node();
         assertThat(publisher.getStatus()).isEqualTo(new ServerStatus(status, ServerStatus.Phase.STARTING, 0, 0));
 
@@ -37,7 +37,7 @@ class StatusPublisherTest {
 
     private void runTicks(StatusPublisher publisher, NodeStatus status, int tickCount) {
         for (int tick = 0; tick < tickCount; tick++) {
-            publisher.recordTick();
+            publisher.recordTick(5);
             publisher.publishStatus(status, ServerStatus.Phase.RUNNING, 0);
             nowMillis += 5;
         }
