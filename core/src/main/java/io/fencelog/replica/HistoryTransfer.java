@@ -18,6 +18,9 @@ final class HistoryTransfer {
     /** Bounds the time for which one fetch occupies the donor's event loop. */
     private static final int MAX_CHUNKS_PER_FETCH = 8;
 
+    /** Peers repeat their fetches, which would queue without limit behind a hung disk. */
+    private static final int MAX_PENDING_EXPORTS = 8;
+
     private final Replica replica;
     private final ReplicaContext context;
     private final ShardStore store;
@@ -30,6 +33,7 @@ final class HistoryTransfer {
     private long nextIndex;
 
     private int pendingImportCount;
+    private int pendingExportCount;
     private List<ShardStore.HistoryGap> gapsBeforeImport = List.of();
 
     HistoryTransfer(Replica replica, ReplicaContext context, ShardStore store) {
@@ -71,13 +75,20 @@ final class HistoryTransfer {
     }
 
     void onFetch(int receiverId, CatchUpMessage.HistoryFetch fetch) {
+        if (pendingExportCount == MAX_PENDING_EXPORTS) {
+            return;
+        }
+        pendingExportCount++;
         store.exportHistory(
                 fetch.fromIndex(),
                 fetch.toIndex(),
                 fetch.fromOffset(),
                 context.tuning().chunkBytes(),
                 clampChunkCount(fetch.chunkCount()),
-                exported -> sendChunks(receiverId, fetch, exported));
+                exported -> {
+                    pendingExportCount--;
+                    sendChunks(receiverId, fetch, exported);
+                });
     }
 
     void onChunk(CatchUpMessage.HistoryChunk chunk) {

@@ -54,6 +54,9 @@ public final class Replica {
     private int reportedLeaderId = NodeInfo.NO_NODE;
     private long reportedTerm;
     private long storedTrimOffset;
+    /** Raises the limit of the next flush, so that a follower cannot receive entries faster than it applies them. */
+    private int receivedEntryCount;
+
     private boolean flushRequested;
 
     /** Creates a replica. If {@code stored}, blocks while it loads the snapshot and replays the log. */
@@ -76,10 +79,12 @@ public final class Replica {
     }
 
     public void onMessage(int senderId, RaftMessage message) {
-        boolean dropped = message instanceof RaftMessage.AppendEntries append
-                && !append.entries().isEmpty()
-                && context.admission().isStorageSaturated();
+        int entryCount = message instanceof RaftMessage.AppendEntries append
+                ? append.entries().size()
+                : 0;
+        boolean dropped = entryCount > 0 && context.admission().isStorageSaturated();
         if (haltReason == null && !dropped) {
+            receivedEntryCount += entryCount;
             raft.onMessage(senderId, message);
             onRaftInput();
         }
@@ -331,7 +336,8 @@ public final class Replica {
 
     /** Returns whether this replica started to serve. */
     private boolean applyCommitted() {
-        long endIndex = Math.min(log.getCommitIndex(), getAppliedIndex() + MAX_ENTRIES_PER_FLUSH);
+        long endIndex = Math.min(log.getCommitIndex(), getAppliedIndex() + MAX_ENTRIES_PER_FLUSH + receivedEntryCount);
+        receivedEntryCount = 0;
         while (getAppliedIndex() < endIndex) {
             AppliedEntry entry = applier.applyNext(service == null ? null : replies);
             if (entry == null) {

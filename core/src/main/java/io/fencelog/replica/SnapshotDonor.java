@@ -14,10 +14,15 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotDonor {
     private static final long LEASE_MILLIS = 3000;
 
+    /** Receivers repeat their fetches, which would queue without limit behind a hung disk. */
+    private static final int MAX_PENDING_READS = 16;
+
     private final Replica replica;
     private final ReplicaContext context;
     private final ShardStore store;
     private final SortedMap<Integer, Lease> leasesByReceiver = new TreeMap<>();
+
+    private int pendingReadCount;
 
     /** One transfer. */
     private static final class Lease {
@@ -62,7 +67,12 @@ final class SnapshotDonor {
             return;
         }
         lease.expiryMillis = context.getNowMillis() + LEASE_MILLIS;
+        if (pendingReadCount == MAX_PENDING_READS) {
+            return;
+        }
+        pendingReadCount++;
         pin.read(fetch.position(), context.tuning().chunkBytes(), bytes -> {
+            pendingReadCount--;
             sendChunk(receiverId, fetch, pin.getInfo(), bytes);
             if (bytes.length == 0) {
                 lease.closePin();

@@ -29,6 +29,9 @@ public record Tuning(
         int chunkBytes,
         long logCacheBytes,
         long maxStateBytes) {
+    /** A waiting call takes several hundred bytes besides its payload, and Resolves may reach twice the limit. */
+    private static final int HEAP_BYTES_PER_WAITING_CALL = 4096;
+
     /** Returns the storage backlog above which writes arrive faster than the disk takes them. */
     public long getBusyBacklogBytes() {
         return maxUncommittedBytes / 4;
@@ -48,7 +51,7 @@ public record Tuning(
                 5000,
                 0,
                 Math.max(16 << 20, heapBytes / 32),
-                200_000,
+                (int) Math.min(200_000, heapBytes / HEAP_BYTES_PER_WAITING_CALL),
                 8 << 20,
                 256 << 10,
                 Math.min(heapBytes / 8, 256 << 20),

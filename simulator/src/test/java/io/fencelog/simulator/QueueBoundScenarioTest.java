@@ -1,0 +1,63 @@
+package io.fencelog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencelog.protocol.CatchUpMessage;
+import io.fencelog.protocol.LogEntry;
+import io.fencelog.protocol.RaftMessage;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Input that arrives faster than a replica can process it. */
+class QueueBoundScenarioTest extends Scenario {
+    @Test
+    void repeatedFetchesQueueALimitedNumberOfReads() {
+        commitPayments(1);
+        getReplica(1).saveSnapshot();
+        events.runFor(500);
+        Set<Long> snapshotNonces = new HashSet<>();
+        Set<Long> historyNonces = new HashSet<>();
+        network.dropPackets(packet ->
+                packet.message() instanceof CatchUpMessage.SnapshotChunk chunk && snapshotNonces.add(chunk.nonce()));
+        network.dropPackets(packet ->
+                packet.message() instanceof CatchUpMessage.HistoryChunk chunk && historyNonces.add(chunk.nonce()));
+
+        for (int nonce = 1; nonce <= 100; nonce++) {
+            getReplica(1).onMessage(5, new CatchUpMessage.SnapshotFetch(SHARD, nonce, 0, 0));
+            getReplica(1).onMessage(5, new CatchUpMessage.HistoryFetch(SHARD, nonce, 1, 2, 0, 1));
+        }
+        events.runFor(1000);
+
+        assertThat(snapshotNonces).hasSizeBetween(1, 16);
+        assertThat(historyNonces).hasSizeBetween(1, 8);
+    }
+
+    @Test
+    void followerAppliesEntriesAsFastAsItReceivesThem() {
+        long previousIndex = getLog(5).getLastIndex();
+        ActiveFault loss = network.dropPackets(
+                packet -> packet.message() instanceof RaftMessage.AppendEntries && packet.receiverId() == 5);
+        ActiveFault noSnapshot =
+                network.dropPackets(packet -> packet.message() instanceof RaftMessage.SnapshotRequired);
+        List<LogEntry> entries = new ArrayList<>();
+        while (entries.size() < 600) {
+            commitPayments(1);
+            entries.add(getLog(1).getEntry(previousIndex + entries.size() + 1));
+        }
+        long lastIndex = previousIndex + entries.size();
+        long term = getReplica(1).getTerm();
+
+        getReplica(5)
+                .onMessage(
+                        1,
+                        new RaftMessage.AppendEntries(SHARD, term, previousIndex, term, lastIndex, 0, false, entries));
+        cluster.getNode(5).getProcess().getNode().flush();
+
+        assertThat(getReplica(5).getAppliedIndex()).isEqualTo(lastIndex);
+        loss.heal();
+        noSnapshot.heal();
+    }
+}
