@@ -11,13 +11,13 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.lang.System.Logger.Level;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
 /** Opens connections. Name lookups and the reading of certificates block, so they run off the I/O thread. */
 final class Dialer {
@@ -62,7 +62,8 @@ final class Dialer {
                 tls.reloadIfChanged();
             }
         } catch (IOException e) {
-            LoggerFactory.getLogger(Dialer.class).warn("keeping the previous certificates: {}", e.getMessage());
+            System.getLogger(Dialer.class.getName())
+                    .log(Level.WARNING, "keeping the previous certificates: " + e.getMessage());
         }
         return new InetSocketAddress(address.host(), address.port());
     }

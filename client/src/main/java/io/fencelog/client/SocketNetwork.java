@@ -9,6 +9,7 @@ import io.fencelog.protocol.TimeSource;
 import io.fencelog.protocol.transport.MessageChannel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.EventLoop;
+import java.lang.System.Logger.Level;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -18,7 +19,6 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.slf4j.LoggerFactory;
 
 /**
  * Joins a {@link ClientCore} to one socket per node. While no node is connected it also dials the configured servers,
@@ -60,7 +60,8 @@ final class SocketNetwork implements ClientNetwork {
             connections.put(node.id(), new Connection(new ServerAddress(node.host(), node.clientPort()), node.id()));
         } catch (ChannelException e) {
             // The process is out of file descriptors. The core tries again after its connect timeout.
-            LoggerFactory.getLogger(SocketNetwork.class).warn("cannot open a socket for node={}", node.id(), e);
+            System.getLogger(SocketNetwork.class.getName())
+                    .log(Level.WARNING, "cannot open a socket for node=" + node.id(), e);
         }
     }
 
@@ -190,7 +191,8 @@ final class SocketNetwork implements ClientNetwork {
 
         @Override
         public void onInternalError(Throwable cause) {
-            LoggerFactory.getLogger(SocketNetwork.class).error("closing the connection to {}", address, cause);
+            System.getLogger(SocketNetwork.class.getName())
+                    .log(Level.ERROR, "closing the connection to " + address, cause);
         }
 
         void detach() {

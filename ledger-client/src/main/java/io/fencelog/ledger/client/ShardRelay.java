@@ -5,6 +5,7 @@ import io.fencelog.api.internal.Futures;
 import io.fencelog.client.FencelogClient;
 import io.fencelog.ledger.LedgerOperation.Credit;
 import io.fencelog.protocol.TimeSource;
+import java.lang.System.Logger.Level;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,15 +17,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Relays the transfers of one source shard, a page per step; steps run one after another. A target shard that does not
  * accept a credit is repaired in the background, so that it does not hold back the credits for other shards.
  */
 final class ShardRelay {
-    private static final Logger LOG = LoggerFactory.getLogger(Relay.class);
     private static final int RETRY_DELAY_MILLIS = 1000;
     private static final int CHECKPOINT_INTERVAL_MILLIS = 1000;
     private static final Executor RETRY_EXECUTOR =
@@ -162,7 +160,8 @@ final class ShardRelay {
         }
         Throwable cause = Futures.unwrapFailure(failure);
         if (Futures.isRetriable(cause)) {
-            LOG.warn("relaying from shard={} is delayed: {}", shard, cause.getMessage());
+            System.getLogger(ShardRelay.class.getName())
+                    .log(Level.WARNING, "relaying from shard=" + shard + " is delayed: " + cause.getMessage());
         } else {
             completion.completeExceptionally(cause);
         }
