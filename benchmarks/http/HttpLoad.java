@@ -5,7 +5,7 @@ import io.fencelog.api.ErrorCode;
 import io.fencelog.ledger.Accounts;
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.protocol.NodeInfo;
-import io.fencelog.server.http.StatusReport;
+import io.fencelog.server.status.StatusReport;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;

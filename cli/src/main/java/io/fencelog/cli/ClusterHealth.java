@@ -5,7 +5,7 @@ import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.replica.ReplicaRole;
 import io.fencelog.replica.ReplicaStatus;
-import io.fencelog.server.http.StatusReport;
+import io.fencelog.server.status.StatusReport;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -1,9 +1,9 @@
 package io.fencelog.cli;
 
 import io.fencelog.api.Limits;
+import io.fencelog.cli.admin.RollingRestart;
 import io.fencelog.client.FencelogTransport;
 import io.fencelog.client.admin.ClusterAdmin;
-import io.fencelog.harness.admin.RollingRestart;
 import io.fencelog.harness.cluster.LocalCluster;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.NodeInfo;

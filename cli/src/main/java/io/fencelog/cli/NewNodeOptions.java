@@ -1,7 +1,7 @@
 package io.fencelog.cli;
 
 import io.fencelog.api.internal.Futures;
-import io.fencelog.harness.admin.NodeChanges;
+import io.fencelog.cli.admin.NodeChanges;
 import io.fencelog.harness.cluster.LocalCluster;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.server.config.ConfigFile;

@@ -1,8 +1,8 @@
 package io.fencelog.cli;
 
+import io.fencelog.cli.admin.ClusterWatcher;
+import io.fencelog.cli.admin.NodeChanges;
 import io.fencelog.client.FencelogTransport;
-import io.fencelog.harness.admin.ClusterWatcher;
-import io.fencelog.harness.admin.NodeChanges;
 import io.fencelog.harness.cluster.LocalCluster;
 import io.fencelog.protocol.NodeInfo;
 import java.io.IOException;

@@ -1,10 +1,10 @@
 package io.fencelog.cli;
 
+import io.fencelog.cli.admin.ClusterWatcher;
+import io.fencelog.cli.admin.NodeChanges;
 import io.fencelog.client.FencelogTransport;
 import io.fencelog.client.admin.ClusterAdmin;
-import io.fencelog.harness.admin.ClusterWatcher;
-import io.fencelog.harness.admin.NodeChanges;
-import io.fencelog.harness.cluster.StatusClient;
+import io.fencelog.server.status.StatusClient;
 import java.time.Duration;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

@@ -2,9 +2,11 @@ package io.fencelog.cli;
 
 import io.fencelog.client.FencelogTransport;
 import io.fencelog.harness.cluster.LocalCluster;
-import io.fencelog.harness.cluster.StatusClient;
 import io.fencelog.protocol.NodeInfo;
-import io.fencelog.server.http.StatusReport;
+import io.fencelog.server.config.ClusterConfig;
+import io.fencelog.server.config.NodeConfig;
+import io.fencelog.server.status.StatusClient;
+import io.fencelog.server.status.StatusReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -61,7 +63,10 @@ final class StatusCommand implements Callable<Integer> {
     private Members findMembers() throws IOException {
         LocalCluster local = cluster.findLocalCluster();
         if (local != null) {
-            return new Members(local.readConfig().clusterId(), local.getNodes());
+            ClusterConfig config = local.readConfig();
+            return new Members(
+                    config.clusterId(),
+                    config.nodes().stream().map(NodeConfig::toNodeInfo).toList());
         }
         try (FencelogTransport transport = cluster.connectTransport()) {
             return new Members(

@@ -2,7 +2,7 @@ package io.fencelog.cli;
 
 import io.fencelog.api.internal.Texts;
 import io.fencelog.replica.ReplicaStatus;
-import io.fencelog.server.http.StatusReport;
+import io.fencelog.server.status.StatusReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;

@@ -2,12 +2,12 @@ package io.fencelog.harness.bench;
 
 import io.fencelog.checker.history.Event;
 import io.fencelog.checker.history.FaultEffect;
-import io.fencelog.harness.cluster.StatusClient;
 import io.fencelog.ledger.Accounts;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.replica.ReplicaMetrics;
 import io.fencelog.replica.ReplicaRole;
-import io.fencelog.server.http.StatusReport;
+import io.fencelog.server.status.StatusClient;
+import io.fencelog.server.status.StatusReport;
 import io.fencelog.testkit.Polling;
 import java.time.Duration;
 import java.util.HashMap;

@@ -1,12 +1,12 @@
 package io.fencelog.harness.chaos;
 
 import io.fencelog.harness.cluster.LocalCluster;
-import io.fencelog.harness.cluster.StatusClient;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.replica.ReplicaMetrics;
 import io.fencelog.replica.ReplicaRole;
 import io.fencelog.replica.ReplicaStatus;
-import io.fencelog.server.http.StatusReport;
+import io.fencelog.server.status.StatusClient;
+import io.fencelog.server.status.StatusReport;
 import io.fencelog.testkit.Polling;
 import java.time.Duration;
 import java.util.Comparator;

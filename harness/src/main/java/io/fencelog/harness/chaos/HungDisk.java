@@ -3,7 +3,7 @@ package io.fencelog.harness.chaos;
 import io.fencelog.api.internal.Futures;
 import io.fencelog.harness.bench.ActiveFault;
 import io.fencelog.harness.bench.Fault;
-import io.fencelog.server.http.StatusReport;
+import io.fencelog.server.status.StatusReport;
 import java.time.Duration;
 
 /** Hangs the disk of a leader for longer than the 5 s within which the checker requires writes to resume. */

@@ -10,7 +10,7 @@ import io.fencelog.ledger.client.LedgerClient;
 import io.fencelog.protocol.TrafficClass;
 import io.fencelog.replica.ReplicaRole;
 import io.fencelog.replica.ReplicaStatus;
-import io.fencelog.server.http.StatusReport;
+import io.fencelog.server.status.StatusReport;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -9,6 +9,7 @@ import io.fencelog.server.ClusterInitializer;
 import io.fencelog.server.config.ClusterConfig;
 import io.fencelog.server.config.ConfigFile;
 import io.fencelog.server.config.NodeConfig;
+import io.fencelog.server.status.StatusClient;
 import io.fencelog.testkit.Polling;
 import java.io.IOException;
 import java.io.InputStream;

@@ -11,6 +11,8 @@ import io.fencelog.protocol.admin.MetadataCalls;
 import io.fencelog.protocol.admin.MetadataChange;
 import io.fencelog.protocol.admin.MetadataResult;
 import io.fencelog.protocol.admin.ShardMembers;
+import io.fencelog.server.status.MembershipChecks;
+import io.fencelog.server.status.StatusReport;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import java.util.Map;

@@ -30,6 +30,10 @@ final class BufferBudget {
         acquire(-Math.min(byteCount, connectionBytes));
     }
 
+    boolean isEmpty() {
+        return connectionBytes == 0;
+    }
+
     boolean isConnectionLimitExceeded() {
         return connectionBytes > maxConnectionBytes;
     }

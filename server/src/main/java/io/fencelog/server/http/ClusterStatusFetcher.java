@@ -6,6 +6,7 @@ import io.fencelog.api.internal.Futures;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.transport.TlsContexts;
 import io.fencelog.server.service.NodeService;
+import io.fencelog.server.status.StatusReport;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;

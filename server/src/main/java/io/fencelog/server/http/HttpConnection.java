@@ -77,6 +77,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         }
     }
 
+    /** Returns whether every request has been answered, and every response written. */
+    boolean isIdle() {
+        return !closing && slots.isEmpty() && budget.isEmpty();
+    }
+
     @Override
     protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
         if (closing) {
@@ -128,6 +133,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         updateAutoRead(context);
+    }
+
+    /** A gateway belongs to one thread, and the connection may have moved to another. */
+    @Override
+    public void channelRegistered(ChannelHandlerContext context) {
+        gateway = null;
     }
 
     @Override

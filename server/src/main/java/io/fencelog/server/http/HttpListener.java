@@ -20,9 +20,9 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
-import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -37,14 +37,17 @@ import java.util.stream.Stream;
 
 /** The HTTP port of one node, and the threads behind it. */
 public final class HttpListener implements AutoCloseable {
-    private static final int MAX_CONNECTION_THREADS = 2;
-    private static final int IDLE_TIMEOUT_SECONDS = 300;
+    private static final int MAX_CALL_THREADS = 2;
 
     /** The codec closes a connection beyond this depth. It exceeds where reading stops by more than one read holds. */
     private static final int MAX_CODEC_PIPELINE_DEPTH = 8192;
 
-    private final EventLoopGroup connectionThreads;
+    /** Holds each connection through its TLS handshake, until {@link ThreadSelector} has seen its first bytes. */
+    private final EventLoopGroup acceptThread;
+
+    private final EventLoopGroup callThreads;
     private final EventLoopGroup statusThread;
+    private final EventLoopGroup metricsThread;
 
     /** Runs what may block: fetching the status of other nodes, and sampling free disk space. */
     private final EventLoopGroup backgroundThread;
@@ -58,11 +61,13 @@ public final class HttpListener implements AutoCloseable {
     private HttpListener(NodeService service) {
         this.service = service;
         replyQueue = new ReplyQueue(service.getConfig().getLimit(Limit.MAX_CONNECTION_BUFFER_BYTES));
-        connectionThreads = createThreads(
-                "http", Math.min(MAX_CONNECTION_THREADS, Runtime.getRuntime().availableProcessors()));
+        callThreads = createThreads(
+                "http", Math.min(MAX_CALL_THREADS, Runtime.getRuntime().availableProcessors()));
+        acceptThread = createThreads("http-accept", 1);
         statusThread = createThreads("status", 1);
+        metricsThread = createThreads("metrics", 1);
         backgroundThread = createThreads("http-background", 1);
-        retryQueue = new RetryQueue(connectionThreads.next());
+        retryQueue = new RetryQueue(callThreads.next());
     }
 
     /** Binds the node's HTTP port. It answers status and probes at once, also while the node recovers. */
@@ -81,8 +86,10 @@ public final class HttpListener implements AutoCloseable {
     @Override
     public void close() {
         backgroundThread.shutdownGracefully(0, 0, TimeUnit.SECONDS);
-        statusThread.shutdownGracefully(0, 0, TimeUnit.SECONDS);
-        connectionThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        metricsThread.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+        for (EventLoopGroup threads : List.of(acceptThread, statusThread, callThreads)) {
+            threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        }
     }
 
     /** Lists the most frequent calls first, because the router searches in this order. */
@@ -103,21 +110,21 @@ public final class HttpListener implements AutoCloseable {
                 InetAddress.getByName(node.listen().host()), node.listen().httpPort());
         MetricsExporter exporter = new MetricsExporter(service, metrics, backgroundThread);
         ClusterStatusFetcher clusterStatus = new ClusterStatusFetcher(service, backgroundThread.next());
-        StatusRoutes statusRoutes = new StatusRoutes(service, metrics, exporter, clusterStatus, statusThread);
+        StatusRoutes statusRoutes = new StatusRoutes(service, metrics, exporter, clusterStatus, metricsThread);
         // Class loading makes the first rendering take hundreds of milliseconds, so it happens before the port opens.
-        CompletableFuture<?> firstRenderings = CompletableFuture.allOf(
-                CompletableFuture.supplyAsync(statusRoutes::renderStatus, statusThread),
-                CompletableFuture.supplyAsync(exporter::scrapeMetrics, connectionThreads));
+        CompletableFuture<?> warmUps = CompletableFuture.allOf(
+                CompletableFuture.supplyAsync(statusRoutes::renderSample, statusThread),
+                CompletableFuture.runAsync(HttpListener::warmUpSockets, acceptThread));
         HttpRouter router = new HttpRouter(
                 listRoutes(statusRoutes, new AdminRoutes(clusterStatus)),
                 new OriginGuard(
                         node, service.getTls() != null, address.getAddress().isLoopbackAddress()),
                 service.getConfig().getLimit(Limit.MAX_JSON_DEPTH));
         warmUpPipeline(router, exporter);
-        firstRenderings.join();
+        warmUps.join();
 
         ChannelFuture binding = new ServerBootstrap()
-                .group(connectionThreads)
+                .group(acceptThread)
                 .channel(NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
@@ -162,7 +169,7 @@ public final class HttpListener implements AutoCloseable {
                 new HttpConnection(router, this::createGateway, exporter, new BufferBudget(bufferedBytes, config));
         channel.pipeline()
                 .addLast(
-                        new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
+                        new ThreadSelector(statusThread.next(), callThreads, connection::isIdle),
                         new HttpServerCodec(new HttpDecoderConfig(), MAX_CODEC_PIPELINE_DEPTH),
                         new BodyAggregator(config.getLimit(Limit.MAX_HTTP_BODY_BYTES), connection::onBodyReceived),
                         connection);
@@ -180,9 +187,17 @@ public final class HttpListener implements AutoCloseable {
     private void warmUpPipeline(HttpRouter router, MetricsExporter exporter) {
         EmbeddedChannel channel = new EmbeddedChannel();
         addHttpHandlers(channel, router, exporter);
+        channel.pipeline().remove(ThreadSelector.class);
         channel.writeInbound(
                 Unpooled.copiedBuffer("GET /livez HTTP/1.1\r\nContent-Length: 2\r\n\r\n{}", StandardCharsets.US_ASCII));
         channel.finishAndReleaseAll();
+    }
+
+    /** Loads the classes of an accepted socket and of its buffers. */
+    private static void warmUpSockets() {
+        Channel socket = new NioSocketChannel();
+        socket.alloc().ioBuffer().release();
+        socket.unsafe().closeForcibly();
     }
 
     private EventLoopGroup createThreads(String purpose, int threadCount) {

@@ -5,33 +5,45 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.node.NodeStatus;
 import io.fencelog.protocol.ClusterMetadata;
+import io.fencelog.replica.ReplicaRole;
 import io.fencelog.replica.ReplicaStatus;
 import io.fencelog.server.metrics.MetricsExporter;
 import io.fencelog.server.metrics.NodeHealth;
 import io.fencelog.server.metrics.NodeMetrics;
 import io.fencelog.server.service.NodeService;
 import io.fencelog.server.service.ServerStatus;
+import io.fencelog.server.status.StatusReport;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Status, probes, metrics and static files. None of them calls the node. Status and metrics are rendered on the status
- * thread, so that a scrape delays no transfer.
+ * Status, probes, metrics and static files. None of them calls the node. Metrics are rendered on their own thread,
+ * so that a scrape delays neither a transfer nor status.
  */
 final class StatusRoutes {
+    /** Above the number of calls after which the JVM generates a class for each of Jackson's accessors. */
+    private static final int WARM_UP_REPLICA_COUNT = 160;
+
     private final NodeService service;
     private final NodeMetrics metrics;
     private final MetricsExporter exporter;
     private final ClusterStatusFetcher clusterStatus;
-    private final Executor statusThread;
+    private final Executor metricsThread;
+    /** The scrape that has not started yet. Requests share it, so the metrics thread has at most one queued task. */
+    private final AtomicReference<@Nullable CompletableFuture<Response>> queuedScrape = new AtomicReference<>();
+
     private volatile boolean hasBeenReady;
 
     StatusRoutes(
@@ -39,18 +51,18 @@ final class StatusRoutes {
             NodeMetrics metrics,
             MetricsExporter exporter,
             ClusterStatusFetcher clusterStatus,
-            Executor statusThread) {
+            Executor metricsThread) {
         this.service = service;
         this.metrics = metrics;
         this.exporter = exporter;
         this.clusterStatus = clusterStatus;
-        this.statusThread = statusThread;
+        this.metricsThread = metricsThread;
     }
 
     List<Route> getRoutes() throws IOException {
         return List.of(
-                Route.of("GET /v1/status", exchange -> CompletableFuture.supplyAsync(this::renderStatus, statusThread)),
-                Route.of("GET /metrics", exchange -> CompletableFuture.supplyAsync(this::renderMetrics, statusThread)),
+                Route.of("GET /v1/status", exchange -> completedFuture(renderStatus(service.getStatus()))),
+                Route.of("GET /metrics", exchange -> scrapeMetrics()),
                 Route.of("GET /livez", exchange -> completedFuture(Response.ofJson(Map.of("live", true)))),
                 Route.of("GET /readyz", exchange -> completedFuture(checkReadiness())),
                 Route.of(
@@ -64,8 +76,40 @@ final class StatusRoutes {
                 createFileRoute("/openapi.yaml", "openapi.yaml", "application/yaml"));
     }
 
-    Response renderStatus() {
-        ServerStatus status = service.getStatus();
+    /** Renders a report with replicas, which a starting node does not have yet. */
+    Response renderSample() {
+        NodeStatus node = service.getStatus().node();
+        ReplicaStatus replica = new ReplicaStatus(
+                0,
+                ReplicaRole.RECOVERING,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                List.of(node.nodeId()),
+                List.of(),
+                Collections.unmodifiableSortedMap(new TreeMap<>(Map.of("", 0L))),
+                "");
+        NodeStatus sample = new NodeStatus(
+                node.nodeId(),
+                node.metadata(),
+                0,
+                0,
+                0,
+                List.of(),
+                List.of(),
+                Collections.nCopies(WARM_UP_REPLICA_COUNT, replica));
+        return renderStatus(new ServerStatus(sample, ServerStatus.Phase.STARTING, 0, 0));
+    }
+
+    private Response renderStatus(ServerStatus status) {
         NodeStatus node = status.node();
         ClusterMetadata metadata = node.metadata();
         List<String> problems = NodeHealth.findProblems(status);
@@ -91,7 +135,14 @@ final class StatusRoutes {
                 node.replicas().stream().filter(isMetadataShard.negate()).toList()));
     }
 
+    private CompletableFuture<Response> scrapeMetrics() {
+        CompletableFuture<Response> scrape = new CompletableFuture<>();
+        CompletableFuture<Response> queued = queuedScrape.compareAndExchange(null, scrape);
+        return queued == null ? scrape.completeAsync(this::renderMetrics, metricsThread) : queued;
+    }
+
     private Response renderMetrics() {
+        queuedScrape.set(null);
         return Response.ofContent(MetricsExporter.CONTENT_TYPE, exporter.scrapeMetrics());
     }
 

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -132,6 +133,43 @@ class HttpConnectionTest {
                 filling.readResponse();
             }
             assertThat(filling.fetchResponse("GET /livez", largeBody).status()).isEqualTo(200);
+        }
+    }
+
+    @Test
+    void answersStatusWhileEveryCallThreadIsBusy() throws Exception {
+        try (StubNodeService node = new StubNodeService(Map.of());
+                RawHttpConnection first = node.openConnection();
+                RawHttpConnection second = node.openConnection()) {
+            node.callGate = new CompletableFuture<>();
+            try {
+                for (RawHttpConnection busy : List.of(first, second)) {
+                    assertThat(busy.fetchResponse("GET /livez", "").status()).isEqualTo(200);
+                    sendAppend(busy, 1, "");
+                    node.takeCall().commitAppend();
+                }
+                try (RawHttpConnection probe = node.openConnection()) {
+                    assertThat(probe.fetchResponse("GET /v1/status", "").status())
+                            .isEqualTo(200);
+                }
+            } finally {
+                node.callGate.complete(null);
+            }
+            assertThat(second.readResponse().body()).contains("committed");
+        }
+    }
+
+    @Test
+    void answersARequestThatArrivesWithTheEndOfInput() throws Exception {
+        try (StubNodeService node = new StubNodeService(Map.of())) {
+            for (int round = 0; round < 100; round++) {
+                try (RawHttpConnection connection = node.openConnection()) {
+                    connection.sendRequest(round % 2 == 0 ? "GET /livez" : "GET /status.css", "");
+                    connection.socket.shutdownOutput();
+                    assertThat(connection.readResponse().status()).isEqualTo(200);
+                    assertThat(connection.input.read()).isEqualTo(-1);
+                }
+            }
         }
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fencelog.ledger.LedgerStatus;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.replica.ReplicaStatus;
+import io.fencelog.server.status.StatusReport;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.lang.reflect.RecordComponent;

@@ -1,12 +1,13 @@
 package io.fencelog.server.http;
 
-import static io.fencelog.server.http.StubNodeService.createReplica;
+import static io.fencelog.server.status.TestStatuses.createReplica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.replica.ReplicaMetrics;
 import io.fencelog.replica.ReplicaRole;
 import io.fencelog.replica.ReplicaStatus;
 import io.fencelog.server.service.ServerStatus;
+import io.fencelog.server.status.StatusReport;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

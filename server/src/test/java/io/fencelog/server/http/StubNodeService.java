@@ -9,7 +9,6 @@ import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.transport.TlsContexts;
-import io.fencelog.replica.ReplicaRole;
 import io.fencelog.replica.ReplicaStatus;
 import io.fencelog.server.config.ClusterConfig;
 import io.fencelog.server.config.Limit;
@@ -24,8 +23,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -34,6 +33,9 @@ import java.util.function.Consumer;
 final class StubNodeService implements NodeService, AutoCloseable {
     final NodeMetrics metrics = new NodeMetrics();
     final BlockingQueue<Call> calls = new LinkedBlockingQueue<>();
+
+    /** While it is incomplete, each call blocks the thread that makes it. */
+    volatile CompletableFuture<Void> callGate = CompletableFuture.completedFuture(null);
 
     private final ClusterConfig config;
     private final HttpListener listener;
@@ -65,27 +67,6 @@ final class StubNodeService implements NodeService, AutoCloseable {
         listener = HttpListener.start(this, metrics);
     }
 
-    static ReplicaStatus createReplica(int shard, ReplicaRole role, int leader) {
-        return new ReplicaStatus(
-                shard,
-                role,
-                3,
-                leader,
-                10,
-                9,
-                0,
-                0,
-                0,
-                50,
-                0,
-                0,
-                0,
-                List.of(1, 2, 3),
-                List.of(4),
-                new TreeMap<>(Map.of("billing", 20L)),
-                null);
-    }
-
     void publishStatus(ServerStatus.Phase phase, long loopLagMillis, List<ReplicaStatus> replicas) {
         ClusterMetadata metadata = Placement.createInitial(
                 "test", 1, 1, "ledger", List.of(getNodeConfig().toNodeInfo()));
@@ -104,6 +85,7 @@ final class StubNodeService implements NodeService, AutoCloseable {
     @Override
     public void call(int shard, Request request, Caller caller, Consumer<Reply> callback) {
         calls.add(new Call(shard, request, callback));
+        callGate.join();
     }
 
     @Override

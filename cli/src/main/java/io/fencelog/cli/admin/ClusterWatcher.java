@@ -1,11 +1,11 @@
-package io.fencelog.harness.admin;
+package io.fencelog.cli.admin;
 
-import io.fencelog.harness.cluster.StatusClient;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.replica.ReplicaStatus;
-import io.fencelog.server.http.MembershipChecks;
-import io.fencelog.server.http.StatusReport;
+import io.fencelog.server.status.MembershipChecks;
+import io.fencelog.server.status.StatusClient;
+import io.fencelog.server.status.StatusReport;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

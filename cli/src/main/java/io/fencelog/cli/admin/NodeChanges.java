@@ -1,10 +1,10 @@
-package io.fencelog.harness.admin;
+package io.fencelog.cli.admin;
 
 import io.fencelog.api.internal.Futures;
 import io.fencelog.client.admin.ClusterAdmin;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.NodeInfo;
-import io.fencelog.server.http.MembershipChecks;
+import io.fencelog.server.status.MembershipChecks;
 import java.util.List;
 
 /** Adds, drains, replaces and removes nodes, and waits until the shards have followed. */

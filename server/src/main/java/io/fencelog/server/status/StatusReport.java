@@ -1,4 +1,4 @@
-package io.fencelog.server.http;
+package io.fencelog.server.status;
 
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.replica.ReplicaMetrics;

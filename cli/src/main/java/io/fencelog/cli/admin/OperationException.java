@@ -1,4 +1,4 @@
-package io.fencelog.harness.admin;
+package io.fencelog.cli.admin;
 
 /** A procedure was refused or timed out. The cluster is in a valid state, and the message gives the reason. */
 public final class OperationException extends RuntimeException {

@@ -1,4 +1,4 @@
-package io.fencelog.harness.admin;
+package io.fencelog.cli.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -7,10 +7,10 @@ import io.fencelog.api.Committed;
 import io.fencelog.api.LogRecord;
 import io.fencelog.client.FencelogClient;
 import io.fencelog.client.admin.ClusterAdmin;
-import io.fencelog.harness.cluster.StatusClient;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.server.config.TuningKey;
+import io.fencelog.server.status.StatusClient;
 import io.fencelog.testkit.EmbeddedCluster;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,6 +1,6 @@
-package io.fencelog.server.http;
+package io.fencelog.server.status;
 
-import static io.fencelog.server.http.StubNodeService.createReplica;
+import static io.fencelog.server.status.TestStatuses.createReplica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.replica.ReplicaRole;

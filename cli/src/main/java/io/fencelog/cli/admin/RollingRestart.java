@@ -1,9 +1,9 @@
-package io.fencelog.harness.admin;
+package io.fencelog.cli.admin;
 
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.Setting;
-import io.fencelog.server.http.StatusReport;
+import io.fencelog.server.status.StatusReport;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;

@@ -1,13 +1,10 @@
-package io.fencelog.harness.cluster;
+package io.fencelog.server.status;
 
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.transport.TlsFiles;
-import io.fencelog.server.http.StatusReport;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
-import io.netty.util.NetUtil;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -24,12 +21,22 @@ import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Sends GET requests to one node's HTTP port, with no retry through another node. Thread-safe. */
 public final class StatusClient {
-    private static final Executor EXECUTOR =
-            Executors.newCachedThreadPool(new DefaultThreadFactory("status-client", true));
+    // Plain HTTP uses no Netty class: the first one starts the logging system, which takes a quarter of `fencelog
+    // status`.
+    private static final Executor EXECUTOR = Executors.newCachedThreadPool(task -> {
+        Thread thread = new Thread(task, "status-client");
+        thread.setDaemon(true);
+        return thread;
+    });
+
+    /** Jackson's classes load while the caller finds the nodes and connects to them. */
+    private final CompletableFuture<ObjectReader> reportReader =
+            CompletableFuture.supplyAsync(() -> JsonMapper.shared().readerFor(StatusReport.class), EXECUTOR);
 
     private final @Nullable SSLSocketFactory socketFactory;
     private final int timeoutMillis;
@@ -42,8 +49,7 @@ public final class StatusClient {
 
     /** Returns a node's status. The future fails with {@link UncheckedIOException} if the node does not answer. */
     public CompletableFuture<StatusReport> fetchStatus(NodeInfo node) {
-        return fetchBody(node, "/v1/status")
-                .thenApply(body -> JsonMapper.shared().readValue(body, StatusReport.class));
+        return fetchBody(node, "/v1/status").thenCombine(reportReader, (body, reader) -> reader.readValue(body));
     }
 
     /** Queries all nodes at once, and returns the status of those that answered. */
@@ -58,9 +64,8 @@ public final class StatusClient {
 
     /** Returns the body of a successful response. The future fails for an error status too. */
     public CompletableFuture<byte[]> fetchBody(NodeInfo node, String path) {
-        URI uri = URI.create((socketFactory == null ? "http://" : "https://")
-                + NetUtil.toSocketAddressString(node.host(), node.httpPort())
-                + path);
+        String host = node.host().contains(":") && !node.host().startsWith("[") ? "[" + node.host() + "]" : node.host();
+        URI uri = URI.create((socketFactory == null ? "http://" : "https://") + host + ":" + node.httpPort() + path);
         return CompletableFuture.supplyAsync(() -> readBody(uri), EXECUTOR);
     }
 

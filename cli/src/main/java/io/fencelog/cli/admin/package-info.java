@@ -3,6 +3,6 @@
  * steps that are already done, so running one again resumes it. Depends on the client and on the nodes' status.
  */
 @NullMarked
-package io.fencelog.harness.admin;
+package io.fencelog.cli.admin;
 
 import org.jspecify.annotations.NullMarked;
