@@ -65,7 +65,7 @@ public final class ClientEpoch {
     public void send(RequestId id, byte[] key, byte[] payload, AppendListener listener) {
         if (isWritable()) {
             unreportedCount++;
-            getWriter(id.shard()).send(new PendingRecord(id, key, payload, context.getNowMillis(), listener));
+            getWriter(id.shard()).send(new PendingRecord(id, key, payload, context.getNowMillis(), listener, null));
         } else {
             listener.onAbandoned();
         }

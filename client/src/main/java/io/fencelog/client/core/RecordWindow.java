@@ -2,6 +2,7 @@ package io.fencelog.client.core;
 
 import io.fencelog.api.RequestId;
 import io.fencelog.protocol.RecordBatch;
+import io.fencelog.protocol.Reply;
 import org.jspecify.annotations.Nullable;
 
 /** The unsettled sequences of one session, in a ring buffer that starts at the first of them. */
@@ -90,9 +91,22 @@ final class RecordWindow {
         SETTLED
     }
 
-    /** A record that the application sent at {@code sendMillis}. */
-    record PendingRecord(RequestId id, byte[] key, byte[] payload, long sendMillis, AppendListener listener)
+    /**
+     * A record that the application sent at {@code sendMillis}. With a {@code refusal} it is resolved instead of sent
+     * again, and the refusal replaces a never verdict.
+     */
+    record PendingRecord(
+            RequestId id,
+            byte[] key,
+            byte[] payload,
+            long sendMillis,
+            AppendListener listener,
+            Reply.@Nullable Failure refusal)
             implements Slot, RecordBatch.KeyedPayload {
+        PendingRecord withRefusal(Reply.Failure failure) {
+            return new PendingRecord(id, key, payload, sendMillis, listener, failure);
+        }
+
         int getEncodedBytes() {
             return RecordBatch.RECORD_HEADER_BYTES + key.length + payload.length;
         }

@@ -80,8 +80,19 @@ final class SessionOutcomes {
             if (verdict.status() == RecordVerdict.Status.PAYLOAD_MISMATCH) {
                 String message = "requestId=" + record.id() + " was committed with a different key or payload";
                 record.listener().onFailure(new Reply.Failure(ErrorCode.PAYLOAD_MISMATCH, message));
+            } else if (verdict.status() == RecordVerdict.Status.NEVER && record.refusal() != null) {
+                record.listener().onFailure(record.refusal());
             } else {
                 record.listener().onOutcome(Replies.toVerdict(record.id(), verdict));
+            }
+        }
+    }
+
+    /** Defers {@code refusal} until the records are never, because an earlier attempt may have committed them. */
+    void markRefused(long firstSequence, long endSequence, Reply.Failure refusal) {
+        for (long sequence = firstSequence; sequence < endSequence; sequence++) {
+            if (window.get(sequence) instanceof PendingRecord record) {
+                window.set(sequence, record.withRefusal(refusal));
             }
         }
     }

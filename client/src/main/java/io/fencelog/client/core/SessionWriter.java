@@ -103,6 +103,7 @@ final class SessionWriter extends RoutedTask {
                 }
                 fenceThrough = blocked.id().sequence() - 1;
             } else if (slot instanceof PendingRecord record
+                    && record.refusal() == null
                     && !epoch.isFenced()
                     && !(stalled && awaitTime(record.sendMillis() + options.getResolveAfterMillis(), nowMillis))) {
                 return;
@@ -147,8 +148,7 @@ final class SessionWriter extends RoutedTask {
                 sequence++;
             }
             long queuedCount = window.getEndSequence() - sequence;
-            boolean ready = window.get(sequence) instanceof PendingRecord
-                    && queuedCount * IN_FLIGHT_TO_BATCH_RATIO > inFlightRecords;
+            boolean ready = isSendable(sequence) && queuedCount * IN_FLIGHT_TO_BATCH_RATIO > inFlightRecords;
             NodeLink link = ready ? selectLink(nowMillis) : null;
             if (link == null) {
                 return;
@@ -160,11 +160,12 @@ final class SessionWriter extends RoutedTask {
     /** Sends the consecutive pending records from {@code firstSequence} on, up to the in-flight limit. */
     private void sendRun(NodeLink link, long firstSequence, long nowMillis) {
         long sequence = firstSequence;
-        while (inFlightBytes < inFlightLimitBytes && window.get(sequence) instanceof PendingRecord) {
+        while (inFlightBytes < inFlightLimitBytes && isSendable(sequence)) {
             List<PendingRecord> records = new ArrayList<>();
             int byteCount = 0;
             while (records.size() < RecordBatch.MAX_RECORDS
                     && window.get(sequence + records.size()) instanceof PendingRecord record
+                    && record.refusal() == null
                     && (records.isEmpty() || byteCount + record.getEncodedBytes() <= MAX_BATCH_BYTES)) {
                 records.add(record);
                 byteCount += record.getEncodedBytes();
@@ -174,6 +175,10 @@ final class SessionWriter extends RoutedTask {
                     new Batch(link, nowMillis, sequence, records.size(), byteCount));
             sequence += records.size();
         }
+    }
+
+    private boolean isSendable(long sequence) {
+        return window.get(sequence) instanceof PendingRecord record && record.refusal() == null;
     }
 
     /** Returns the link for the next batch, or null to wait. */
@@ -237,16 +242,18 @@ final class SessionWriter extends RoutedTask {
         inFlightLimitBytes = code == ErrorCode.OVERLOADED ? 1 : MAX_BATCH_BYTES;
         if (code == ErrorCode.STATE_FULL) {
             // The leader works, and accepts the records around the refused ones.
+            outcomes.markRefused(
+                    batch.firstSequence + failure.getLeadingCount(),
+                    batch.getEndSequence() - failure.getTrailingCount(),
+                    failure);
             schedule();
-        } else {
-            recordFailure(batch.link, code);
+            return;
         }
+        recordFailure(batch.link, code);
         if (code == ErrorCode.FENCED) {
             epoch.onFenced();
         } else if (!code.isRetriable()) {
-            int refusedCount = batch.count - failure.getLeadingCount() - failure.getTrailingCount();
-            outcomes.reportFailure(
-                    batch.firstSequence + failure.getLeadingCount(), refusedCount, failure, !batch.isResolve());
+            outcomes.reportFailure(batch.firstSequence, batch.count, failure, !batch.isResolve());
         }
     }
 

@@ -43,14 +43,14 @@ class SessionTest {
     }
 
     @Test
-    void failsOnlyTheRecordsThatAddState() {
+    void failsOnlyTheRecordsThatAddStateAndAreNever() {
         appendRecords(4);
         cluster.reply(cluster.expectCall("Append 1..4"), Reply.Failure.ofStateFull("scripted", 1, 1));
         cluster.apply(cluster.expectCall("Append 1..1"));
         cluster.replyVerdicts(
-                cluster.expectCall("Resolve 2..3"), RecordVerdict.Status.NEVER, RecordVerdict.Status.NEVER);
+                cluster.expectCall("Resolve 2..3"), RecordVerdict.Status.DUPLICATE, RecordVerdict.Status.NEVER);
         cluster.apply(cluster.expectCall("Append 4..4"));
-        assertThat(events).containsExactly("STATE_FULL 2", "STATE_FULL 3", "Committed 1", "Committed 4");
+        assertThat(events).containsExactly("Committed 1", "Committed 2", "STATE_FULL 3", "Committed 4");
     }
 
     @Test
