@@ -27,7 +27,10 @@ final class ObservedLog {
         this.violations = violations;
         requests = new RequestState[Math.toIntExact(end.toOffset() - start.fromOffset())];
         for (RequestState request : table.getRequests()) {
-            if (request.hasOperation() && request.state == Answer.State.COMMITTED) {
+            // A request that was only resolved may precede the history, but a later offset must be in the final log.
+            boolean expected =
+                    request.hasOperation() || request.offset >= Math.max(start.toOffset(), end.retainedOffset());
+            if (expected && request.state == Answer.State.COMMITTED) {
                 insertRequest(request);
             }
         }

@@ -78,6 +78,12 @@ class RequestChecksTest {
     }
 
     @Test
+    void reportsResolvedCommitThatWasNeitherSentNorLogged() throws IOException {
+        history.addEvents(new Event.Resolve(FIRST, 0, 10, createPosted(0)));
+        history.assertViolation(Promise.DURABILITY, "missing from the final log");
+    }
+
+    @Test
     void reportsOverwrittenWrite() throws IOException {
         history.addWrite(FIRST, 5, 0, 10, createPosted(0));
         history.commitTransfer(createKey("b", 1), 6, 0, 10);

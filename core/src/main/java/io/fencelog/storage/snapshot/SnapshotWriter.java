@@ -118,7 +118,7 @@ public final class SnapshotWriter {
         context.disk.syncDirectory();
         try {
             return Optional.of(SnapshotFile.load(context.disk, context.header, name, loader));
-        } catch (IOException | RuntimeException e) {
+        } catch (IOException | RuntimeException | AssertionError | LinkageError | StackOverflowError e) {
             // No write is at stake, so a state machine that cannot load the file must not halt the other shards.
             LOGGER.warn("shard={} rejects a snapshot from a peer: {}", replica.shard(), e.toString());
             return Optional.empty();
