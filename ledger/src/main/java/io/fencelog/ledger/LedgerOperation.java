@@ -18,8 +18,12 @@ public sealed interface LedgerOperation {
     /** Returns the account whose shard receives this operation. */
     long getKeyAccount();
 
+    long amount();
+
     /** Returns the payload without a memo. */
-    byte[] encode();
+    default byte[] encode() {
+        return OperationLayout.encode(this);
+    }
 
     /** Returns the payload followed by {@code memo}. */
     default byte[] encode(byte[] memo) {
@@ -55,12 +59,6 @@ public sealed interface LedgerOperation {
         public long getKeyAccount() {
             return account;
         }
-
-        @Override
-        public byte[] encode() {
-            return OperationLayout.encodeHeader(BYTES, OperationLayout.DEPOSIT, account, amount)
-                    .array();
-        }
     }
 
     /** Debits one account, and credits the other if it is on the same shard. */
@@ -77,13 +75,6 @@ public sealed interface LedgerOperation {
         @Override
         public long getKeyAccount() {
             return debitAccount;
-        }
-
-        @Override
-        public byte[] encode() {
-            return OperationLayout.encodeHeader(BYTES, OperationLayout.TRANSFER, debitAccount, amount)
-                    .putLong(creditAccount)
-                    .array();
         }
     }
 
@@ -105,14 +96,6 @@ public sealed interface LedgerOperation {
         @Override
         public long getKeyAccount() {
             return account;
-        }
-
-        @Override
-        public byte[] encode() {
-            return OperationLayout.encodeHeader(BYTES, OperationLayout.CREDIT, account, amount)
-                    .putLong(pairNumber)
-                    .putInt(sourceShard)
-                    .array();
         }
     }
 

@@ -29,8 +29,26 @@ final class OperationLayout {
         return ByteBuffer.wrap(array).order(ByteOrder.LITTLE_ENDIAN);
     }
 
-    static ByteBuffer encodeHeader(int length, byte type, long account, long amount) {
-        return wrap(new byte[length]).put(type).putLong(account).putLong(amount);
+    static byte[] encode(LedgerOperation operation) {
+        if (operation instanceof Transfer transfer) {
+            return encodeHeader(TRANSFER, transfer)
+                    .putLong(transfer.creditAccount())
+                    .array();
+        }
+        if (operation instanceof Credit credit) {
+            return encodeHeader(CREDIT, credit)
+                    .putLong(credit.pairNumber())
+                    .putInt(credit.sourceShard())
+                    .array();
+        }
+        return encodeHeader(DEPOSIT, operation).array();
+    }
+
+    private static ByteBuffer encodeHeader(byte type, LedgerOperation operation) {
+        return wrap(new byte[getLength(type)])
+                .put(type)
+                .putLong(operation.getKeyAccount())
+                .putLong(operation.amount());
     }
 
     static LedgerOperation decode(byte[] payload) {
