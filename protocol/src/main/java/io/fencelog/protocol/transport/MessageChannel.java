@@ -53,6 +53,7 @@ public final class MessageChannel {
     private final ArrayDeque<ByteBuf> inboundFrames = new ArrayDeque<>();
     private final Future<?> helloTimeout;
     private String defaultCloseReason = "connection refused or timed out";
+    private long inboundFrameBytes;
     private boolean established;
     private boolean paused;
     private @Nullable String closeReason;
@@ -116,11 +117,7 @@ public final class MessageChannel {
 
     /** Returns the bytes that were read from the socket and not delivered yet. */
     public long getInboundBytes() {
-        long byteCount = decoder.getBufferedBytes();
-        for (ByteBuf frame : inboundFrames) {
-            byteCount += frame.capacity();
-        }
-        return byteCount;
+        return decoder.getBufferedBytes() + inboundFrameBytes;
     }
 
     /** Stops delivering messages and reading from the socket. */
@@ -166,6 +163,7 @@ public final class MessageChannel {
                 return;
             }
             if (!frame.isReadable()) {
+                inboundFrameBytes -= frame.capacity();
                 inboundFrames.remove().release();
             }
             deliverMessage(message);
@@ -263,8 +261,10 @@ public final class MessageChannel {
         }
 
         @Override
-        public void channelRead(ChannelHandlerContext context, Object frame) {
-            inboundFrames.add((ByteBuf) frame);
+        public void channelRead(ChannelHandlerContext context, Object input) {
+            ByteBuf frame = (ByteBuf) input;
+            inboundFrames.add(frame);
+            inboundFrameBytes += frame.capacity();
             deliverMessages();
         }
 
@@ -306,6 +306,7 @@ public final class MessageChannel {
             helloTimeout.cancel(false);
             inboundFrames.forEach(ByteBuf::release);
             inboundFrames.clear();
+            inboundFrameBytes = 0;
             listener.onClosed(Texts.replaceControlCharacters(Objects.requireNonNull(closeReason)));
         }
     }

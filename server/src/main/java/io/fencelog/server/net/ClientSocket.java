@@ -3,6 +3,7 @@ package io.fencelog.server.net;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.node.ClientConnection;
 import io.fencelog.protocol.ClientMessage;
+import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.Message.Call;
 import io.fencelog.protocol.Message.CallReply;
@@ -27,6 +28,12 @@ import org.slf4j.LoggerFactory;
 final class ClientSocket extends Connection implements ClientConnection {
     private static final Logger LOG = LoggerFactory.getLogger(ClientSocket.class);
 
+    /**
+     * The calls other than appends that are taken from one connection per loop iteration. One socket read can hold
+     * thousands, and serving them all would delay every hop of every commit. See journal/other-paths.md.
+     */
+    static final int MAX_LOOKUPS_PER_ITERATION = 128;
+
     private final ClientTransport transport;
     private final NodeInput input;
     private final CallAdmission admission;
@@ -40,6 +47,7 @@ final class ClientSocket extends Connection implements ClientConnection {
     private @Nullable Caller caller;
     private int callCount;
     private int readCount;
+    private int iterationLookupCount;
     private long accountedBufferBytes;
     private boolean paused;
 
@@ -109,6 +117,7 @@ final class ClientSocket extends Connection implements ClientConnection {
     @Override
     void flush() {
         super.flush();
+        iterationLookupCount = 0;
         if (paused && !isSaturated()) {
             paused = false;
             // A separate task, because resuming delivers calls and the node has already been flushed.
@@ -152,6 +161,10 @@ final class ClientSocket extends Connection implements ClientConnection {
 
     private void receiveCall(Call call) {
         callCount++;
+        if (!(call.request() instanceof Command.Append)) {
+            iterationLookupCount++;
+            scheduleFlush();
+        }
         ClientConnection replyConnection = this;
         if (call.request() instanceof Request.Read) {
             if (readCount >= maxReads) {
@@ -185,7 +198,7 @@ final class ClientSocket extends Connection implements ClientConnection {
     }
 
     private boolean isSaturated() {
-        return callCount >= maxCalls || isBufferFull();
+        return callCount >= maxCalls || iterationLookupCount >= MAX_LOOKUPS_PER_ITERATION || isBufferFull();
     }
 
     private boolean isBufferFull() {

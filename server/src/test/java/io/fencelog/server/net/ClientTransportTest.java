@@ -19,6 +19,7 @@ import io.fencelog.server.config.Limit;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.EOFException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -82,6 +83,21 @@ class ClientTransportTest {
             client.send(repeatCall(60_000));
             client.assertResponsive();
             assertThat(node.calls).hasSize(60_000);
+        }
+    }
+
+    @Test
+    void spreadsABurstOfReadsOverLoopIterations() throws Exception {
+        try (TestNode node = new TestNode(1, null);
+                BlockingConnection client = openClient(node)) {
+            List<Integer> callCounts = new ArrayList<>();
+            node.runOnLoop(() -> node.loop.setNodeFlush(() -> callCounts.add(node.calls.drainTo(new ArrayList<>()))));
+            client.send(repeatCall(5000));
+            client.assertResponsive();
+            node.loop.stop();
+
+            assertThat(callCounts.stream().mapToInt(Integer::intValue).sum()).isEqualTo(5000);
+            assertThat(Collections.max(callCounts)).isEqualTo(ClientSocket.MAX_LOOKUPS_PER_ITERATION);
         }
     }
 
