@@ -14,7 +14,10 @@ import java.util.function.Consumer;
 /** A leader's reads. A linearizable one waits for its ReadIndex round, and a subscriber's for new records. */
 final class ReadQueue {
     private static final int MAX_READ_BYTES = 1 << 20;
-    /** A subscriber with fewer records to read is answered at the next tick, so that its replies carry several. */
+    /** The least time between two rounds of replies to subscribers, so that under load a reply carries several records. */
+    private static final long POLL_INTERVAL_NANOS = 2_000_000;
+
+    /** A subscriber with this many records to read does not wait for that interval. */
     private static final int IMMEDIATE_RECORD_COUNT = 256;
 
     private final ReplicaContext context;
@@ -23,6 +26,11 @@ final class ReadQueue {
     private final RaftLog log;
     private final Queue<PendingRead> pendingReads = new ArrayDeque<>();
     private final Queue<Poll> polls = new ArrayDeque<>();
+
+    /** The lowest {@code fromOffset} in {@link #polls}, which saves scanning them while there is no new record. */
+    private long minPollOffset = Long.MAX_VALUE;
+
+    private long nextPollNanos;
 
     private record PendingRead(long round, long readIndex, Request request, Consumer<Reply> callback) {}
 
@@ -41,7 +49,7 @@ final class ReadQueue {
         } else if (applied.state.getEndOffset() - read.fromOffset() >= IMMEDIATE_RECORD_COUNT) {
             serve(read, callback);
         } else {
-            polls.add(new Poll(context.getNowMillis() + read.waitMillis(), read, callback));
+            addPoll(new Poll(context.getNowMillis() + read.waitMillis(), read, callback));
         }
     }
 
@@ -52,16 +60,24 @@ final class ReadQueue {
             PendingRead read = pendingReads.remove();
             serve(read.request(), read.callback());
         }
+        if (hasRecordsForPolls() && context.time().getMonotonicNanos() >= nextPollNanos) {
+            servePolls();
+        }
     }
 
+    /** Answers the polls that have records or have expired. */
     void servePolls() {
+        if (hasRecordsForPolls()) {
+            nextPollNanos = context.time().getMonotonicNanos() + POLL_INTERVAL_NANOS;
+        }
+        minPollOffset = Long.MAX_VALUE;
         for (int remainingCount = polls.size(); remainingCount > 0; remainingCount--) {
             Poll poll = polls.remove();
             if (poll.read().fromOffset() < applied.state.getEndOffset()
                     || context.getNowMillis() >= poll.deadlineMillis()) {
                 serve(poll.read(), poll.callback());
             } else {
-                polls.add(poll);
+                addPoll(poll);
             }
         }
     }
@@ -73,6 +89,15 @@ final class ReadQueue {
 
     int getWaitingCount() {
         return pendingReads.size();
+    }
+
+    private void addPoll(Poll poll) {
+        polls.add(poll);
+        minPollOffset = Math.min(minPollOffset, poll.read().fromOffset());
+    }
+
+    private boolean hasRecordsForPolls() {
+        return minPollOffset < applied.state.getEndOffset();
     }
 
     private void serve(Request request, Consumer<Reply> callback) {

@@ -125,6 +125,21 @@ class LoadScenarioTest extends Scenario {
     }
 
     @Test
+    void subscriberGetsARecordWhenItCommitsAndNotAtTheNextTick() {
+        for (int sequence = 1; sequence <= 10; sequence++) {
+            CompletableFuture<Reply> poll = sendCall(1, new Request.Read(getEndOffset(), 10, 4096, 1000));
+            events.runFor(7);
+            assertThat(poll).isNotDone();
+
+            assertThat(awaitReply(sendAppend(1, sequence))).isInstanceOf(Reply.Applied.class);
+            events.runFor(1);
+            assertThat(poll)
+                    .isCompletedWithValueMatching(
+                            reply -> ((Reply.Entries) reply).entries().size() == 1);
+        }
+    }
+
+    @Test
     void throttledReplicaAndSlowReaderSurviveRepeatedCompaction() {
         crashNodes(List.of(5));
         commitPayments(1000);
