@@ -25,7 +25,9 @@ public final class RecordBatch {
     private static final int CLIENT_ID_LENGTH_FIELD = 18;
     private static final int HEADER_BYTES = 19;
 
-    private byte[] array = new byte[0];
+    private static final byte[] NO_BYTES = new byte[0];
+
+    private byte[] array = NO_BYTES;
     private int startIndex;
     private int nextIndex;
     private int remainingCount;
@@ -98,6 +100,16 @@ public final class RecordBatch {
     public SessionId decodeSession() {
         return new SessionId(
                 new String(array, getClientIdIndex(), getClientIdLength(), StandardCharsets.ISO_8859_1), getEpoch());
+    }
+
+    /** Returns {@code decodeSession().equals(session)}, without allocation. */
+    public boolean hasSession(SessionId session) {
+        String clientId = session.clientId();
+        boolean equal = getEpoch() == session.epoch() && getClientIdLength() == clientId.length();
+        for (int index = 0; equal && index < clientId.length(); index++) {
+            equal = Byte.toUnsignedInt(array[getClientIdIndex() + index]) == clientId.charAt(index);
+        }
+        return equal;
     }
 
     public byte[] getArray() {

@@ -2,7 +2,6 @@ package io.fencelog.replica.state;
 
 import io.fencelog.api.Limits;
 import io.fencelog.api.table.Hashing;
-import java.nio.charset.StandardCharsets;
 
 /**
  * A reusable key of a {@link RowTable}: 63-bit words, of which only the last has its sign bit set. No key is a prefix
@@ -10,15 +9,20 @@ import java.nio.charset.StandardCharsets;
  */
 final class RowKey {
     private static final int CHARACTER_BITS = 7;
+    private static final int NOT_ASCII = 1 << CHARACTER_BITS;
     private static final int WORD_CHARACTERS = 9;
     private static final long LAST_WORD = Long.MIN_VALUE;
 
     private final long[] words = new long[Limits.MAX_NAME_LENGTH / WORD_CHARACTERS + 1];
+    private final byte[] characters = new byte[Limits.MAX_NAME_LENGTH + 1];
     private int wordCount;
 
     RowKey setName(String name) {
-        byte[] characters = name.getBytes(StandardCharsets.US_ASCII);
-        return setName(characters, 0, characters.length);
+        int length = Math.min(name.length(), characters.length);
+        for (int index = 0; index < length; index++) {
+            characters[index] = (byte) Math.min(name.charAt(index), NOT_ASCII);
+        }
+        return setName(characters, 0, length);
     }
 
     /** Packs a name without loss. An invalid name stays invalid, so it never equals a stored one. */

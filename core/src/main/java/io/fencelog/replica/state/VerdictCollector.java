@@ -80,7 +80,7 @@ final class VerdictCollector {
         long startIndex = run.firstSequence() - firstSequence;
         if (startIndex >= verdicts.length
                 || startIndex + run.recordCount() <= 0
-                || !run.openBatch().decodeSession().equals(session)) {
+                || !run.openBatch().hasSession(session)) {
             return false;
         }
         boolean found = false;
