@@ -15,14 +15,18 @@ import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Prints outcomes and records. The JSON keys are those of the HTTP API. */
 final class RecordFormat {
-    private static final Pattern PRINTABLE = Pattern.compile("[^\\p{C}\"\\uFFFD]*");
+    /** One bit for each {@link Character#getType} in Unicode's category C. */
+    private static final int UNPRINTABLE_TYPES = (1 << Character.CONTROL)
+            | (1 << Character.FORMAT)
+            | (1 << Character.PRIVATE_USE)
+            | (1 << Character.SURROGATE)
+            | (1 << Character.UNASSIGNED);
 
     private final boolean ledger;
 
@@ -100,8 +104,21 @@ final class RecordFormat {
     /** Control characters never reach the terminal. */
     private static String formatBytes(byte[] bytes) {
         String text = new String(bytes, StandardCharsets.UTF_8);
-        return PRINTABLE.matcher(text).matches()
+        return isPrintable(text)
                 ? '"' + text + '"'
                 : "base64:" + Base64.getEncoder().encodeToString(bytes);
+    }
+
+    private static boolean isPrintable(String text) {
+        for (int index = 0; index < text.length(); ) {
+            int codePoint = text.codePointAt(index);
+            if (codePoint == '"'
+                    || codePoint == '\uFFFD'
+                    || (UNPRINTABLE_TYPES & (1 << Character.getType(codePoint))) != 0) {
+                return false;
+            }
+            index += Character.charCount(codePoint);
+        }
+        return true;
     }
 }
