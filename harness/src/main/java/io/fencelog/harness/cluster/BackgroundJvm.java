@@ -14,7 +14,7 @@ import java.util.Optional;
 
 /** A JVM that outlives its starter. Any process finds it again through the {@code pid} file in its directory. */
 public final class BackgroundJvm {
-    private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration PROCESS_TIMEOUT = Duration.ofSeconds(60);
     private static final int LOG_TAIL_LINES = 5;
 
     private final Path directory;
@@ -41,7 +41,13 @@ public final class BackgroundJvm {
         builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
         try {
             Files.createDirectories(directory);
-            Files.writeString(directory.resolve("pid"), builder.start().pid() + "\n");
+            Process process = builder.start();
+            Files.writeString(directory.resolve("pid"), process.pid() + "\n");
+            // The kernel publishes the arguments at the end of exec, and until then the process would count as exited.
+            Polling.waitUntil(
+                    PROCESS_TIMEOUT,
+                    () -> "process " + process.pid() + " to start",
+                    () -> !process.isAlive() || findProcess().isPresent());
         } catch (IOException e) {
             throw new UncheckedIOException("cannot start a process in " + directory + ": " + e, e);
         }
@@ -102,7 +108,7 @@ public final class BackgroundJvm {
     /** A zombie with no thread left has released its ports and locks. In a container it may never be reaped. */
     private static void awaitExit(ProcessHandle process) {
         Polling.waitUntil(
-                EXIT_TIMEOUT,
+                PROCESS_TIMEOUT,
                 () -> "process " + process.pid() + " to exit",
                 () -> !process.isAlive()
                         || runTool("ps", "-o", "stat=", "-p", Long.toString(process.pid()))
