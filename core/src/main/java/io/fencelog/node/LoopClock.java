@@ -25,6 +25,11 @@ final class LoopClock implements LongSupplier {
         lastTickMillis = tickMillis;
     }
 
+    /** Leaves the time since the last tick out of the next step. */
+    void skipElapsedTime() {
+        lastTickMillis = time.getMonotonicMillis();
+    }
+
     @Override
     public long getAsLong() {
         return nowMillis;

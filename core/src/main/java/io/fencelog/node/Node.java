@@ -116,8 +116,18 @@ public final class Node {
         NodeState.saveMetadata(storage, metadata);
     }
 
+    /** Takes over from the {@code monitor} that ran during the construction. Precedes every other input. */
+    public void finishStartup(StartupMonitor monitor) {
+        state.clock.skipElapsedTime();
+        monitor.copyObservationsTo(state.peers);
+    }
+
     public void onPeerMessage(int senderId, PeerMessage message) {
-        state.peers.onMessage(senderId);
+        if (StartupMonitor.STARTUP_POLL.equals(message)) {
+            state.peers.onStartupPoll(senderId);
+        } else {
+            state.peers.onMessage(senderId);
+        }
         if (message instanceof RaftMessage raftMessage) {
             onRaftMessage(senderId, raftMessage);
         } else if (message instanceof Message.Call call) {

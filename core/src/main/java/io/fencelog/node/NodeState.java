@@ -32,8 +32,12 @@ final class NodeState {
         positions = new DiskPositions(environment.storage(), environment.time());
         peers = new PeerTable(tuning, environment.network(), clock, positions);
         stateLimit = new StateLimit(nodeId, tuning.maxStateBytes(), replicas, peers);
-        byte[] stored = environment.storage().getNodeValue(METADATA_STORAGE_KEY);
-        metadata = stored.length == 0 ? seedMetadata : MetadataCodec.decode(stored);
+        metadata = loadMetadata(environment.storage(), seedMetadata);
+    }
+
+    static ClusterMetadata loadMetadata(Storage storage, ClusterMetadata seedMetadata) {
+        byte[] stored = storage.getNodeValue(METADATA_STORAGE_KEY);
+        return stored.length == 0 ? seedMetadata : MetadataCodec.decode(stored);
     }
 
     static void saveMetadata(Storage storage, ClusterMetadata metadata) {

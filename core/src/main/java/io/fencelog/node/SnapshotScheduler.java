@@ -8,8 +8,8 @@ import java.util.List;
 /** Starts one snapshot at a time, at random intervals, so that neither shards nor nodes write theirs together. */
 final class SnapshotScheduler {
     private static final long MAX_SPACING_MILLIS = 600;
-    /** With more replicas the interval shrinks, so the log that a restart replays stays bounded per node. */
-    private static final int FULL_INTERVAL_REPLICA_COUNT = 41;
+    /** Above this many intervals of log in all replicas, snapshots start early, which bounds what a restart replays. */
+    private static final int MAX_REPLAYED_INTERVALS = 12;
 
     /** Lengthens the spacing after a large snapshot, so that snapshots take no more of the disk with fewer shards. */
     private static final long MAX_BYTES_PER_MILLI = 16 << 10;
@@ -28,8 +28,9 @@ final class SnapshotScheduler {
         nextMillis = node.getNowMillis() + node.environment.random().nextLong(MAX_SPACING_MILLIS);
         List<Replica> replicas = node.replicas.getAll();
         if (replicas.stream().noneMatch(replica -> replica.getSnapshots().isSaving())) {
+            long intervalBytes = computeIntervalBytes(replicas);
             replicas.stream()
-                    .filter(this::isDue)
+                    .filter(replica -> isDue(replica, intervalBytes))
                     .max(Comparator.comparingLong(
                             replica -> replica.getSnapshots().getBytesSinceSnapshot()))
                     .ifPresent(this::startSnapshot);
@@ -42,13 +43,20 @@ final class SnapshotScheduler {
         replica.saveSnapshot();
     }
 
-    private boolean isDue(Replica replica) {
+    private long computeIntervalBytes(List<Replica> replicas) {
+        long intervalBytes = node.getMetadata().getSetting(Setting.SNAPSHOT_INTERVAL_BYTES);
+        long replayedBytes = replicas.stream()
+                .filter(replica -> isDue(replica, 0))
+                .mapToLong(replica -> replica.getSnapshots().getBytesSinceSnapshot())
+                .sum();
+        return replayedBytes > MAX_REPLAYED_INTERVALS * intervalBytes ? 0 : intervalBytes;
+    }
+
+    private static boolean isDue(Replica replica, long intervalBytes) {
         if (replica.getHaltReason() != null) {
             return false;
         }
-        long intervalBytes = node.getMetadata().getSetting(Setting.SNAPSHOT_INTERVAL_BYTES)
-                * FULL_INTERVAL_REPLICA_COUNT
-                / Math.max(FULL_INTERVAL_REPLICA_COUNT, node.replicas.getAll().size());
+
         return replica.getSnapshots().isDue(intervalBytes);
     }
 }

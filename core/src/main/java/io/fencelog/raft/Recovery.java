@@ -30,6 +30,9 @@ final class Recovery {
     /** A peer that is silent for this long counts as a fault. */
     private static final long ALL_PEERS_WAIT_MILLIS = 2000;
 
+    /** Nodes that start together load at different speeds, so the faster ones wait for the others even after that. */
+    private static final long STARTING_PEER_WAIT_MILLIS = 1000;
+
     private static final long DONOR_TIMEOUT_MILLIS = 1000;
 
     private final Raft raft;
@@ -137,15 +140,26 @@ final class Recovery {
                 || raft.getLeaderId() != NodeInfo.NO_NODE) {
             return false;
         }
-        long nowMillis = raft.context.getNowMillis();
-        boolean leaderWaitOver = nowMillis - leaderContactMillis >= LEADER_WAIT_MILLIS;
-        if (haveAllAnswered(membership)) {
-            return leaderWaitOver || !isLeaderReported();
+        if (isLeaderReported() && !isLeaderWaitOver()) {
+            return false;
         }
-        return leaderWaitOver
-                && raft.getDiskTrust() == DiskTrust.INTACT
-                && nowMillis >= allPeersDeadlineMillis
-                && countAnswers(membership) >= membership.getMajority();
+        return haveAllAnswered(membership)
+                || (raft.getDiskTrust() == DiskTrust.INTACT
+                        && countAnswers(membership) >= membership.getMajority()
+                        && membership.voters().stream().allMatch(voterId -> hasAnswered(voterId) || isFaulty(voterId)));
+    }
+
+    private boolean isLeaderWaitOver() {
+        return raft.context.getNowMillis() - leaderContactMillis >= LEADER_WAIT_MILLIS;
+    }
+
+    /** The silence of a node includes the time for which this one polled it while loading its replicas. */
+    private boolean isFaulty(int voterId) {
+        long nowMillis = raft.context.getNowMillis();
+        Peers peers = raft.context.peers();
+        return nowMillis >= allPeersDeadlineMillis
+                || (peers.getSilenceMillis(voterId) >= ALL_PEERS_WAIT_MILLIS
+                        && (!peers.isStarting(voterId) || nowMillis - startMillis >= STARTING_PEER_WAIT_MILLIS));
     }
 
     private void recoverFromPeers(Membership membership) {
@@ -160,7 +174,7 @@ final class Recovery {
     private boolean canCopyWithoutQuorum() {
         return raft.getDiskTrust() != DiskTrust.LOST
                 && raft.getLeaderId() == NodeInfo.NO_NODE
-                && raft.context.getNowMillis() - leaderContactMillis >= LEADER_WAIT_MILLIS
+                && isLeaderWaitOver()
                 && !isLeaderReported();
     }
 
@@ -263,13 +277,11 @@ final class Recovery {
         return countAnswers(membership) == membership.voters().size();
     }
 
-    private int countAnswers(Membership membership) {
-        int answerCount = 0;
-        for (int voterId : membership.voters()) {
-            if (voterId == raft.context.nodeId() || answers.containsKey(voterId)) {
-                answerCount++;
-            }
-        }
-        return answerCount;
+    private long countAnswers(Membership membership) {
+        return membership.voters().stream().filter(this::hasAnswered).count();
+    }
+
+    private boolean hasAnswered(int voterId) {
+        return voterId == raft.context.nodeId() || answers.containsKey(voterId);
     }
 }

@@ -190,6 +190,11 @@ final class RaftGroup {
         }
 
         @Override
+        public boolean isStarting(int peerId) {
+            return false;
+        }
+
+        @Override
         public long getFailureTimeoutMillis(int peerId) {
             return 150;
         }

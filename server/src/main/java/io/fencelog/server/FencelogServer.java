@@ -128,7 +128,9 @@ public final class FencelogServer implements AutoCloseable {
         resources.push(() -> closeIfStarted(http));
         runtime.bindPorts(address);
 
-        int threadCount = Math.min(MAX_RECOVERY_THREADS, Runtime.getRuntime().availableProcessors());
+        // Twice the processors, because the threads also wait for reads.
+        int threadCount =
+                Math.min(MAX_RECOVERY_THREADS, 2 * Runtime.getRuntime().availableProcessors());
         ExecutorService recoveryExecutor =
                 Executors.newFixedThreadPool(threadCount, threads.createThreadFactory("recovery"));
         try {

@@ -2,6 +2,7 @@ package io.fencelog.server;
 
 import io.fencelog.node.ClientConnection;
 import io.fencelog.node.Node;
+import io.fencelog.node.StartupMonitor;
 import io.fencelog.protocol.ClientMessage;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.PeerMessage;
@@ -10,6 +11,7 @@ import io.fencelog.replica.Tuning;
 import io.fencelog.server.net.NodeInput;
 import io.fencelog.server.net.NodeLoop;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Calls the {@link Node} on the event loop. Every call is guarded, so an exception halts the node. */
@@ -19,6 +21,9 @@ final class NodeDriver implements NodeInput, TickScheduler.Target {
     private final TickScheduler ticks;
     private @Nullable Node node;
 
+    /** Set while the node is under construction. */
+    private @Nullable StartupMonitor monitor;
+
     NodeDriver(NodeLoop loop, Tuning tuning, StatusPublisher status) {
         this.loop = loop;
         this.status = status;
@@ -26,7 +31,15 @@ final class NodeDriver implements NodeInput, TickScheduler.Target {
     }
 
     /** Must precede every network event. */
+    void startMonitor(StartupMonitor startupMonitor) {
+        monitor = startupMonitor;
+        tickMonitor();
+    }
+
+    /** Replaces the monitor. Must precede every event of a client. */
     void start(Node recoveredNode) {
+        recoveredNode.finishStartup(Objects.requireNonNull(monitor));
+        monitor = null;
         node = recoveredNode;
         loop.setNodeFlush(recoveredNode::flush);
         ticks.start();
@@ -51,6 +64,10 @@ final class NodeDriver implements NodeInput, TickScheduler.Target {
 
     @Override
     public void onPeerMessage(int nodeId, PeerMessage message) {
+        if (monitor != null) {
+            monitor.onPeerMessage(nodeId, message);
+            return;
+        }
         if (!isKeepAlive(message)) {
             ticks.recordWork();
         }
@@ -59,6 +76,9 @@ final class NodeDriver implements NodeInput, TickScheduler.Target {
 
     @Override
     public void onPeerDisconnected(int nodeId) {
+        if (monitor != null) {
+            return;
+        }
         ticks.recordWork();
         loop.runGuarded(() -> getNode().onPeerDisconnected(nodeId));
     }
@@ -87,5 +107,12 @@ final class NodeDriver implements NodeInput, TickScheduler.Target {
                 || message instanceof RaftMessage.AppendReply
                 || (message instanceof RaftMessage.AppendEntries append
                         && append.entries().isEmpty());
+    }
+
+    private void tickMonitor() {
+        if (monitor != null) {
+            loop.runGuarded(monitor::tick);
+            loop.schedule(this::tickMonitor, StartupMonitor.TICK_MILLIS, TimeUnit.MILLISECONDS);
+        }
     }
 }

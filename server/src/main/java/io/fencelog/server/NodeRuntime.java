@@ -4,6 +4,7 @@ import io.fencelog.api.ErrorCode;
 import io.fencelog.api.StateMachine;
 import io.fencelog.node.Node;
 import io.fencelog.node.NodeEnvironment;
+import io.fencelog.node.StartupMonitor;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
@@ -89,13 +90,13 @@ final class NodeRuntime implements NodeService {
         inProcessCalls = new InProcessCalls(loop, driver, admission, config);
     }
 
-    /** Binds both ports. Connections wait in the kernel's backlog until {@link #startNode} is done. */
+    /** Binds both ports. Clients wait in the kernel's backlog until {@link #startNode} is done. */
     void bindPorts(InetAddress address) throws IOException {
         clients.listen(new InetSocketAddress(address, nodeConfig.listen().clientPort()));
         peers.listen(new InetSocketAddress(address, nodeConfig.listen().peerPort()));
     }
 
-    /** Recovers the node and blocks until it runs. Recovery occupies the loop, so no storage callback can race with it. */
+    /** Recovers the node and blocks until it runs. Meanwhile the loop only polls the peers: storage posts no callback before the first tick. */
     void startNode(
             Storage storage, Supplier<StateMachine> stateMachines, ReplicaMetrics metrics, Executor recoveryExecutor)
             throws IOException {
@@ -107,8 +108,16 @@ final class NodeRuntime implements NodeService {
                 stateMachines,
                 metrics,
                 this::onMetadata);
-        BackgroundThreads.awaitResult(
-                BackgroundThreads.runStep(() -> recoverNode(environment, recoveryExecutor), loop));
+        ClusterMetadata seedMetadata = config.createSeedMetadata();
+        loop.executeGuarded(() -> peers.updateAddresses(seedMetadata.nodes()));
+        StartupMonitor monitor = new StartupMonitor(nodeConfig.id(), seedMetadata, environment);
+        loop.executeGuarded(() -> {
+            driver.startMonitor(monitor);
+            peers.startAccepting();
+        });
+        Node node = BackgroundThreads.awaitResult(BackgroundThreads.runStep(
+                () -> new Node(nodeConfig.id(), seedMetadata, tuning, environment, recoveryExecutor), Runnable::run));
+        BackgroundThreads.awaitResult(CompletableFuture.runAsync(() -> runNode(node), loop));
     }
 
     /** Moves this node's leaders away, and blocks until clients no longer depend on it. */
@@ -153,16 +162,12 @@ final class NodeRuntime implements NodeService {
         return tls;
     }
 
-    private Node recoverNode(NodeEnvironment environment, Executor recoveryExecutor) {
-        ClusterMetadata seedMetadata = config.createSeedMetadata();
-        peers.updateAddresses(seedMetadata.nodes());
-        Node node = new Node(nodeConfig.id(), seedMetadata, tuning, environment, recoveryExecutor);
+    private void runNode(Node node) {
         driver.start(node);
         phase = Phase.RUNNING;
         publishStatus();
         loop.scheduleGuarded(this::publishStatus, STATUS_INTERVAL_MILLIS);
         sockets.startAccepting();
-        return node;
     }
 
     private void onMetadata(ClusterMetadata metadata) {
@@ -176,7 +181,8 @@ final class NodeRuntime implements NodeService {
                                     config.stateMachine(),
                                     config.shards()));
         }
-        peers.updateAddresses(metadata.nodes());
+        // During start-up, this method runs on another thread.
+        loop.executeGuarded(() -> peers.updateAddresses(metadata.nodes()));
     }
 
     private void publishStatus() {

@@ -96,7 +96,9 @@ final class FaultFactory {
         CrashMode mode = context.drawElement(List.of(CrashMode.values()));
         for (SimulatedNode node : nodes) {
             node.crash(mode);
-            context.events().scheduleMillis(random.nextLong(durationMillis), node::start);
+            long downMillis = random.nextLong(durationMillis);
+            long loadMillis = random.nextBoolean() ? 0 : random.nextLong(downMillis + 1);
+            context.events().scheduleMillis(downMillis - loadMillis, () -> node.startWithLoadTime(loadMillis));
         }
         return ActiveFault.NONE;
     }

@@ -3,7 +3,9 @@ package io.fencelog.simulator;
 import io.fencelog.ledger.LedgerStateMachine;
 import io.fencelog.node.Node;
 import io.fencelog.node.NodeEnvironment;
+import io.fencelog.node.StartupMonitor;
 import io.fencelog.protocol.ClusterMetadata;
+import io.fencelog.protocol.PeerMessage;
 import io.fencelog.storage.DiskStorage;
 import io.fencelog.storage.Storage;
 import io.fencelog.storage.StorageExecutors;
@@ -28,11 +30,13 @@ final class NodeProcess {
     private final NodeSockets sockets;
     private final Storage storage;
     private final Node node;
+    private final StartupMonitor startupMonitor;
+    private boolean loading;
     private int pauseCount;
     private int diskHangCount;
     private boolean tickQueued;
 
-    NodeProcess(SimulationContext context, SimulatedCluster cluster, SimulatedNode machine) {
+    NodeProcess(SimulationContext context, SimulatedCluster cluster, SimulatedNode machine, long loadMillis) {
         this.context = context;
         this.cluster = cluster;
         this.machine = machine;
@@ -54,7 +58,12 @@ final class NodeProcess {
                 sockets::addAddresses);
         ClusterMetadata seedMetadata = cluster.createSeedMetadata();
         sockets.addAddresses(seedMetadata);
+        startupMonitor = new StartupMonitor(machine.id, seedMetadata, environment);
         node = new Node(machine.id, seedMetadata, context.profile().tuning(), environment, Runnable::run);
+        if (loadMillis > 0) {
+            loading = true;
+            context.events().scheduleMillis(loadMillis, this::finishLoading);
+        }
         context.events().scheduleMicros(context.drawDelay(LOOP_DELAY_MICROS), this::resumeThreads);
         context.events().repeatWhile(this::isAlive, () -> Node.TICK_MILLIS, this::queueTick);
     }
@@ -86,6 +95,14 @@ final class NodeProcess {
         eventLoop.execute(() -> input.accept(node));
     }
 
+    void deliverPeerMessage(int senderId, PeerMessage message) {
+        if (loading) {
+            startupMonitor.onPeerMessage(senderId, message);
+        } else {
+            eventLoop.execute(() -> node.onPeerMessage(senderId, message));
+        }
+    }
+
     /** Stops all threads, as SIGSTOP does. Inputs accumulate. */
     ActiveFault pause() {
         pauseCount++;
@@ -104,8 +121,14 @@ final class NodeProcess {
         };
     }
 
+    private void finishLoading() {
+        loading = false;
+        node.finishStartup(startupMonitor);
+        resumeThreads();
+    }
+
     private boolean isScheduled() {
-        return isAlive() && pauseCount == 0;
+        return isAlive() && pauseCount == 0 && !loading;
     }
 
     private void resumeThreads() {
@@ -113,7 +136,9 @@ final class NodeProcess {
     }
 
     private void queueTick() {
-        if (!tickQueued) {
+        if (loading && pauseCount == 0) {
+            startupMonitor.tick();
+        } else if (!tickQueued) {
             tickQueued = true;
             eventLoop.execute(() -> {
                 tickQueued = false;

@@ -1,6 +1,5 @@
 package io.fencelog.simulator;
 
-import io.fencelog.node.Node;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.RaftMessage;
@@ -40,7 +39,7 @@ final class NodeSockets implements PeerNetwork {
             cluster.replicaChecker.recordSentTerm(nodeId, raftMessage);
         }
         PeerMessage received = network.copyOverWire(message, PeerMessage.class);
-        transmit(new Packet(nodeId, peerId, trafficClass, message), peer -> peer.onPeerMessage(nodeId, received));
+        transmit(new Packet(nodeId, peerId, trafficClass, message), peer -> peer.deliverPeerMessage(nodeId, received));
     }
 
     @Override
@@ -64,17 +63,19 @@ final class NodeSockets implements PeerNetwork {
     void closeAll() {
         knownPeerIds.stream().forEach(peerId -> {
             process.submit(node -> node.onPeerDisconnected(peerId));
-            transmit(new Packet(nodeId, peerId, TrafficClass.CONTROL, null), peer -> peer.onPeerDisconnected(nodeId));
+            transmit(
+                    new Packet(nodeId, peerId, TrafficClass.CONTROL, null),
+                    peer -> peer.submit(node -> node.onPeerDisconnected(nodeId)));
         });
         List.copyOf(clientSockets).forEach(SimulatedClientSocket::closeFromNode);
     }
 
-    private void transmit(Packet packet, Consumer<Node> input) {
+    private void transmit(Packet packet, Consumer<NodeProcess> input) {
         NodeProcess receiver = cluster.getNode(packet.receiverId()).getProcess();
         if (receiver != null && knownPeerIds.get(packet.receiverId())) {
             network.transmit(packet, () -> {
                 receiver.getSockets().knownPeerIds.set(nodeId);
-                receiver.submit(input);
+                input.accept(receiver);
             });
         }
     }

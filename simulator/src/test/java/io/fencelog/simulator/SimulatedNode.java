@@ -64,11 +64,16 @@ final class SimulatedNode {
 
     /** Starts a process unless one is running. An armed disk failure may end it during start-up. */
     void start() {
+        startWithLoadTime(0);
+    }
+
+    /** Like {@link #start}, for a process that takes {@code loadMillis} to load its replicas. */
+    void startWithLoadTime(long loadMillis) {
         if (process != null || decommissioned) {
             return;
         }
         Trace.LOG.info("starting node={}", id);
-        runTask(() -> process = new NodeProcess(context, cluster, this));
+        runTask(() -> process = new NodeProcess(context, cluster, this, loadMillis));
         if (process == null) {
             context.coverage().count(RareState.CRASH_DURING_START_UP);
         } else {

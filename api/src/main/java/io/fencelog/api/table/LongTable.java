@@ -25,6 +25,8 @@ public final class LongTable {
     /** Most probes end within this many slots, which span at most two cache lines. */
     private static final int PREFETCHED_SLOTS = 4;
 
+    private static final int RESTORE_PREFETCH_COUNT = 64;
+
     // A page is a header, then slots of two elements: the key's complement, which is 0 only if empty, and the value.
     private static final int GENERATION = 0;
     private static final int DEPTH = 1;
@@ -182,8 +184,16 @@ public final class LongTable {
     }
 
     private void putEntries(ByteBuffer entries) {
+        long[] keys = new long[RESTORE_PREFETCH_COUNT];
         while (entries.hasRemaining()) {
-            put(entries.getLong(), entries.getLong());
+            int count = Math.min(keys.length, entries.remaining() / ENTRY_BYTES);
+            for (int index = 0; index < count; index++) {
+                keys[index] = entries.getLong(entries.position() + index * ENTRY_BYTES);
+            }
+            prefetch(keys, count);
+            for (int index = 0; index < count; index++) {
+                put(entries.getLong(), entries.getLong());
+            }
         }
     }
 

@@ -19,6 +19,7 @@ import org.agrona.collections.Int2ObjectHashMap;
 
 /** The sockets between one node and its peers, opened on demand. */
 public final class PeerTransport implements PeerNetwork {
+    private static final String PORT_NAME = "peerPort";
     private static final int CHECK_INTERVAL_MILLIS = 100;
 
     private final Sockets sockets;
@@ -42,7 +43,12 @@ public final class PeerTransport implements PeerNetwork {
                 () -> connections.forEach(connection -> connection.checkLiveness(CHECK_INTERVAL_MILLIS)),
                 CHECK_INTERVAL_MILLIS);
         return sockets.listen(
-                "peerPort", address, MessageChannel.MAX_FRAME_BYTES, () -> new PeerConnection(this, loop, null));
+                PORT_NAME, address, MessageChannel.MAX_FRAME_BYTES, () -> new PeerConnection(this, loop, null));
+    }
+
+    /** Starts to accept peers ahead of clients. */
+    public void startAccepting() {
+        sockets.startAccepting(PORT_NAME);
     }
 
     /** Sets where these nodes are dialed. Other nodes keep their addresses, because a shard may still include them. */

@@ -23,8 +23,9 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
@@ -48,7 +49,7 @@ public final class Sockets {
     private final int nodeId;
     private final @Nullable TlsContexts tls;
     private final MessageCodec codec = new MessageCodec();
-    private final List<Channel> listeners = new ArrayList<>();
+    private final Map<String, Channel> listenersByPortName = new HashMap<>();
 
     public Sockets(NodeLoop loop, String clusterId, int nodeId, @Nullable TlsContexts tls) {
         this.loop = loop;
@@ -103,13 +104,17 @@ public final class Sockets {
                                     binding.cause().getMessage()),
                     binding.cause());
         }
-        listeners.add(binding.channel());
+        listenersByPortName.put(portName, binding.channel());
         return (InetSocketAddress) binding.channel().localAddress();
     }
 
     /** Starts to accept on the bound ports. Until then, connections wait in the kernel's backlog. */
     public void startAccepting() {
-        listeners.forEach(listener -> listener.config().setAutoRead(true));
+        listenersByPortName.keySet().forEach(this::startAccepting);
+    }
+
+    void startAccepting(String portName) {
+        Objects.requireNonNull(listenersByPortName.get(portName)).config().setAutoRead(true);
     }
 
     /**

@@ -1,0 +1,70 @@
+package io.fencelog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencelog.protocol.PeerMessage;
+import io.fencelog.protocol.RecordVerdict;
+import io.fencelog.storage.disk.MemoryDisk;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** How long a node that needs time to load its replicas waits for its peers. Node 3 completes a majority. */
+class StartupScenarioTest extends Scenario {
+    private static final int LOAD_MILLIS = 3000;
+
+    @Test
+    void waitForSilentPeersPassesDuringTheLoad() {
+        crashNodes(List.of(1, 2, 3));
+        cluster.getNode(3).startWithLoadTime(LOAD_MILLIS);
+
+        assertThat(measureRecoveryMillis()).isBetween(3000L, 3200L);
+    }
+
+    @Test
+    void shortLoadDoesNotShortenTheWait() {
+        crashNodes(List.of(1, 2, 3));
+        cluster.getNode(3).startWithLoadTime(500);
+
+        assertThat(measureRecoveryMillis()).isBetween(2000L, 2200L);
+    }
+
+    @Test
+    void peerThatAnsweredDuringTheLoadGetsTheWholeWait() {
+        crashNodes(List.of(1, 3));
+        cluster.getNode(3).startWithLoadTime(LOAD_MILLIS);
+        events.runFor(2500);
+        crashNodes(List.of(2));
+
+        assertThat(measureRecoveryMillis()).isBetween(1950L, 2200L);
+    }
+
+    @Test
+    void pauseDuringTheLoadDoesNotCountAsSilence() {
+        crashNodes(List.of(1, 2, 3));
+        cluster.getNode(3).startWithLoadTime(LOAD_MILLIS);
+        ActiveFault pause = cluster.getNode(3).getProcess().pause();
+        events.runFor(2900);
+        pause.heal();
+
+        assertThat(measureRecoveryMillis()).isBetween(1950L, 2200L);
+    }
+
+    @Test
+    void rollbackWithoutEvidenceWaitsForHoldersThatLoadMoreSlowly() {
+        network.dropPackets(packet -> packet.message() instanceof PeerMessage.Heartbeat && packet.senderId() == 3);
+        MemoryDisk oldDisk = cluster.getNode(3).disk.getFiles().copy(true);
+        ActiveFault lag = commitOnBareMajority();
+        crashNodes(ALL_NODE_IDS);
+        lag.heal();
+        cluster.getNode(3).replaceDirectory(oldDisk);
+        ALL_NODE_IDS.forEach(nodeId -> cluster.getNode(nodeId).startWithLoadTime(LOAD_MILLIS + (nodeId < 3 ? 800 : 0)));
+
+        assertThat(resolveSequences(1)).containsExactly(RecordVerdict.Status.DUPLICATE);
+    }
+
+    private long measureRecoveryMillis() {
+        long startMillis = events.getNowMillis();
+        simulation.waitUntil("node-3-recovers", () -> !getReplica(3).getRaft().isRecovering());
+        return events.getNowMillis() - startMillis;
+    }
+}
