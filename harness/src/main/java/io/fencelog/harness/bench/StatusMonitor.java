@@ -59,20 +59,22 @@ final class StatusMonitor {
         electionCount.set(0);
     }
 
-    /** Polls until the load ends. */
+    /** Polls until the load ends. Nodes take turns, because 200 requests at once would occupy every processor. */
     void pollNodes() {
         Map<Integer, CompletableFuture<?>> probes = new HashMap<>();
-        do {
-            for (NodeInfo node : getNodes()) {
-                CompletableFuture<?> probe = probes.get(node.id());
-                if (probe == null || probe.isDone()) {
-                    probes.put(node.id(), probeStatus(node));
-                } else {
-                    outages.onSilence(node.id(), false);
-                }
+        long dueMicros = context.clock.getMicros();
+        for (int probeIndex = 0; context.clock.awaitMicros(dueMicros); probeIndex++) {
+            List<NodeInfo> nodes = getNodes();
+            NodeInfo node = nodes.get(probeIndex % nodes.size());
+            CompletableFuture<?> probe = probes.get(node.id());
+            if (probe == null || probe.isDone()) {
+                probes.put(node.id(), probeStatus(node));
+            } else {
+                outages.onSilence(node.id(), false);
             }
-        } while (context.clock.awaitMicros(
-                context.clock.getMicros() + Math.max(MIN_INTERVAL_MICROS, INTERVAL_MICROS_PER_NODE * probes.size())));
+            long intervalMicros = Math.max(MIN_INTERVAL_MICROS / nodes.size(), INTERVAL_MICROS_PER_NODE);
+            dueMicros = Math.max(dueMicros, context.clock.getMicros() - MIN_INTERVAL_MICROS / 2) + intervalMicros;
+        }
         RunContext.awaitAll(probes.values());
     }
 
