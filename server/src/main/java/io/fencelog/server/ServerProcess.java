@@ -1,5 +1,7 @@
 package io.fencelog.server;
 
+import io.fencelog.server.affinity.ProcessorSet;
+import io.fencelog.server.affinity.ThreadAffinity;
 import io.fencelog.server.config.ClusterConfig;
 import io.fencelog.server.config.NodeConfig;
 import java.io.IOException;
@@ -20,6 +22,12 @@ public final class ServerProcess {
         ServerOptions options =
                 new ServerOptions(Runtime.getRuntime().maxMemory(), ServerProcess::haltProcess, reply -> true);
         FencelogServer server = FencelogServer.start(config, node, options);
+        // Recovery has used every processor; from here on, latency matters more.
+        int localNodeCount = (int) config.nodes().stream()
+                .filter(other ->
+                        other.advertised().host().equals(node.advertised().host()))
+                .count();
+        ThreadAffinity.start(localNodeCount, ServerProcess::selectProcessors);
         CompletableFuture<Void> stopped = new CompletableFuture<>();
         Runtime.getRuntime()
                 .addShutdownHook(new Thread(
@@ -31,6 +39,13 @@ public final class ServerProcess {
                         },
                         "shutdown"));
         stopped.join();
+    }
+
+    private static ProcessorSet selectProcessors(String threadName) {
+        if (threadName.startsWith("loop-")) {
+            return ProcessorSet.LOOP;
+        }
+        return threadName.startsWith("wal-") ? ProcessorSet.WAL : ProcessorSet.BACKGROUND;
     }
 
     /** Writes to standard error, because the asynchronous log would lose the cause. Runs no shutdown hook. */

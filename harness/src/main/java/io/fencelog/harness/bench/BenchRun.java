@@ -7,6 +7,7 @@ import io.fencelog.checker.history.FaultEffect;
 import io.fencelog.checker.history.HistoryFileWriter;
 import io.fencelog.client.FencelogTransport;
 import io.fencelog.ledger.LedgerStateMachine;
+import io.fencelog.server.affinity.ThreadAffinity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,6 +35,7 @@ public final class BenchRun implements AutoCloseable {
     private final Subscribers subscribers;
     private final TimelineSampler timeline;
     private final TransferFactory extraTransfers;
+    private final ThreadAffinity affinity;
     private final List<CompletableFuture<?>> threads = new CopyOnWriteArrayList<>();
 
     /** Keeps an interrupted run from leaving a node paused, stopped or cut off. */
@@ -81,6 +83,7 @@ public final class BenchRun implements AutoCloseable {
         timeline = new TimelineSampler(context, load::getPendingTransferCount);
         extraTransfers = new TransferFactory(
                 workload, TransferFactory.MAX_FACTORIES - 1, new SplittableRandom(~workload.seed()));
+        affinity = GeneratorAffinity.start(context);
         Runtime.getRuntime().addShutdownHook(shutdownHook);
     }
 
@@ -193,6 +196,7 @@ public final class BenchRun implements AutoCloseable {
         long pendingCount = load.getPendingTransferCount();
         List<BenchResult.Second> seconds = timeline.finishTimeline();
         spans.addAll(status.recordUnavailability(!spans.isEmpty()));
+        affinity.close();
         context.reportProgress("reading the final logs and balances");
         try (ScanPool pool = new ScanPool(
                 context.target.withNodes(context.controlTransport.getMetadata().nodes()))) {
@@ -223,7 +227,8 @@ public final class BenchRun implements AutoCloseable {
     public void close() {
         context.clock.stopLoad();
         try (history;
-                context) {
+                context;
+                affinity) {
             faults.healFaults();
             Runtime.getRuntime().removeShutdownHook(shutdownHook);
             if (context.options.historyFile() == null) {

@@ -1,0 +1,49 @@
+package io.fencelog.server.affinity;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+class ThreadAffinityTest {
+    @Test
+    void dividesOnlyTheAllowedProcessors() {
+        BitSet allowed = new BitSet();
+        allowed.set(4, 8);
+        allowed.set(68, 72);
+
+        assertThat(ProcessorSet.BACKGROUND.selectFrom(allowed).stream()).containsExactly(4, 5);
+        assertThat(ProcessorSet.LOOP.selectFrom(allowed).stream()).containsExactly(6, 7, 68, 69);
+        assertThat(ProcessorSet.WAL.selectFrom(allowed).stream()).containsExactly(70, 71);
+        assertThat(ProcessorSet.ALL.selectFrom(allowed)).isEqualTo(allowed);
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void confinesAThreadByNameUntilClosed() throws Exception {
+        ExecutorService executor = Executors.newSingleThreadExecutor(task -> new Thread(task, "confined"));
+        try {
+            int threadId = executor.submit(() -> Integer.parseInt(Path.of("/proc/thread-self")
+                            .toRealPath()
+                            .getFileName()
+                            .toString()))
+                    .get();
+            BitSet allowed = AffinityMasks.readMask(threadId);
+            try (ThreadAffinity affinity = new ThreadAffinity()) {
+                affinity.scanThreads(name -> name.startsWith("confined") ? ProcessorSet.WAL : ProcessorSet.ALL);
+
+                assertThat(AffinityMasks.readMask(threadId)).isEqualTo(ProcessorSet.WAL.selectFrom(allowed));
+                assertThat(AffinityMasks.readMask((int) ProcessHandle.current().pid()))
+                        .isEqualTo(allowed);
+            }
+            assertThat(AffinityMasks.readMask(threadId)).isEqualTo(allowed);
+        } finally {
+            executor.shutdown();
+        }
+    }
+}
