@@ -7,9 +7,8 @@ import io.fencelog.api.table.LongTable;
 import java.io.DataInput;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Map;
-import java.util.PrimitiveIterator;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
@@ -65,7 +64,12 @@ final class RowTable {
         for (int word = 0; word < key.getWordCount(); word++) {
             arena.set(row + columnCount + word, key.getWord(word));
         }
-        indexRow(row);
+        long ownHash = hashFunction.applyAsLong(key);
+        long hash = ownHash;
+        while (findRowByHash(hash) != NONE) {
+            hash++;
+        }
+        indexRow(row, ownHash, hash);
         return row;
     }
 
@@ -99,8 +103,9 @@ final class RowTable {
             DataOutputStream output = new DataOutputStream(stream);
             output.writeLong(rowCount);
             RowKey key = new RowKey();
-            for (PrimitiveIterator.OfInt iterator = rows.iterator(); iterator.hasNext(); ) {
-                int row = iterator.nextInt();
+            // In the order of their addresses, neither this loop nor restore has a cache miss for each key.
+            BitSet sortedRows = rows.collect(BitSet::new, BitSet::set, BitSet::or);
+            for (int row = sortedRows.nextSetBit(0); row >= 0; row = sortedRows.nextSetBit(row + 1)) {
                 output.writeLong(hashRow(frozenArena, row, key));
                 output.writeLong(row);
             }
@@ -114,17 +119,19 @@ final class RowTable {
 
     /** Loads a snapshot into this empty table. */
     void restore(DataInput input) throws IOException {
-        int[] rows = new int[Math.toIntExact(input.readLong())];
-        for (int position = 0; position < rows.length; position++) {
-            input.readLong();
-            rows[position] = Math.toIntExact(input.readLong());
+        // The index precedes the keys. A row and the low half of its hash are enough to recognize a displaced row
+        // later.
+        long[] entries = new long[Math.toIntExact(input.readLong())];
+        for (int position = 0; position < entries.length; position++) {
+            entries[position] = (input.readLong() << Integer.SIZE) | Math.toIntExact(input.readLong());
         }
         arena = SparseArena.restore(input);
-        index = createIndex(rows.length);
-        // In the order of their insertion, the rows get the hashes that were skipped above.
-        Arrays.sort(rows);
-        for (int row : rows) {
-            indexRow(row);
+        index = createIndex(entries.length);
+        for (long entry : entries) {
+            int row = (int) entry;
+            long ownHash = hashRow(arena, row, storedKey);
+            int displacement = (int) (entry >>> Integer.SIZE) - (int) ownHash;
+            indexRow(row, ownHash, ownHash + displacement);
         }
     }
 
@@ -132,12 +139,7 @@ final class RowTable {
         return new RowIndex(row -> hashRow(arena, row, storedKey), expectedRowCount);
     }
 
-    private void indexRow(long row) {
-        long ownHash = hashRow(arena, row, storedKey);
-        long hash = ownHash;
-        while (findRowByHash(hash) != NONE) {
-            hash++;
-        }
+    private void indexRow(long row, long ownHash, long hash) {
         if (hash == ownHash) {
             index.addRow(row, hash);
         } else {

@@ -9,6 +9,7 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 
@@ -22,6 +23,7 @@ import java.util.Objects;
  */
 final class SparseArena {
     private static final int BLOCK_SHIFT = 6;
+    private static final int PAGE_BLOCKS = 128;
     private static final int GENERATION = 0;
     private static final int STORED_MASK = 1;
     /** The values that are 1 or -1, unless they are stored. */
@@ -34,10 +36,13 @@ final class SparseArena {
 
     private static final int BUFFER_VALUES = 1024;
 
-    private final List<long[]> blocks = new ArrayList<>();
+    private final List<long[][]> pages = new ArrayList<>();
+    /** The pages that a frozen copy has too. */
+    private final BitSet sharedPages = new BitSet();
     /** Invariant: a block of an earlier generation may belong to a frozen copy, so it is copied before a write. */
     private long generation;
 
+    private int blockCount;
     private long size;
     private long storedCount;
     private long contentHash;
@@ -59,14 +64,14 @@ final class SparseArena {
     /** Adds {@code count} zeros and returns the address of the first. */
     long allocate(int count) {
         size += count;
-        while ((long) blocks.size() << BLOCK_SHIFT < size) {
-            blocks.add(new long[] {generation, 0, 0, 0});
+        while ((long) blockCount << BLOCK_SHIFT < size) {
+            setBlock(blockCount++, new long[] {generation, 0, 0, 0});
         }
         return size - count;
     }
 
     long get(long address) {
-        long[] block = blocks.get(getBlockIndex(address));
+        long[] block = getBlock(getBlockIndex(address));
         long bit = 1L << address;
         if ((block[STORED_MASK] & bit) != 0) {
             return block[getValueIndex(block, bit)];
@@ -80,13 +85,13 @@ final class SparseArena {
     void set(long address, long value) {
         contentHash += Hashing.hashChange(address, get(address), value);
         int blockIndex = getBlockIndex(address);
-        long[] block = blocks.get(blockIndex);
+        long[] block = getBlock(blockIndex);
         long bit = 1L << address;
         boolean growing = (block[STORED_MASK] & bit) == 0 && !isSmall(value);
         if (growing || block[GENERATION] != generation) {
             block = Arrays.copyOf(block, block.length + (growing ? 1 : 0));
             block[GENERATION] = generation;
-            blocks.set(blockIndex, block);
+            setBlock(blockIndex, block);
         }
         if (growing) {
             int valueIndex = getValueIndex(block, bit);
@@ -105,13 +110,14 @@ final class SparseArena {
     }
 
     long getHeapBytes() {
-        return (long) blocks.size() * BLOCK_OVERHEAD_BYTES + storedCount * Long.BYTES;
+        return (long) blockCount * BLOCK_OVERHEAD_BYTES + storedCount * Long.BYTES;
     }
 
     /** Returns a copy that shares its blocks with this arena. Any thread may read it, and none may change it. */
     SparseArena freeze() {
         SparseArena frozen = new SparseArena();
-        frozen.blocks.addAll(blocks);
+        frozen.pages.addAll(pages);
+        sharedPages.set(0, pages.size());
         frozen.size = size;
         generation++;
         return frozen;
@@ -139,7 +145,7 @@ final class SparseArena {
         }
         int valueCount = Long.bitCount(block[STORED_MASK]);
         storedCount += valueCount;
-        blocks.add(Arrays.copyOf(block, FIRST_VALUE + valueCount));
+        setBlock(blockCount++, Arrays.copyOf(block, FIRST_VALUE + valueCount));
     }
 
     /** A value that was stored once stays stored, so that no block shrinks. */
@@ -155,6 +161,21 @@ final class SparseArena {
 
     private static boolean isSmall(long value) {
         return value >= -1 && value <= 1;
+    }
+
+    private long[] getBlock(int blockIndex) {
+        return pages.get(blockIndex / PAGE_BLOCKS)[blockIndex % PAGE_BLOCKS];
+    }
+
+    private void setBlock(int blockIndex, long[] block) {
+        int pageIndex = blockIndex / PAGE_BLOCKS;
+        if (pageIndex == pages.size()) {
+            pages.add(new long[PAGE_BLOCKS][]);
+        } else if (sharedPages.get(pageIndex)) {
+            sharedPages.clear(pageIndex);
+            pages.set(pageIndex, pages.get(pageIndex).clone());
+        }
+        pages.get(pageIndex)[blockIndex % PAGE_BLOCKS] = block;
     }
 
     private int getBlockIndex(long address) {
