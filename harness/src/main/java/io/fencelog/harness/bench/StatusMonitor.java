@@ -20,6 +20,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -33,6 +34,9 @@ final class StatusMonitor {
     /** Bounds the polling of a large cluster to 400 requests a second. */
     private static final long INTERVAL_MICROS_PER_NODE = 2500;
 
+    /** The checker counts from a failed probe to the next answer, which would otherwise include the polling interval. */
+    private static final Executor RETRY_EXECUTOR = CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS);
+
     private static final long PROBED_ACCOUNT = 1;
 
     private final RunContext context;
@@ -43,6 +47,8 @@ final class StatusMonitor {
 
     /** When each node lost its data, until it has caught up. Meanwhile it is no part of any majority. */
     private final Map<Integer, Long> wipeMicrosByNode = new ConcurrentHashMap<>();
+
+    private volatile boolean pollingEnded;
 
     StatusMonitor(RunContext context) {
         this.context = context;
@@ -68,13 +74,16 @@ final class StatusMonitor {
             NodeInfo node = nodes.get(probeIndex % nodes.size());
             CompletableFuture<?> probe = probes.get(node.id());
             if (probe == null || probe.isDone()) {
-                probes.put(node.id(), probeStatus(node));
+                CompletableFuture<Boolean> result = new CompletableFuture<>();
+                probes.put(node.id(), result);
+                probeUntilAnswered(node, result);
             } else {
                 outages.onSilence(node.id(), false);
             }
             long intervalMicros = Math.max(MIN_INTERVAL_MICROS / nodes.size(), INTERVAL_MICROS_PER_NODE);
             dueMicros = Math.max(dueMicros, context.clock.getMicros() - MIN_INTERVAL_MICROS / 2) + intervalMicros;
         }
+        pollingEnded = true;
         RunContext.awaitAll(probes.values());
     }
 
@@ -147,7 +156,20 @@ final class StatusMonitor {
         return List.copyOf(reports);
     }
 
-    private CompletableFuture<?> probeStatus(NodeInfo node) {
+    private void probeUntilAnswered(NodeInfo node, CompletableFuture<Boolean> result) {
+        probeStatus(node).whenComplete((answered, failure) -> {
+            if (failure != null) {
+                result.completeExceptionally(failure);
+            } else if (answered || pollingEnded || !getNodes().contains(node)) {
+                result.complete(answered);
+            } else {
+                RETRY_EXECUTOR.execute(() -> probeUntilAnswered(node, result));
+            }
+        });
+    }
+
+    /** Returns whether the node answered. */
+    private CompletableFuture<Boolean> probeStatus(NodeInfo node) {
         long invokeMicros = context.clock.getMicros();
         return client.fetchStatus(node)
                 .thenAccept(report -> {
@@ -157,7 +179,7 @@ final class StatusMonitor {
                     }
                 })
                 .handle((unused, failure) -> failure == null)
-                .thenAccept(answered -> {
+                .thenApply(answered -> {
                     context.recorder.recordEvent(
                             new Event.StatusProbe(node.id(), invokeMicros, context.clock.getMicros(), answered));
                     if (answered) {
@@ -165,6 +187,7 @@ final class StatusMonitor {
                     } else {
                         outages.onSilence(node.id(), true);
                     }
+                    return answered;
                 });
     }
 
