@@ -30,6 +30,8 @@ public final class Leader implements Role, Leadership {
     private long readRound;
     private long confirmedReadRound;
     private boolean readRequested;
+    private long readRoundIntervalMillis;
+    private long nextReadRoundMillis;
     private long caughtUpIndex;
     private long sampledCommitIndex;
     private long sampleMillis;
@@ -81,6 +83,11 @@ public final class Leader implements Role, Leadership {
     public long requestReadRound() {
         readRequested = true;
         return readRound + 1;
+    }
+
+    /** Sets how long after an entry or a round the next round waits for an entry, whose messages then carry it. */
+    public void setReadRoundInterval(long intervalMillis) {
+        readRoundIntervalMillis = intervalMillis;
     }
 
     public long getConfirmedReadRound() {
@@ -184,10 +191,17 @@ public final class Leader implements Role, Leadership {
             }
         }
         confirmReadRound();
-        if (readRequested && confirmedReadRound == readRound) {
+        long nowMillis = raft.context.getNowMillis();
+        boolean appended = flushedIndex < log.getLastIndex();
+        boolean roundDue =
+                readRequested && confirmedReadRound == readRound && (appended || nowMillis >= nextReadRoundMillis);
+        if (roundDue) {
             readRequested = false;
             readRound++;
             confirmReadRound();
+        }
+        if (roundDue || appended) {
+            nextReadRoundMillis = nowMillis + readRoundIntervalMillis;
         }
         // A lagging follower gains one chunk per flush, so its backlog never occupies the event loop for long.
         long budgetBytes = log.getBytesBetween(Math.max(flushedIndex, log.getBaseIndex()), log.getLastIndex())

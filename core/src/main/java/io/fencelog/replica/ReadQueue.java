@@ -41,6 +41,7 @@ final class ReadQueue {
         this.applied = applied;
         this.leader = leader;
         this.log = log;
+        leader.setReadRoundInterval(context.tuning().proposalIntervalMillis());
     }
 
     void add(Request request, Consumer<Reply> callback) {

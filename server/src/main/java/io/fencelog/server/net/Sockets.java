@@ -39,7 +39,8 @@ public final class Sockets {
     /** One read of this size per connection and iteration keeps a flooding sender from starving the others. */
     private static final int MAX_READ_BYTES = 512 << 10;
 
-    private static final int MIN_READ_BYTES = 32 << 10;
+    /** The largest power of two that Netty pools with a small heap. A larger buffer is allocated for every read. */
+    private static final int MIN_READ_BYTES = 16 << 10;
 
     /** Name resolution blocks. Idle threads end, and one slow name does not delay another. */
     private static final Executor RESOLVER = Executors.newCachedThreadPool(new DefaultThreadFactory("resolver", true));
