@@ -19,9 +19,6 @@ final class SpaceManager implements ArchiveOwner {
     private static final Logger LOGGER = LoggerFactory.getLogger(SpaceManager.class);
     private static final int CHECK_INTERVAL_MILLIS = 100;
 
-    /** The load counts as heavy for this long after an entry was archived. */
-    private static final int HEAVY_LOAD_MILLIS = 1000;
-
     /** How long an unused archive waits for reuse under heavy load. Overwriting is faster than filling a new file. */
     private static final int REUSE_TIMEOUT_MILLIS = 30_000;
 
@@ -37,7 +34,6 @@ final class SpaceManager implements ArchiveOwner {
     private boolean isFull;
     private boolean isSpaceLow;
     private long nextCheckMillis;
-    private long heavyLoadEndMillis;
 
     private record ReusableArchive(FileName name, long deadlineMillis) {}
 
@@ -72,7 +68,7 @@ final class SpaceManager implements ArchiveOwner {
 
     @Override
     public void onEntriesArchived(List<ArchivedEntry> entries) {
-        heavyLoadEndMillis = context.time.getMonotonicMillis() + HEAVY_LOAD_MILLIS;
+        context.markLoadHeavy();
         for (ArchivedEntry entry : entries) {
             DiskShardStore store = shards.get(entry.shard());
             if (store != null) {
@@ -87,7 +83,7 @@ final class SpaceManager implements ArchiveOwner {
     }
 
     void tick(long nowMillis) {
-        boolean isArchiving = !isSpaceLow && nowMillis < heavyLoadEndMillis;
+        boolean isArchiving = !isSpaceLow && context.isLoadHeavy();
         while (!reusableArchives.isEmpty()
                 && (!isArchiving || nowMillis >= reusableArchives.element().deadlineMillis)) {
             context.deleter.deleteLater(reusableArchives.remove().name);

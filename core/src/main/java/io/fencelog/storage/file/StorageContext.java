@@ -16,6 +16,9 @@ public final class StorageContext {
     /** A file ID is the boot generation followed by a counter of this many bits. */
     public static final int FILE_COUNTER_BITS = 32;
 
+    /** The load counts as heavy for this long after an entry was archived. */
+    private static final int HEAVY_LOAD_MILLIS = 1000;
+
     public final Disk disk;
     public final StorageOptions options;
     public final TimeSource time;
@@ -31,6 +34,7 @@ public final class StorageContext {
 
     private final AtomicLong lastFileId;
     private final Set<DiskFile> openFiles = ConcurrentHashMap.newKeySet();
+    private volatile long heavyLoadEndMillis;
 
     public StorageContext(
             Disk disk,
@@ -47,9 +51,17 @@ public final class StorageContext {
         segmentWriter = new TaskRunner(executors.segmentWriter(), executors.eventLoop());
         snapshotWriter = new TaskRunner(executors.snapshotWriter(), executors.eventLoop());
         reader = new TaskRunner(executors.reader(), executors.eventLoop());
-        deleter = new FileDeleter(disk, reader, segmentWriter);
+        deleter = new FileDeleter(disk, reader, segmentWriter, options.ioBytes());
         snapshotBuffer = disk.allocateBuffer(options.ioBytes());
         lastFileId = new AtomicLong((long) generation << FILE_COUNTER_BITS);
+    }
+
+    public void markLoadHeavy() {
+        heavyLoadEndMillis = time.getMonotonicMillis() + HEAVY_LOAD_MILLIS;
+    }
+
+    public boolean isLoadHeavy() {
+        return time.getMonotonicMillis() < heavyLoadEndMillis;
     }
 
     public long allocateFileId() {

@@ -12,18 +12,23 @@ import org.jspecify.annotations.Nullable;
 /** Reads and verifies the data to which blocks refer. It keeps the latest archive open. */
 final class ArchiveReader implements Closeable {
     private final Disk disk;
+    private final ArchivePrefetcher prefetcher;
     private @Nullable DiskFile openFile;
     private long openArchiveId;
 
-    ArchiveReader(Disk disk) {
+    ArchiveReader(Disk disk, ArchivePrefetcher prefetcher) {
         this.disk = disk;
+        this.prefetcher = prefetcher;
     }
 
     @SuppressWarnings("ByteBufferBackingArray") // readExactly wraps a whole array.
-    byte[] readData(ArchiveReference reference) throws IOException {
+    byte[] readData(ArchiveReference reference, boolean isScan) throws IOException {
         try {
-            byte[] data = FileBytes.readExactly(
-                            openArchive(reference.archiveId()), reference.position(), reference.length())
+            DiskFile archive = openArchive(reference.archiveId());
+            if (isScan) {
+                prefetcher.prefetchChunk(archive, reference);
+            }
+            byte[] data = FileBytes.readExactly(archive, reference.position(), reference.length())
                     .array();
             if (!reference.matchesData(data)) {
                 throw new DamagedFileException(

@@ -32,7 +32,13 @@ public record HistoryReport(int segmentCount, long bytes, List<Extent> ranges, L
                 return file;
             });
             HistoryView view = new HistoryView(
-                    disk, header, replica, List.copyOf(stored.segments.values()), List.of(), Long.MAX_VALUE);
+                    disk,
+                    new ArchivePrefetcher(),
+                    header,
+                    replica,
+                    List.copyOf(stored.segments.values()),
+                    List.of(),
+                    Long.MAX_VALUE);
             for (Segment segment : view.segments()) {
                 try {
                     view.verifySegment(segment, 0, Long.MAX_VALUE);

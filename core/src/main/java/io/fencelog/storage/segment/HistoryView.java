@@ -21,6 +21,7 @@ import java.util.function.IntFunction;
  */
 record HistoryView(
         Disk disk,
+        ArchivePrefetcher prefetcher,
         FileHeader header,
         ReplicaId replica,
         List<Segment> segments,
@@ -39,7 +40,7 @@ record HistoryView(
     }
 
     <T> T readSegment(Segment segment, SegmentRead<T> read) throws IOException {
-        try (SegmentReader reader = new SegmentReader(disk, replica, segment)) {
+        try (SegmentReader reader = new SegmentReader(disk, prefetcher, replica, segment)) {
             return read.run(reader);
         } catch (DamagedFileException e) {
             throw new DamagedSegmentException(segment, e);

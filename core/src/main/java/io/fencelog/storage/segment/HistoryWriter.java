@@ -109,7 +109,7 @@ final class HistoryWriter {
             return true;
         }
         if (rewrite == null) {
-            rewrite = new SegmentRewrite(context, replica, source);
+            rewrite = new SegmentRewrite(resources, replica, source);
         }
         if (!rewrite.copyNextBlocks()) {
             return true;

@@ -21,12 +21,13 @@ final class SegmentReader implements Closeable {
     private final Segment.@Nullable OpenState open;
     private final DiskFile file;
     private final ArchiveReader archives;
+    private int nextSequentialBlock = -1;
 
-    SegmentReader(Disk disk, ReplicaId replica, Segment segment) throws IOException {
+    SegmentReader(Disk disk, ArchivePrefetcher prefetcher, ReplicaId replica, Segment segment) throws IOException {
         this.segment = segment;
         shard = replica.shard();
         open = segment.open();
-        archives = new ArchiveReader(disk);
+        archives = new ArchiveReader(disk, prefetcher);
         file = open != null ? open.file() : FileBytes.openExisting(disk, segment.getFileName(replica));
     }
 
@@ -75,11 +76,13 @@ final class SegmentReader implements Closeable {
 
     List<AppliedEntry> readEntries(BlockTable table, int block) throws IOException {
         ByteBuffer bytes = readStoredBlock(table, block);
+        boolean isScan = block == nextSequentialBlock;
+        nextSequentialBlock = block + 1;
         return EntryBlocks.decode(
                 shard,
                 bytes.slice(Blocks.HEADER_BYTES, bytes.limit() - Blocks.OVERHEAD_BYTES)
                         .order(ByteOrder.LITTLE_ENDIAN),
-                archives::readData);
+                reference -> archives.readData(reference, isScan));
     }
 
     /** Verifies the file header and the stored indexes. */

@@ -14,6 +14,7 @@ public final class SegmentResources {
     private static final int MAX_INDEX_BYTES = 1 << 20;
 
     final StorageContext context;
+    final ArchivePrefetcher prefetcher = new ArchivePrefetcher();
 
     /** Includes the history of a deleted replica until the deletion is durable. */
     final List<ShardHistory> histories = new CopyOnWriteArrayList<>();

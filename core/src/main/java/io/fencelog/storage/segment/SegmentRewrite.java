@@ -20,6 +20,7 @@ final class SegmentRewrite {
     final DiskFile file;
     final SegmentWriter writer;
     private final StorageContext context;
+    private final ArchivePrefetcher prefetcher;
     private final ReplicaId replica;
     private final Segment source;
     private int nextBlock;
@@ -36,8 +37,9 @@ final class SegmentRewrite {
         NO_SPACE
     }
 
-    SegmentRewrite(StorageContext context, ReplicaId replica, Segment source) throws IOException {
-        this.context = context;
+    SegmentRewrite(SegmentResources resources, ReplicaId replica, Segment source) throws IOException {
+        context = resources.context;
+        prefetcher = resources.prefetcher;
         this.replica = replica;
         this.source = source;
         name = replica.getFileName(FileName.Kind.OPEN, context.allocateFileId());
@@ -54,7 +56,7 @@ final class SegmentRewrite {
         if (++stepCount % SegmentWriter.MAX_UNSYNCED_WRITES == 0) {
             file.sync();
         }
-        try (SegmentReader reader = new SegmentReader(context.disk, replica, source)) {
+        try (SegmentReader reader = new SegmentReader(context.disk, prefetcher, replica, source)) {
             BlockTable table = reader.readBlockTable();
             for (long bytes = 0; bytes < context.options.ioBytes() && nextBlock < table.getBlockCount(); nextBlock++) {
                 List<AppliedEntry> entries = reader.readEntries(table, nextBlock);

@@ -263,15 +263,19 @@ public final class ShardHistory {
                 });
     }
 
-    /** Verifies the next {@code ioBytes}. {@code callback} receives true when a pass is complete. */
+    /** Verifies up to {@code ioBytes} more. {@code callback} receives true when a pass is complete. */
     public void scrub(Consumer<Boolean> callback) {
         long fromIndex = scrubIndex;
         read(
                 view -> {
                     List<Segment> remaining = view.getSegmentsFrom(fromIndex, 0);
-                    return remaining.isEmpty()
-                            ? 0L
-                            : view.verifySegment(remaining.get(0), fromIndex, context.options.ioBytes());
+                    if (remaining.isEmpty()) {
+                        return 0L;
+                    }
+                    // Each reference is a separate read, so one block of them occupies the reader for long enough.
+                    Segment segment = remaining.get(0);
+                    return view.verifySegment(
+                            segment, fromIndex, segment.archiveUsage().isEmpty() ? context.options.ioBytes() : 1);
                 },
                 nextIndex -> {
                     scrubIndex = nextIndex;
@@ -433,6 +437,7 @@ public final class ShardHistory {
     private HistoryView createView() {
         return new HistoryView(
                 context.disk,
+                resources.prefetcher,
                 context.header,
                 replica,
                 catalog.segments,
