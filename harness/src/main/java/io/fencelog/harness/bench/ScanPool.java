@@ -9,23 +9,30 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 
-/** Worker threads, each with its own transport, for the bulk work before and after the load. */
+/** Worker threads and their transports, for the bulk work before and after the load. */
 final class ScanPool implements AutoCloseable {
-    private static final int MAX_WORKERS = 12;
+    private static final int WORKER_COUNT = Math.min(12, Runtime.getRuntime().availableProcessors());
+
+    /** A transport connects to every node, and each connection takes two file descriptors in the fault proxy. */
+    private static final int CONNECTION_BUDGET = 600;
+
     private static final Duration DEADLINE = Duration.ofSeconds(20);
 
     private final List<FencelogTransport> transports = new ArrayList<>();
 
     ScanPool(BenchTarget target) {
         try {
-            while (transports.size()
-                    < Math.min(MAX_WORKERS, Runtime.getRuntime().availableProcessors())) {
+            do {
                 transports.add(target.createClientBuilder()
                         .deadline(DEADLINE)
                         .callbackExecutor(Runnable::run)
                         .connectTransport());
-            }
+            } while (transports.size() < WORKER_COUNT
+                    && transports.size()
+                                    * transports.get(0).getMetadata().nodes().size()
+                            < CONNECTION_BUDGET);
         } catch (RuntimeException e) {
             close();
             throw e;
@@ -40,7 +47,8 @@ final class ScanPool implements AutoCloseable {
     /** Runs a blocking action for every task, and stops at the first failure, which it throws. */
     <T> void runTasks(List<T> tasks, BiConsumer<FencelogTransport, T> action) {
         Queue<T> remaining = new ConcurrentLinkedQueue<>(tasks);
-        RunContext.awaitAll(transports.stream()
+        RunContext.awaitAll(IntStream.range(0, WORKER_COUNT)
+                .mapToObj(workerIndex -> transports.get(workerIndex % transports.size()))
                 .map(transport -> RunContext.startThread("scan", () -> {
                     try {
                         for (T task = remaining.poll(); task != null; task = remaining.poll()) {
