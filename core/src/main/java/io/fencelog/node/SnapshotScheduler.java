@@ -8,8 +8,9 @@ import java.util.List;
 /** Starts one snapshot at a time, at random intervals, so that neither shards nor nodes write theirs together. */
 final class SnapshotScheduler {
     private static final long MAX_SPACING_MILLIS = 600;
-    /** Above this many intervals of log in all replicas, snapshots start early, which bounds what a restart replays. */
-    private static final int MAX_REPLAYED_INTERVALS = 12;
+    // Snapshots start early while the log that a restart would replay, in all replicas, exceeds both of these limits.
+    private static final int MAX_REPLAYED_INTERVALS = 4;
+    private static final double MAX_REPLAYED_TO_SNAPSHOT_RATIO = 1.25;
 
     /** Lengthens the spacing after a large snapshot, so that snapshots take no more of the disk with fewer shards. */
     private static final long MAX_BYTES_PER_MILLI = 16 << 10;
@@ -45,11 +46,18 @@ final class SnapshotScheduler {
 
     private long computeIntervalBytes(List<Replica> replicas) {
         long intervalBytes = node.getMetadata().getSetting(Setting.SNAPSHOT_INTERVAL_BYTES);
-        long replayedBytes = replicas.stream()
-                .filter(replica -> isDue(replica, 0))
-                .mapToLong(replica -> replica.getSnapshots().getBytesSinceSnapshot())
-                .sum();
-        return replayedBytes > MAX_REPLAYED_INTERVALS * intervalBytes ? 0 : intervalBytes;
+        long replayedBytes = 0;
+        long snapshotBytes = 0;
+        for (Replica replica : replicas) {
+            if (replica.getHaltReason() == null) {
+                replayedBytes += replica.getSnapshots().getBytesSinceSnapshot();
+                snapshotBytes += replica.getSnapshots().getLatest().fileBytes();
+            }
+        }
+        return replayedBytes > MAX_REPLAYED_INTERVALS * intervalBytes
+                        && replayedBytes > MAX_REPLAYED_TO_SNAPSHOT_RATIO * snapshotBytes
+                ? 0
+                : intervalBytes;
     }
 
     private static boolean isDue(Replica replica, long intervalBytes) {

@@ -38,6 +38,7 @@ public final class Raft {
     private long abstainThroughTerm;
 
     private int failedElectionCount;
+    private final PreVoteReservation reservation = new PreVoteReservation();
 
     /** Until {@code withdrawalEndMillis}, only a heartbeat restores the leader of this term. */
     private long withdrawnTerm;
@@ -248,6 +249,10 @@ public final class Raft {
     }
 
     void send(int nodeId, RaftMessage message) {
+        if (owner.isDiskStalled()) {
+            // Replies would satisfy the CheckQuorum of a leader that cannot commit, or offer a donor that cannot read.
+            return;
+        }
         if (isAwaitingHardState()) {
             deferredMessages.add(new DeferredMessage(nodeId, message, requiredWriteId));
             // The queue is bounded while the disk hangs. Peers tolerate the loss of any message.
@@ -260,6 +265,9 @@ public final class Raft {
     }
 
     void startPreVote(boolean afterFailedElection) {
+        if (!tryReservePreVote(context.nodeId())) {
+            return;
+        }
         if (afterFailedElection) {
             failedElectionCount++;
         }
@@ -297,6 +305,9 @@ public final class Raft {
                 log.getLastIndex());
         this.abstainThroughTerm = abstainThroughTerm;
         recovery = null;
+        if (!rejoined) {
+            reservation.enable(getTerm());
+        }
         // Writes are ordered, so this one also holds back votes until the copied entries are durable.
         saveHardState(getTerm(), hardState.votedFor(), DiskTrust.INTACT);
         if (role instanceof Follower follower) {
@@ -350,7 +361,7 @@ public final class Raft {
             return false;
         }
         if (request.preVote()) {
-            if (getLeaderId() != NodeInfo.NO_NODE) {
+            if (getLeaderId() != NodeInfo.NO_NODE || !tryReservePreVote(candidateId)) {
                 return false;
             }
         } else if (canVoteIn(getTerm()) && hardState.votedFor() == NodeInfo.NO_NODE) {
@@ -362,6 +373,10 @@ public final class Raft {
             follower.onVoteGranted(request.preVote());
         }
         return true;
+    }
+
+    private boolean tryReservePreVote(int candidateId) {
+        return reservation.tryReserve(getTerm(), candidateId, context.getNowMillis());
     }
 
     private void saveHardState(long term, int votedFor, DiskTrust trust) {

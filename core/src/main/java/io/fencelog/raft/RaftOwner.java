@@ -18,6 +18,9 @@ public interface RaftOwner {
     /** Returns whether the replica holds every retained record. */
     boolean isHistoryComplete();
 
+    /** Returns whether a write has waited for so long that peers should treat this replica as failed. */
+    boolean isDiskStalled();
+
     /** Returns how long to leave an election to preferred replicas. Distinct delays prevent split votes. */
     long getElectionDelayMillis();
 

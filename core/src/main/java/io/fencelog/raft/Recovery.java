@@ -35,6 +35,10 @@ final class Recovery {
 
     private static final long DONOR_TIMEOUT_MILLIS = 1000;
 
+    private static final Comparator<RaftMessage.ProbeReply> LOG_END_ORDER = Comparator.comparingLong(
+                    RaftMessage.ProbeReply::lastTerm)
+            .thenComparingLong(RaftMessage.ProbeReply::lastIndex);
+
     private final Raft raft;
     private final RaftLog log;
     private final SortedMap<Integer, RaftMessage.ProbeReply> answers = new TreeMap<>();
@@ -105,6 +109,8 @@ final class Recovery {
         if (copy != null) {
             if (nowMillis >= Math.min(copy.deadlineMillis(), getSilenceDeadlineMillis(copy.donorId()))) {
                 abandonDonor(copy.donorId());
+            } else if (isDonorSuperseded(copy.donorId())) {
+                copy = null;
             }
         } else if (canRecoverFromPeers(membership)) {
             recoverFromPeers(membership);
@@ -194,14 +200,22 @@ final class Recovery {
         return answers.values().stream().anyMatch(RaftMessage.ProbeReply::leaderKnown);
     }
 
-    /** Returns the answer with the most up-to-date log, if that log is ahead of this one. */
+    /** Returns the latest answer with the most up-to-date log, if that log is ahead of this one. */
     private Optional<Map.Entry<Integer, RaftMessage.ProbeReply>> findDonor() {
         return answers.entrySet().stream()
                 .filter(answer -> log.compareEnd(
                                 answer.getValue().lastIndex(), answer.getValue().lastTerm())
                         < 0)
-                .max(Map.Entry.comparingByValue(Comparator.comparingLong(RaftMessage.ProbeReply::lastTerm)
-                        .thenComparingLong(RaftMessage.ProbeReply::lastIndex)));
+                .max(Map.Entry.<Integer, RaftMessage.ProbeReply>comparingByValue(LOG_END_ORDER)
+                        .thenComparingLong(answer -> getSilenceDeadlineMillis(answer.getKey())));
+    }
+
+    /** A donor that has stopped answering need not be awaited if another peer's log is as up-to-date. */
+    private boolean isDonorSuperseded(int donorId) {
+        return findDonor()
+                .filter(best -> getSilenceDeadlineMillis(best.getKey()) - getSilenceDeadlineMillis(donorId)
+                        >= 3 * PROBE_INTERVAL_MILLIS)
+                .isPresent();
     }
 
     private void startCopy(Map.Entry<Integer, RaftMessage.ProbeReply> donor) {

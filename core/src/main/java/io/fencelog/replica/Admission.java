@@ -10,12 +10,14 @@ public final class Admission {
     private final Storage storage;
     private final long maxBytes;
     private final long busyBacklogBytes;
+    private final long stallMillis;
     private long uncommittedBytes;
 
     public Admission(Storage storage, Tuning tuning) {
         this.storage = storage;
         maxBytes = tuning.maxUncommittedBytes();
         busyBacklogBytes = tuning.getBusyBacklogBytes();
+        stallMillis = 2L * tuning.quorumTimeoutMillis();
     }
 
     /** Returns why new records are refused now, or null. Other commands are always admitted, so Resolve keeps working. */
@@ -42,6 +44,10 @@ public final class Admission {
     /** Returns whether a follower must drop entries, which its leader sends again later. */
     boolean isStorageSaturated() {
         return storage.getBacklogBytes() > 6 * maxBytes;
+    }
+
+    boolean isDiskStalled() {
+        return storage.getLagMillis() > stallMillis;
     }
 
     void addUncommittedBytes(long bytes) {

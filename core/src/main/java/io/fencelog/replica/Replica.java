@@ -384,8 +384,13 @@ public final class Replica {
 
     private final class Owner implements RaftOwner {
         @Override
+        public boolean isDiskStalled() {
+            return context.admission().isDiskStalled();
+        }
+
+        @Override
         public void fetchSnapshot(int donorId) {
-            if (receiver == null) {
+            if (receiver == null || receiver.isReplaceableBy(donorId)) {
                 receiver = new SnapshotReceiver(Replica.this, context, store, donorId);
             }
         }

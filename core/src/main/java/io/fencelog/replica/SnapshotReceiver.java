@@ -49,6 +49,13 @@ final class SnapshotReceiver {
         return step == Step.FINISHED;
     }
 
+    /** Returns whether {@code otherDonorId} is likely to finish sooner, because a chunk of this donor is overdue. */
+    boolean isReplaceableBy(int otherDonorId) {
+        return otherDonorId != donorId
+                && step == Step.FETCHING
+                && context.getNowMillis() - stepMillis >= 2 * RESEND_MILLIS;
+    }
+
     void tick() {
         long waitedMillis = context.getNowMillis() - stepMillis;
         if (step == Step.PACING) {

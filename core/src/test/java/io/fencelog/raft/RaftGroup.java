@@ -195,6 +195,11 @@ final class RaftGroup {
         }
 
         @Override
+        public boolean isDiskStalled() {
+            return false;
+        }
+
+        @Override
         public long getFailureTimeoutMillis(int peerId) {
             return 150;
         }

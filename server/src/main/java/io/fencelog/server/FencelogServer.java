@@ -128,9 +128,7 @@ public final class FencelogServer implements AutoCloseable {
         resources.push(() -> closeIfStarted(http));
         runtime.bindPorts(address);
 
-        // Twice the processors, because the threads also wait for reads.
-        int threadCount =
-                Math.min(MAX_RECOVERY_THREADS, 2 * Runtime.getRuntime().availableProcessors());
+        int threadCount = Math.min(MAX_RECOVERY_THREADS, Runtime.getRuntime().availableProcessors());
         ExecutorService recoveryExecutor =
                 Executors.newFixedThreadPool(threadCount, threads.createThreadFactory("recovery"));
         try {

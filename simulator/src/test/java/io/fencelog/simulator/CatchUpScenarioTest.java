@@ -18,6 +18,20 @@ class CatchUpScenarioTest extends Scenario {
     private static final int PINNED_PAYMENT_COUNT = 80;
 
     @Test
+    void leaderWithAHungDiskStepsDownIfItsMajorityNeedsASnapshot() {
+        ActiveFault partition = network.partitionNodes(List.of(5));
+        commitPayments(300);
+        crashNodes(List.of(4));
+        ActiveFault hang = cluster.getNode(1).getProcess().hangDisk();
+        sendAppend(1, 1);
+        partition.heal();
+
+        simulation.checkWritesResume();
+        assertThat(getReplica(1).isLeading()).isFalse();
+        hang.heal();
+    }
+
+    @Test
     void oneSnapshotSufficesAlthoughTheLogCacheOverflowsDuringItsTransfer() {
         overflowCacheDuringTransfer().heal();
 

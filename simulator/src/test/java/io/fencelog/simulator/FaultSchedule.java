@@ -17,6 +17,7 @@ final class FaultSchedule {
     private final DataLossFaults dataLoss;
     private final FaultFactory factory;
     private final List<FaultKind> enabledKinds = new ArrayList<>();
+    private final List<ActiveFault> diskHangs = new ArrayList<>();
     private long lastHealMillis;
 
     FaultSchedule(Simulation simulation, Workload workload) {
@@ -69,12 +70,18 @@ final class FaultSchedule {
         }
         Trace.LOG.info("failing the minority {}", failedIds);
         for (int nodeId : failedIds) {
-            switch (context.random().nextInt(3)) {
+            switch (context.random().nextInt(4)) {
                 case 0 -> cluster.getNode(nodeId).crash(SimulatedNode.CrashMode.POWER_LOSS);
                 case 1 -> cluster.network.partitionNodes(List.of(nodeId));
+                case 2 -> diskHangs.add(cluster.getNode(nodeId).getProcess().hangDisk());
                 default -> factory.dropRandomLinks(packet -> packet.isBetweenNodes() && packet.hasEndpoint(nodeId));
             }
         }
+    }
+
+    void healMinority() {
+        diskHangs.forEach(ActiveFault::heal);
+        simulation.healAll();
     }
 
     private void startFault(FaultKind kind, SimulatedNode node, long durationMillis) {

@@ -44,6 +44,15 @@ class PartialPartitionScenarioTest extends Scenario {
     }
 
     @Test
+    void leaderStepsDownIfItsMajorityIncludesAHungDisk() {
+        network.dropPackets(packet -> packet.hasEndpoint(1) && (packet.hasEndpoint(4) || packet.hasEndpoint(5)));
+        ActiveFault hang = cluster.getNode(2).getProcess().hangDisk();
+
+        simulation.checkWritesResume();
+        hang.heal();
+    }
+
+    @Test
     void forwardedCallFailsPromptlyWhenOnlyTheLeadersMessagesArrive() {
         network.dropPackets(packet -> packet.senderId() == 2 && packet.receiverId() == 1);
         CompletableFuture<Reply> reply = sendAppend(2, 1);

@@ -46,6 +46,48 @@ class RecoveryScenarioTest extends Scenario {
     }
 
     @Test
+    void replicaRecoversFromPeersWhileAHungDiskBlocksItsRejoin() {
+        crashNodes(List.of(3, 4));
+        ActiveFault hang = cluster.getNode(5).getProcess().hangDisk();
+        startNodes(List.of(3));
+
+        simulation.checkWritesResume();
+        hang.heal();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {20, 40, 60})
+    void firstElectionAfterARecoverySucceedsWithABareMajorityAndSlowLinks(int delayMillis) {
+        events.runFor(simulation.context.profile().tuning().warmUpMillis());
+        crashNodes(List.of(1, 2, 3));
+        network.delayPackets(packet -> delayMillis);
+        startNodes(List.of(3));
+        simulation.waitUntil("node-3-recovers", () -> !isRecovering(3));
+        long skippedTerm = getReplica(3).getTerm();
+
+        simulation.checkWritesResume();
+        assertThat(getReplica(3).getTerm()).isEqualTo(skippedTerm + 1);
+    }
+
+    @Test
+    void copyMovesToAnotherDonorWithTheSameLog() {
+        crashNodes(List.of(5));
+        commitPayments(1);
+        events.runFor(100);
+        restrictCandidates(List.of());
+        crashNodes(ALL_NODE_IDS);
+        CompletableFuture<Integer> donorId = new CompletableFuture<>();
+        network.dropPackets(
+                packet -> packet.message() instanceof RaftMessage.LogFetch && donorId.complete(packet.receiverId()));
+        startNodes(ALL_NODE_IDS);
+        simulation.waitUntil("copy-starts", donorId::isDone);
+        crashNodes(List.of(donorId.join()));
+        events.runFor(600);
+
+        assertThat(isRecovering(5)).isFalse();
+    }
+
+    @Test
     void answersOfAMinorityDoNotEndRecovery() {
         crashNodes(ALL_NODE_IDS);
         startNodes(List.of(2, 3));

@@ -53,7 +53,7 @@ public final class SeedRunner {
         if (random.nextBoolean()) {
             faults.failMinority();
             simulation.checkWritesResume();
-            simulation.healAll();
+            faults.healMinority();
         }
         simulation.checkWritesResume();
         simulation.checkPaymentsSettle(workload);

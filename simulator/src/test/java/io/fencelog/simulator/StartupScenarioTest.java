@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.RecordVerdict;
+import io.fencelog.protocol.Setting;
 import io.fencelog.storage.disk.MemoryDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -60,6 +61,20 @@ class StartupScenarioTest extends Scenario {
         ALL_NODE_IDS.forEach(nodeId -> cluster.getNode(nodeId).startWithLoadTime(LOAD_MILLIS + (nodeId < 3 ? 800 : 0)));
 
         assertThat(resolveSequences(1)).containsExactly(RecordVerdict.Status.DUPLICATE);
+    }
+
+    @Test
+    void logThatARestartReplaysIsBoundedForAllShardsTogether() {
+        startCluster(Profile.createFixed(10));
+        long intervalBytes = 32 << 10;
+        simulation.operator.setSetting(Setting.SNAPSHOT_INTERVAL_BYTES, intervalBytes);
+        commitPayments(80);
+        events.runFor(5000);
+
+        assertThat(cluster.getNode(1).getReplicas().stream()
+                        .mapToLong(replica -> replica.getSnapshots().getBytesSinceSnapshot())
+                        .sum())
+                .isBetween(3 * intervalBytes, 4 * intervalBytes);
     }
 
     private long measureRecoveryMillis() {

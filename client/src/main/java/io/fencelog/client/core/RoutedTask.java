@@ -18,6 +18,7 @@ abstract class RoutedTask implements Runnable {
     final int shard;
     private int failureCount;
     private @Nullable NodeLink avoidedLink;
+    private long attemptMillis;
     private long backoffEndMillis;
     private long timerMillis = Long.MAX_VALUE;
     private boolean scheduled;
@@ -76,6 +77,8 @@ abstract class RoutedTask implements Runnable {
         if (link == null) {
             waiting = true;
             context.router().addWaitingTask(this);
+        } else {
+            attemptMillis = nowMillis;
         }
         return link;
     }
@@ -94,8 +97,9 @@ abstract class RoutedTask implements Runnable {
         int doublings = Math.min(failureCount++ - IMMEDIATE_RETRY_COUNT, MAX_BACKOFF_DOUBLINGS);
         if (doublings >= 0) {
             int halfMillis = (MIN_BACKOFF_MILLIS << doublings) / 2;
-            backoffEndMillis =
-                    context.getNowMillis() + halfMillis + context.random().nextInt(halfMillis);
+            // A node holds a call while it has no leader, which already spaces the attempts.
+            long startMillis = exhausted ? context.getNowMillis() : attemptMillis;
+            backoffEndMillis = startMillis + halfMillis + context.random().nextInt(halfMillis);
         }
         schedule();
     }

@@ -107,6 +107,11 @@ public record ClusterSpec(
                     "-XX:ActiveProcessorCount=2");
         }
         int processors = Math.max(2, Runtime.getRuntime().availableProcessors() / nodes);
-        return List.of("-Xms" + heap + "m", "-Xmx" + heap + "m", "-XX:ActiveProcessorCount=" + processors);
+        // A low processor count would leave one C2 thread, for which the load of a restarted node then waits.
+        return List.of(
+                "-Xms" + heap + "m",
+                "-Xmx" + heap + "m",
+                "-XX:CICompilerCount=6",
+                "-XX:ActiveProcessorCount=" + processors);
     }
 }
