@@ -21,11 +21,9 @@ final class AppendBudget {
     void checkCapacity(int recordBytes) {
         long used = usedBytes.get();
         if (recordBytes + RECORD_OVERHEAD_BYTES > maxBytes - used) {
-            throw new FencelogException(
-                    ErrorCode.OVERLOADED,
-                    "a record of " + recordBytes + " bytes and " + used
-                            + " bytes of unsettled appends exceed maxBufferedBytes=" + maxBytes
-                            + "; no request ID was used");
+            throw new BufferFullException("a record of " + recordBytes + " bytes and " + used
+                    + " bytes of unsettled appends exceed maxBufferedBytes=" + maxBytes
+                    + "; no request ID was used");
         }
     }
 
@@ -35,5 +33,20 @@ final class AppendBudget {
 
     void release(int recordBytes) {
         usedBytes.addAndGet(-(recordBytes + RECORD_OVERHEAD_BYTES));
+    }
+
+    /** Has no stack trace, which would make a refusal cost more than an append while the application is overloaded. */
+    private static final class BufferFullException extends FencelogException {
+        private static final long serialVersionUID = 1;
+
+        BufferFullException(String message) {
+            super(ErrorCode.OVERLOADED, message);
+        }
+
+        @Override
+        @SuppressWarnings("UnsynchronizedOverridesSynchronized") // It changes no state.
+        public Throwable fillInStackTrace() {
+            return this;
+        }
     }
 }

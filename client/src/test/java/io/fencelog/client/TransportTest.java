@@ -77,7 +77,8 @@ class TransportTest {
             CompletableFuture<?> held =
                     CompletableFuture.allOf(client.append(KEY, PAYLOAD), client.append(KEY, PAYLOAD));
             assertThatThrownBy(() -> client.append(KEY, PAYLOAD))
-                    .hasMessageContainingAll("OVERLOADED", "maxBufferedBytes=2000");
+                    .hasMessageContainingAll("OVERLOADED", "maxBufferedBytes=2000")
+                    .satisfies(refusal -> assertThat(refusal.getStackTrace()).isEmpty());
             first.send().join();
             held.join();
             assertThat(client.append(KEY, PAYLOAD).join().requestId().sequence())
