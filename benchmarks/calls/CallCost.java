@@ -37,8 +37,6 @@ final class CallCost {
             List<Committed> deposits = IntStream.range(0, ACCOUNT_COUNT)
                     .mapToObj(account -> client.append(
                             Accounts.getKey(account), new LedgerOperation.Deposit(account, account + 1).encode()))
-                    .toList()
-                    .stream()
                     .map(outcome -> (Committed) outcome.join())
                     .toList();
             for (int round = 0; round < 5; round++) {

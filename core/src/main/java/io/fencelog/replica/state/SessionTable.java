@@ -37,6 +37,10 @@ final class SessionTable {
     private final NeverRanges neverRanges = new NeverRanges(latest);
     private final RowKey key = new RowKey();
 
+    // The last lookup in latest, which one call repeats up to three times. It stays valid, because rows never move.
+    private String foundClientId = "";
+    private long foundRow = RowTable.NONE;
+
     /** Opens {@code session} and closes lower epochs, unless its epoch was reached before. Returns whether it is open. */
     boolean open(SessionId session) {
         long row = findLatestRow(session);
@@ -134,13 +138,18 @@ final class SessionTable {
         return StateMachine.Snapshot.concat(latest.snapshot(), superseded.snapshot());
     }
 
+    /** Loads a snapshot into this empty table. */
     void restore(DataInput input) throws IOException {
         latest.restore(input);
         superseded.restore(input);
     }
 
     private long findLatestRow(SessionId session) {
-        return latest.findRow(key.setName(session.clientId()));
+        if (foundRow == RowTable.NONE || !session.clientId().equals(foundClientId)) {
+            foundClientId = session.clientId();
+            foundRow = latest.findRow(key.setName(foundClientId));
+        }
+        return foundRow;
     }
 
     private long getEpoch(long row) {
