@@ -14,6 +14,9 @@ import java.util.function.Consumer;
 /** A leader's reads. A linearizable one waits for its ReadIndex round, and a subscriber's for new records. */
 final class ReadQueue {
     private static final int MAX_READ_BYTES = 1 << 20;
+
+    /** Each cached entry costs the event loop several cache misses, and a subscriber reads all shards at once. */
+    private static final int MAX_POLL_CACHED_ENTRIES = 1024;
     /** The least time between two rounds of replies to subscribers, so that under load a reply carries several records. */
     private static final long POLL_INTERVAL_NANOS = 2_000_000;
 
@@ -106,7 +109,11 @@ final class ReadQueue {
             callback.accept(runQuery(query));
         } else if (request instanceof Request.Read read) {
             applied.reader.read(
-                    read.fromOffset(), read.maxRecords(), Math.min(read.maxBytes(), MAX_READ_BYTES), callback);
+                    read.fromOffset(),
+                    read.maxRecords(),
+                    Math.min(read.maxBytes(), MAX_READ_BYTES),
+                    read.waitMillis() == 0 ? Integer.MAX_VALUE : MAX_POLL_CACHED_ENTRIES,
+                    callback);
         } else if (request instanceof Request.GetEpoch get) {
             callback.accept(new Reply.Epoch(false, applied.state.getGrantedEpoch(get.clientId())));
         } else if (request instanceof Request.GetMembership) {

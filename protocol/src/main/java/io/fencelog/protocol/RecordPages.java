@@ -15,20 +15,24 @@ public final class RecordPages {
     /** Decodes at most {@code maxRecords} records from {@code fromOffset} on. */
     public static RecordPage decodePage(int shard, long fromOffset, int maxRecords, Reply.Entries entries) {
         List<LogRecord> records = new ArrayList<>();
+        SessionId session = null;
         for (AppliedEntry entry : entries.entries()) {
             AppliedRecordCursor cursor = new AppliedRecordCursor(entry);
             while (records.size() < maxRecords && cursor.next()) {
                 if (cursor.getOffset() >= fromOffset) {
-                    records.add(toLogRecord(shard, cursor));
+                    if (session == null || !cursor.getBatch().hasSession(session)) {
+                        session = cursor.getBatch().decodeSession();
+                    }
+                    records.add(toLogRecord(shard, session, cursor));
                 }
             }
         }
         return new RecordPage(Collections.unmodifiableList(records), fromOffset + records.size(), entries.endOffset());
     }
 
-    private static LogRecord toLogRecord(int shard, AppliedRecordCursor cursor) {
+    private static LogRecord toLogRecord(int shard, SessionId session, AppliedRecordCursor cursor) {
         RecordBatch batch = cursor.getBatch();
-        SessionId session = batch.decodeSession();
+
         int payloadIndex = batch.getPayloadIndex();
         return new LogRecord(
                 cursor.getOffset(),

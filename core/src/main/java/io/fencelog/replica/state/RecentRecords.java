@@ -6,6 +6,7 @@ import io.fencelog.protocol.SessionId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,15 +44,22 @@ final class RecentRecords {
         }
     }
 
-    /** Returns the entry that holds {@code offset}, or null if it is not cached. */
-    @Nullable
-    AppliedEntry findEntry(long offset) {
+    /** Passes the entries from the one that holds {@code offset} on, if that is cached, until {@code visitor} returns false. */
+    void visitEntries(long offset, Predicate<AppliedEntry> visitor) {
         if (blocks.isEmpty() || offset < blocks.get(0).getBaseOffset() || offset >= endOffset) {
-            return null;
+            return;
         }
         int blockIndex =
                 FloorSearch.findIndex(blocks.size(), index -> blocks.get(index).getBaseOffset(), offset);
-        return blocks.get(blockIndex).findEntry(offset);
+        long nextOffset = offset;
+        for (RunBlock block : blocks.subList(blockIndex, blocks.size())) {
+            for (AppliedEntry entry : block.getEntriesFrom(nextOffset)) {
+                if (entry == null || (entry.getEndOffset() > nextOffset && !visitor.test(entry))) {
+                    return;
+                }
+                nextOffset = entry.getEndOffset();
+            }
+        }
     }
 
     /** Returns the run that holds {@code sequence}, or null. After a hash collision it belongs to another session. */

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.agrona.collections.MutableLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,17 +50,20 @@ public final class RecordReader {
         recent.evictThrough(index);
     }
 
-    /** Answers with {@link Reply.Entries}, {@code OFFSET_TRIMMED}, or {@code UNAVAILABLE} for a gap in the history. */
-    public void read(long fromOffset, int maxRecords, int maxBytes, Consumer<Reply> callback) {
+    /**
+     * Answers with {@link Reply.Entries}, {@code OFFSET_TRIMMED}, or {@code UNAVAILABLE} for a gap in the history.
+     *
+     * @param maxCachedEntries a further limit on a reply from memory
+     */
+    public void read(long fromOffset, int maxRecords, int maxBytes, int maxCachedEntries, Consumer<Reply> callback) {
         List<AppliedEntry> entries = new ArrayList<>();
-        long byteCount = 0;
-        AppliedEntry entry = recent.findEntry(fromOffset);
-        while (entry != null) {
+        MutableLong byteCount = new MutableLong();
+        recent.visitEntries(fromOffset, entry -> {
             entries.add(entry);
-            byteCount += entry.entry().data().length + entry.results().length;
-            boolean belowLimits = entry.getEndOffset() - fromOffset < maxRecords && byteCount < maxBytes;
-            entry = belowLimits ? recent.findEntry(entry.getEndOffset()) : null;
-        }
+            return byteCount.addAndGet(entry.entry().data().length + entry.results().length) < maxBytes
+                    && entry.getEndOffset() - fromOffset < maxRecords
+                    && entries.size() < maxCachedEntries;
+        });
         if (entries.isEmpty() && fromOffset >= state.getTrimOffset() && fromOffset < state.getEndOffset()) {
             store.readByOffset(
                     fromOffset, maxRecords, maxBytes, stored -> callback.accept(createReadReply(fromOffset, stored)));

@@ -2,6 +2,8 @@ package io.fencelog.replica.state;
 
 import io.fencelog.api.table.Hashing;
 import io.fencelog.protocol.AppliedEntry;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +22,9 @@ final class RunBlock {
 
     private final @Nullable AppliedEntry[] entries = new AppliedEntry[CAPACITY];
     private final long[] columns = new long[CAPACITY * COLUMN_COUNT];
-    private final byte[] recordCounts = new byte[CAPACITY];
+
+    /** A bit for each sequence of its group that a run holds. Walking a chain reads the larger columns only on a match. */
+    private final char[] sequenceMasks = new char[CAPACITY];
 
     // Chains run from newest to oldest. A link is a position plus one, and 0 ends the chain.
     private final char[] bucketHeads = new char[CAPACITY];
@@ -43,7 +47,7 @@ final class RunBlock {
         columns[row + FIRST_OFFSET] = run.firstOffset();
         columns[row + INDEXES] = ((long) run.batchIndex() << Integer.SIZE) | run.resultIndex();
         entries[endPosition] = run.entry();
-        recordCounts[endPosition] = (byte) run.recordCount();
+        sequenceMasks[endPosition] = getSequenceMask(run.firstSequence(), run.recordCount());
         links[endPosition] = bucketHeads[getBucket(groupHash)];
         bucketHeads[getBucket(groupHash)] = (char) ++endPosition;
     }
@@ -60,22 +64,20 @@ final class RunBlock {
     @Nullable
     RecordRun findRun(long sessionHash, long sequence) {
         long groupHash = hashGroup(sessionHash, sequence);
+        char sequenceMask = getSequenceMask(sequence, 1);
         for (int position = bucketHeads[getBucket(groupHash)] - 1;
                 position >= startPosition;
                 position = links[position] - 1) {
             int row = position * COLUMN_COUNT;
-            long firstSequence = columns[row + FIRST_SEQUENCE];
-            if (columns[row + GROUP_HASH] == groupHash
-                    && sequence >= firstSequence
-                    && sequence < firstSequence + recordCounts[position]) {
+            if ((sequenceMasks[position] & sequenceMask) != 0 && columns[row + GROUP_HASH] == groupHash) {
                 long indexes = columns[row + INDEXES];
                 return new RecordRun(
                         getEntry(position),
                         (int) (indexes >>> Integer.SIZE),
                         (int) indexes,
-                        firstSequence,
+                        columns[row + FIRST_SEQUENCE],
                         getFirstOffset(position),
-                        recordCounts[position]);
+                        Integer.bitCount(sequenceMasks[position]));
             }
         }
         return null;
@@ -86,10 +88,10 @@ final class RunBlock {
         return getFirstOffset(0);
     }
 
-    /** Returns the entry of the last run that starts at or before {@code offset}, or null if it is evicted. */
-    @Nullable
-    AppliedEntry findEntry(long offset) {
-        return entries[FloorSearch.findIndex(endPosition, this::getFirstOffset, offset)];
+    /** Returns the entry of each run from the last that starts at or before {@code offset}; null for an evicted run. */
+    List<@Nullable AppliedEntry> getEntriesFrom(long offset) {
+        return Arrays.<@Nullable AppliedEntry>asList(entries)
+                .subList(FloorSearch.findIndex(endPosition, this::getFirstOffset, offset), endPosition);
     }
 
     private long getFirstOffset(int position) {
@@ -102,6 +104,10 @@ final class RunBlock {
 
     private static long hashGroup(long sessionHash, long sequence) {
         return Hashing.combine(sessionHash, sequence / RecordRun.GROUP_SEQUENCES);
+    }
+
+    private static char getSequenceMask(long firstSequence, int count) {
+        return (char) (((1 << count) - 1) << (firstSequence % RecordRun.GROUP_SEQUENCES));
     }
 
     private static int getBucket(long groupHash) {

@@ -11,6 +11,7 @@ import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.SessionId;
 import io.fencelog.storage.ShardStore;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -84,6 +85,20 @@ class RecordReaderTest {
     }
 
     @Test
+    void readsEachCachedEntryOnceUpToTheEntryLimit() {
+        // Each entry has three runs, so some lie in two index blocks.
+        String[] payloads = Collections.nCopies(32, "p").toArray(String[]::new);
+        for (int index = 0; index < 1500; index++) {
+            shard.apply(createAppend(SESSION, 5 + 32L * index, payloads));
+        }
+
+        Reply reply = shard.awaitReply(
+                callback -> shard.reader.read(3, Integer.MAX_VALUE, Integer.MAX_VALUE, 1400, callback));
+
+        assertThat(reply).isEqualTo(new Reply.Entries(48_004, shard.history.subList(1, 1401)));
+    }
+
+    @Test
     void readDistinguishesTrimFromGap() {
         shard.apply(new Command.Trim(3));
         assertThat(read(2, 1, 1000)).isEqualTo(Retention.createTrimmedFailure(2, 3));
@@ -104,7 +119,7 @@ class RecordReaderTest {
         for (long sequence = 1; sequence <= 7000; sequence++) {
             List<Reply> replies = new ArrayList<>();
             shard.reader.findVerdicts(SESSION, sequence, 1, null, Long.MAX_VALUE, replies::add);
-            shard.reader.read(sequence - 1, 1, 1000, replies::add);
+            shard.reader.read(sequence - 1, 1, 1000, 1, replies::add);
             if (sequence <= 3002) {
                 assertThat(replies).isEmpty();
                 shard.completeReads();
@@ -143,6 +158,7 @@ class RecordReaderTest {
     }
 
     private Reply read(long fromOffset, int maxRecords, int maxBytes) {
-        return shard.awaitReply(callback -> shard.reader.read(fromOffset, maxRecords, maxBytes, callback));
+        return shard.awaitReply(
+                callback -> shard.reader.read(fromOffset, maxRecords, maxBytes, Integer.MAX_VALUE, callback));
     }
 }
