@@ -25,7 +25,7 @@ ROOT = Path(__file__).resolve().parent.parent
 BASE_PORT = int(os.environ.get("FENCELOG_BASE_PORT", "7400"))
 # The generator stalls if its heap grows during a run, or if a collection starts late while it holds a backlog.
 GENERATOR_OPTIONS = (
-    "-Xms14g -Xmx14g -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages -XX:ConcGCThreads=3 -XX:ShenandoahMinFreeThreshold=50"
+    "-Xms24g -Xmx24g -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages -XX:ConcGCThreads=6 -XX:ShenandoahMinFreeThreshold=60"
 )
 SHORT_RUN = {"warmupSeconds": 8, "durationSeconds": 16}
 PEAK_RATE = 25_000
@@ -109,9 +109,14 @@ def format_path(result: Json, key: str) -> str:
 
 
 def measure_replay(cluster: Cluster) -> str:
+    class_path = f"{cluster.directory.parent}:{ROOT}/cli/target/runtime/*"
+    source_file = ROOT / "benchmarks/replay/ReplayBenchmark.java"
+    subprocess.check_call(["javac", "-proc:none", "-cp", class_path, "-d", cluster.directory.parent, source_file])
+
     def replay_log() -> str:
-        program = ROOT / "benchmarks/replay/ReplayBenchmark.java"
-        command = ["java", "-cp", ROOT / "cli/target/runtime/*", program, f"127.0.0.1:{BASE_PORT + 10}", "3"]
+        # The default collector would occupy every core that the nodes use.
+        options = ["-XX:+UseSerialGC", "-Xms2g", "-XX:+AlwaysPreTouch", "-XX:+UseTransparentHugePages"]
+        command = ["java", *options, "-cp", class_path, "ReplayBenchmark", f"127.0.0.1:{BASE_PORT + 10}", "3"]
         return ", then ".join(subprocess.check_output(command, text=True).splitlines())
 
     cluster.fund_accounts()
@@ -170,11 +175,12 @@ def measure_overload(cluster: Cluster, capacity: int) -> str:
         rate=create_rate_steps({0: capacity // 4, 3: capacity, start_second: 2 * capacity, end_second: PEAK_RATE}),
     )
     rates = [sample["committed"] for sample in result["timeline"][start_second:end_second]]
+    transfer_count = sum(cluster.fetch_status(node)["counters"]["LEADER_TRANSFERS"] for node in range(1, 6))
     recovery = ", ".join("{p99Ms} ({pending})".format(**sample) for sample in result["timeline"][end_second:])
     return (
         f"{statistics.mean(rates):,.0f}/s, {statistics.mean(rates) / capacity:.0%} of {capacity:,}, "
         f"worst second {min(rates):,}; Resolve p99 {result['resolves']['p99Ms']}, {result['resolves']['failed']} failed; "
-        f"slowest status {result['maxStatusMs']}; {result['elections']} elections; "
+        f"slowest status {result['maxStatusMs']}; {result['elections']} elections, {transfer_count} leader transfers; "
         f"p99 (and backlog) in the seconds after: {recovery}"
     )
 
@@ -202,7 +208,7 @@ def main() -> None:
     all_names = [*shared, *separate]
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--only", nargs="+", choices=all_names, default=all_names, help="default: all")
-    parser.add_argument("--capacity", type=int, default=800_000, help="in transfers/s; overload offers twice as much")
+    parser.add_argument("--capacity", type=int, default=1_000_000, help="in transfers/s; overload offers twice as much")
     parser.add_argument("--results", type=Path, default=Path(os.devnull), help="appends each JSON result of bench")
     options = parser.parse_args()
 
