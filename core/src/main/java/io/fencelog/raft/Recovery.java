@@ -3,6 +3,7 @@ package io.fencelog.raft;
 import io.fencelog.protocol.Membership;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.RaftMessage;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -197,7 +198,14 @@ final class Recovery {
     }
 
     private boolean isLeaderReported() {
-        return answers.values().stream().anyMatch(RaftMessage.ProbeReply::leaderKnown);
+        return answers.entrySet().stream()
+                .anyMatch(answer -> answer.getValue().leaderKnown() && !hasStoppedAnswering(answer.getKey()));
+    }
+
+    /** Compares with the other peers, so that a delay of all answers does not count. */
+    private boolean hasStoppedAnswering(int peerId) {
+        return Collections.max(answerMillisByPeer.values()) - answerMillisByPeer.getOrDefault(peerId, startMillis)
+                >= 3 * PROBE_INTERVAL_MILLIS;
     }
 
     /** Returns the latest answer with the most up-to-date log, if that log is ahead of this one. */
@@ -212,10 +220,10 @@ final class Recovery {
 
     /** A donor that has stopped answering need not be awaited if another peer's log is as up-to-date. */
     private boolean isDonorSuperseded(int donorId) {
-        return findDonor()
-                .filter(best -> getSilenceDeadlineMillis(best.getKey()) - getSilenceDeadlineMillis(donorId)
-                        >= 3 * PROBE_INTERVAL_MILLIS)
-                .isPresent();
+        return hasStoppedAnswering(donorId)
+                && findDonor()
+                        .filter(best -> !hasStoppedAnswering(best.getKey()))
+                        .isPresent();
     }
 
     private void startCopy(Map.Entry<Integer, RaftMessage.ProbeReply> donor) {
