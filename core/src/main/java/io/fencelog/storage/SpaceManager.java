@@ -4,6 +4,7 @@ import io.fencelog.storage.file.ArchivedEntry;
 import io.fencelog.storage.file.FileName;
 import io.fencelog.storage.file.StorageContext;
 import io.fencelog.storage.segment.ArchiveReclaimer;
+import io.fencelog.storage.segment.RewritePolicy;
 import io.fencelog.storage.segment.SegmentResources;
 import io.fencelog.storage.wal.ArchiveOwner;
 import java.util.ArrayDeque;
@@ -21,11 +22,6 @@ final class SpaceManager implements ArchiveOwner {
 
     /** How long an unused archive waits for reuse under heavy load. Overwriting is faster than filling a new file. */
     private static final int REUSE_TIMEOUT_MILLIS = 30_000;
-
-    // The ratio of archive bytes to referenced bytes above which segments are rewritten.
-    private static final double LOW_SPACE_AMPLIFICATION = 1.25;
-    private static final double DEFAULT_AMPLIFICATION = 2;
-    private static final double HEAVY_LOAD_AMPLIFICATION = 8;
 
     private final StorageContext context;
     private final Map<Integer, DiskShardStore> shards;
@@ -88,8 +84,8 @@ final class SpaceManager implements ArchiveOwner {
                 && (!isArchiving || nowMillis >= reusableArchives.element().deadlineMillis)) {
             context.deleter.deleteLater(reusableArchives.remove().name);
         }
-        double idleAmplification = isSpaceLow ? LOW_SPACE_AMPLIFICATION : DEFAULT_AMPLIFICATION;
-        reclaimer.tick(nowMillis, isArchiving ? HEAVY_LOAD_AMPLIFICATION : idleAmplification);
+        RewritePolicy idlePolicy = isSpaceLow ? RewritePolicy.LOW_SPACE : RewritePolicy.DEFAULT;
+        reclaimer.tick(nowMillis, isArchiving ? RewritePolicy.HEAVY_LOAD : idlePolicy);
         if (nowMillis >= nextCheckMillis) {
             nextCheckMillis = Long.MAX_VALUE;
             context.reader.submit(context.disk::getFreeBytes, this::setFreeBytes);

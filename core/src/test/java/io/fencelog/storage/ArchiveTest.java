@@ -97,6 +97,19 @@ class ArchiveTest {
     }
 
     @Test
+    void heavyLoadDelaysRewriteOfUntrimmedShard() {
+        List<String> segments = node.listFiles("segment_0");
+        long startMillis = node.getMonotonicMillis();
+        for (int index = ENTRY_COUNT; node.listFiles("segment_0").containsAll(segments); index += ENTRIES_PER_FLUSH) {
+            assertThat(node.getMonotonicMillis() - startMillis).isLessThan(70_000);
+            trimShards(node, 1, index, index);
+            applyEntries(node, index + 1, index + ENTRIES_PER_FLUSH);
+            node.runMillis(800);
+        }
+        assertThat(node.getMonotonicMillis() - startMillis).isGreaterThan(60_000);
+    }
+
+    @Test
     void rewriteFreesArchivesThroughCrashAtAnyPoint() throws IOException {
         releaseArchives(node);
         boolean hasCrashed = true;

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class ArchiveReclaimer {
     private static final int PLAN_INTERVAL_MILLIS = 250;
 
+    /** A rewrite reads the data of all shards, so it pauses for this multiple of the duration of each step. */
+    private static final int PAUSE_TO_STEP_RATIO = 2;
+
     private final SegmentResources resources;
     private final StorageContext context;
     private final Consumer<FileName> unusedListener;
@@ -29,7 +32,11 @@ public final class ArchiveReclaimer {
 
     private final List<Long> unplannedIds = new ArrayList<>();
     private int archiveCount;
-    private double plannedAmplification;
+    private RewritePolicy plannedPolicy = RewritePolicy.DEFAULT;
+
+    /** Since when every plan has called for a rewrite. */
+    private long rewriteDueMillis = Long.MAX_VALUE;
+
     private long headroomBytes;
     private @Nullable Candidate candidate;
     private long nextStepMillis;
@@ -60,25 +67,24 @@ public final class ArchiveReclaimer {
         return headroomBytes;
     }
 
-    /**  {@link ArchivePlan#create} defines {@code maxAmplification}. */
-    public void tick(long nowMillis, double maxAmplification) {
+    public void tick(long nowMillis, RewritePolicy policy) {
         if (archiveCount == 0 || nowMillis < nextStepMillis) {
             return;
         }
         if (candidate != null) {
             nextStepMillis = Long.MAX_VALUE;
-            candidate.history.continueRewrite(candidate.segment, this::onRewriteStep);
-        } else if ((resources.isArchivePlanStale || maxAmplification != plannedAmplification)
+            candidate.history.continueRewrite(candidate.segment, status -> onRewriteStep(status, nowMillis));
+        } else if ((resources.isArchivePlanStale || policy != plannedPolicy)
                 && resources.histories.stream().allMatch(ShardHistory::isLoaded)) {
             nextStepMillis = Long.MAX_VALUE;
             resources.isArchivePlanStale = false;
-            plannedAmplification = maxAmplification;
+            plannedPolicy = policy;
             List<ShardHistory> histories = List.copyOf(resources.histories);
             List<Long> addedIds = List.copyOf(unplannedIds);
             unplannedIds.clear();
             context.segmentWriter.execute(() -> {
                 archiveIds.addAll(addedIds);
-                createPlan(histories, maxAmplification);
+                createPlan(histories, policy.maxAmplification);
             });
         }
     }
@@ -104,8 +110,10 @@ public final class ArchiveReclaimer {
 
     private void executePlan(ArchivePlan plan, @Nullable Candidate selected) {
         headroomBytes = plan.headroomBytes();
-        candidate = selected;
-        nextStepMillis = selected == null ? context.time.getMonotonicMillis() + PLAN_INTERVAL_MILLIS : 0;
+        long nowMillis = context.time.getMonotonicMillis();
+        rewriteDueMillis = selected == null ? Long.MAX_VALUE : Math.min(rewriteDueMillis, nowMillis);
+        candidate = nowMillis - rewriteDueMillis >= plannedPolicy.delayMillis ? selected : null;
+        nextStepMillis = candidate == null ? nowMillis + PLAN_INTERVAL_MILLIS : 0;
         archiveCount -= plan.unusedIds().size();
         if (!plan.unusedIds().isEmpty()) {
             context.deleter.runAfterDeletions(
@@ -113,9 +121,12 @@ public final class ArchiveReclaimer {
         }
     }
 
-    private void onRewriteStep(SegmentRewrite.Status status) {
-        nextStepMillis =
-                status == SegmentRewrite.Status.NO_SPACE ? context.time.getMonotonicMillis() + PLAN_INTERVAL_MILLIS : 0;
+    private void onRewriteStep(SegmentRewrite.Status status, long startMillis) {
+        long nowMillis = context.time.getMonotonicMillis();
+        nextStepMillis = nowMillis
+                + (status == SegmentRewrite.Status.NO_SPACE
+                        ? PLAN_INTERVAL_MILLIS
+                        : PAUSE_TO_STEP_RATIO * (nowMillis - startMillis));
         if (status != SegmentRewrite.Status.RUNNING) {
             candidate = null;
             resources.isArchivePlanStale = true;

@@ -2,7 +2,6 @@ package io.fencelog.storage.snapshot;
 
 import io.fencelog.storage.file.StorageContext;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 
 /**
  * Spreads a large snapshot over time under heavy load, when the write-ahead log needs most of the disk. It blocks the snapshot
@@ -30,7 +29,11 @@ final class WritePacer {
     void pauseAfterWrite() {
         if (++writeCount > UNPACED_WRITES && context.isLoadHeavy()) {
             long busyNanos = context.time.getMonotonicNanos() - resumeNanos;
-            LockSupport.parkNanos(Math.min(MAX_PAUSE_NANOS, PAUSE_TO_WRITE_RATIO * busyNanos));
+            try {
+                TimeUnit.NANOSECONDS.sleep(Math.min(MAX_PAUSE_NANOS, PAUSE_TO_WRITE_RATIO * busyNanos));
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+            }
         }
         resumeNanos = context.time.getMonotonicNanos();
     }
