@@ -2,7 +2,6 @@ package io.fencelog.server.affinity;
 
 import com.sun.jna.LastErrorException;
 import com.sun.jna.Platform;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
@@ -11,12 +10,9 @@ import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,14 +27,10 @@ public final class ThreadAffinity implements AutoCloseable {
 
     private static final int SCAN_INTERVAL_SECONDS = 1;
 
-    private final ScheduledExecutorService scanner =
-            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("affinity", true));
+    private final CountDownLatch closed = new CountDownLatch(1);
     private Map<Integer, ProcessorSet> setsByThreadId = Map.of();
-    private @Nullable BitSet allowed;
 
-    private boolean stopped;
-
-    ThreadAffinity() {}
+    private ThreadAffinity() {}
 
     /**
      * Assigns present and future threads, if this is Linux with enough processors for the nodes and one client.
@@ -47,45 +39,46 @@ public final class ThreadAffinity implements AutoCloseable {
      * @param selector receives the first 15 characters of a thread's name
      */
     public static ThreadAffinity start(int nodeCount, Function<String, ProcessorSet> selector) {
+        return startWithMinimum(MIN_PROCESSORS_PER_PROCESS * (Math.max(1, nodeCount) + 1), selector);
+    }
+
+    static ThreadAffinity startWithMinimum(int minProcessorCount, Function<String, ProcessorSet> selector) {
         ThreadAffinity affinity = new ThreadAffinity();
-        if (Platform.isLinux()
-                && !Boolean.getBoolean("fencelog.disableAffinity")
-                && Runtime.getRuntime().availableProcessors()
-                        >= MIN_PROCESSORS_PER_PROCESS * (Math.max(1, nodeCount) + 1)) {
-            affinity.scanner.scheduleWithFixedDelay(
-                    () -> affinity.scanThreads(selector), 0, SCAN_INTERVAL_SECONDS, TimeUnit.SECONDS);
+        if (Platform.isLinux() && !Boolean.getBoolean("fencelog.disableAffinity")) {
+            Thread scanner = new Thread(() -> affinity.scanUntilClosed(minProcessorCount, selector), "affinity");
+            scanner.setDaemon(true);
+            scanner.start();
         }
         return affinity;
     }
 
-    /** Lets every thread use all processors again. */
+    /** Returns all processors to every thread, in the background. */
     @Override
     public void close() {
-        if (!scanner.isShutdown()) {
-            CompletableFuture.runAsync(
-                            () -> {
-                                if (allowed != null) {
-                                    scanThreads(name -> ProcessorSet.ALL);
-                                }
-                                stopped = true;
-                            },
-                            scanner)
-                    .join();
-            scanner.shutdown();
-        }
+        closed.countDown();
     }
 
     /** Affinity only shortens waits, so a failure ends the scans and not the process. */
-    void scanThreads(Function<String, ProcessorSet> selector) {
-        if (stopped) {
-            return;
-        }
-        try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
-            if (allowed == null) {
-                allowed = AffinityMasks.readMask((int) ProcessHandle.current().pid());
+    private void scanUntilClosed(int minProcessorCount, Function<String, ProcessorSet> selector) {
+        try {
+            // Runtime.availableProcessors() is lower when -XX:ActiveProcessorCount sizes the thread pools.
+            BitSet allowed =
+                    AffinityMasks.readMask((int) ProcessHandle.current().pid());
+            if (allowed.cardinality() >= minProcessorCount) {
+                do {
+                    assignThreads(allowed, selector);
+                } while (!closed.await(SCAN_INTERVAL_SECONDS, TimeUnit.SECONDS));
+                assignThreads(allowed, name -> ProcessorSet.ALL);
             }
-            Map<Integer, ProcessorSet> previous = setsByThreadId;
-            setsByThreadId = new HashMap<>();
+        } catch (IOException | InterruptedException | LastErrorException | LinkageError e) {
+            LOG.warn("cannot assign threads to processors: {}", e.toString());
+        }
+    }
+
+    private void assignThreads(BitSet allowed, Function<String, ProcessorSet> selector) throws IOException {
+        Map<Integer, ProcessorSet> previous = setsByThreadId;
+        setsByThreadId = new HashMap<>();
+        try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
             for (Path thread : threads) {
                 try {
                     int threadId = Integer.parseInt(thread.getFileName().toString());
@@ -99,9 +92,6 @@ public final class ThreadAffinity implements AutoCloseable {
                     LOG.debug("skipping {}, which has ended or may not be moved", thread, e);
                 }
             }
-        } catch (IOException | LastErrorException | LinkageError e) {
-            stopped = true;
-            LOG.warn("cannot assign threads to processors: {}", e.toString());
         }
     }
 }

@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
@@ -25,25 +26,33 @@ class ThreadAffinityTest {
 
     @Test
     @EnabledOnOs(OS.LINUX)
+    @Timeout(60)
     void confinesAThreadByNameUntilClosed() throws Exception {
+        int mainThreadId = (int) ProcessHandle.current().pid();
+        BitSet allowed = AffinityMasks.readMask(mainThreadId);
         ExecutorService executor = Executors.newSingleThreadExecutor(task -> new Thread(task, "confined"));
+        ThreadAffinity affinity = ThreadAffinity.startWithMinimum(
+                1, name -> name.startsWith("confined") ? ProcessorSet.WAL : ProcessorSet.ALL);
         try {
             int threadId = executor.submit(() -> Integer.parseInt(Path.of("/proc/thread-self")
                             .toRealPath()
                             .getFileName()
                             .toString()))
                     .get();
-            BitSet allowed = AffinityMasks.readMask(threadId);
-            try (ThreadAffinity affinity = new ThreadAffinity()) {
-                affinity.scanThreads(name -> name.startsWith("confined") ? ProcessorSet.WAL : ProcessorSet.ALL);
+            awaitMask(threadId, ProcessorSet.WAL.selectFrom(allowed));
+            assertThat(AffinityMasks.readMask(mainThreadId)).isEqualTo(allowed);
 
-                assertThat(AffinityMasks.readMask(threadId)).isEqualTo(ProcessorSet.WAL.selectFrom(allowed));
-                assertThat(AffinityMasks.readMask((int) ProcessHandle.current().pid()))
-                        .isEqualTo(allowed);
-            }
-            assertThat(AffinityMasks.readMask(threadId)).isEqualTo(allowed);
+            affinity.close();
+            awaitMask(threadId, allowed);
         } finally {
+            affinity.close();
             executor.shutdown();
+        }
+    }
+
+    private static void awaitMask(int threadId, BitSet expected) throws InterruptedException {
+        while (!AffinityMasks.readMask(threadId).equals(expected)) {
+            Thread.sleep(10);
         }
     }
 }
