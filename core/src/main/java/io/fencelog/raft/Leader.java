@@ -30,8 +30,6 @@ public final class Leader implements Role, Leadership {
     private long readRound;
     private long confirmedReadRound;
     private boolean readRequested;
-    private long readRoundIntervalMillis;
-    private long nextReadRoundMillis;
     private long caughtUpIndex;
     private long sampledCommitIndex;
     private long sampleMillis;
@@ -83,11 +81,6 @@ public final class Leader implements Role, Leadership {
     public long requestReadRound() {
         readRequested = true;
         return readRound + 1;
-    }
-
-    /** Sets how long after an entry or a round the next round waits for an entry, whose messages then carry it. */
-    public void setReadRoundInterval(long intervalMillis) {
-        readRoundIntervalMillis = intervalMillis;
     }
 
     public long getConfirmedReadRound() {
@@ -191,17 +184,10 @@ public final class Leader implements Role, Leadership {
             }
         }
         confirmReadRound();
-        long nowMillis = raft.context.getNowMillis();
-        boolean appended = flushedIndex < log.getLastIndex();
-        boolean roundDue =
-                readRequested && confirmedReadRound == readRound && (appended || nowMillis >= nextReadRoundMillis);
-        if (roundDue) {
+        if (readRequested && confirmedReadRound == readRound) {
             readRequested = false;
             readRound++;
             confirmReadRound();
-        }
-        if (roundDue || appended) {
-            nextReadRoundMillis = nowMillis + readRoundIntervalMillis;
         }
         // A lagging follower gains one chunk per flush, so its backlog never occupies the event loop for long.
         long budgetBytes = log.getBytesBetween(Math.max(flushedIndex, log.getBaseIndex()), log.getLastIndex())

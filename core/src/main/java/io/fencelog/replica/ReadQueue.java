@@ -44,7 +44,6 @@ final class ReadQueue {
         this.applied = applied;
         this.leader = leader;
         this.log = log;
-        leader.setReadRoundInterval(context.tuning().proposalIntervalMillis());
     }
 
     void add(Request request, Consumer<Reply> callback) {

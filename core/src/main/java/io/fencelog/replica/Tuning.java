@@ -7,8 +7,7 @@ package io.fencelog.replica;
  * @param failureTimeoutMillis the least silence after which a peer counts as failed
  * @param quorumTimeoutMillis how long a leader keeps its role without replies from a majority
  * @param warmUpMillis how long a started node follows before leaders move back to it
- * @param proposalIntervalMillis the least time between two entries of a shard, unless a whole chunk is queued. Reads wait
- *     as long for an entry that carries their round. It
+ * @param proposalIntervalMillis the least time between two entries of a shard, unless a whole chunk is queued. It
  *     bounds the fsyncs and messages per second but adds latency, so it is 0 unless many nodes share a disk and
  *     processors; see journal/scale.md
  * @param maxUncommittedBytes proposals that wait for a commit, in all shards; more get {@code OVERLOADED}

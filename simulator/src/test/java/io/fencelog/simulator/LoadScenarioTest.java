@@ -13,7 +13,6 @@ import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.Setting;
 import io.fencelog.protocol.TrafficClass;
-import io.fencelog.raft.Leader;
 import io.fencelog.replica.ReplicaMetrics;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,26 +85,6 @@ class LoadScenarioTest extends Scenario {
         events.runFor(700);
         assertThat(getReplica(1).isLeading()).isFalse();
         hang.heal();
-    }
-
-    @Test
-    void proposalIntervalBoundsTheReadRounds() {
-        int intervalMillis = 20;
-        int readCount = 40;
-        int gapMillis = 5;
-        startCluster(Profile.createFixed(1, 16 << 20, 100_000, intervalMillis));
-        Leader leader = Objects.requireNonNull(getReplica(1).getRaft().getLeader());
-        long firstRound = leader.getConfirmedReadRound();
-
-        List<CompletableFuture<Reply>> replies = new ArrayList<>();
-        for (int index = 0; index < readCount; index++) {
-            replies.add(sendCall(1, new Request.Describe()));
-            events.runFor(gapMillis);
-        }
-
-        assertThat(replies).map(this::awaitReply).hasOnlyElementsOfType(Reply.ShardInfo.class);
-        assertThat(leader.getConfirmedReadRound() - firstRound)
-                .isLessThanOrEqualTo(readCount * gapMillis / intervalMillis + 2);
     }
 
     @Test
