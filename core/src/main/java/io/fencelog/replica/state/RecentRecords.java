@@ -17,14 +17,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecentRecords {
     private final List<RunBlock> blocks = new ArrayList<>();
-    private final RowKey key = new RowKey();
+    private final SessionTable sessions;
     private final RecordBatch batch = new RecordBatch();
     private final Consumer<RecordRun> runAdder = this::addRun;
     private long endOffset;
 
-    // The runs of one batch share a session, which is hashed once.
-    private int hashedBatchIndex;
-    private long sessionHash;
+    // The runs of one batch share a client, which is looked up once.
+    private int currentBatchIndex;
+    private long clientRow;
+
+    RecentRecords(SessionTable sessions) {
+        this.sessions = sessions;
+    }
 
     void add(AppliedEntry entry) {
         if (entry.recordCount() == 0) {
@@ -34,7 +38,7 @@ final class RecentRecords {
             blocks.clear();
         }
         endOffset = entry.getEndOffset();
-        hashedBatchIndex = -1;
+        currentBatchIndex = -1;
         RecordRun.splitEntry(entry, runAdder);
     }
 
@@ -62,32 +66,26 @@ final class RecentRecords {
         }
     }
 
-    /** Returns the run that holds {@code sequence}, or null. After a hash collision it belongs to another session. */
+    /** Returns the run that holds {@code sequence}, or null. */
     @Nullable
     RecordRun findRun(SessionId session, long sequence) {
-        long hash = hashSession(key.setName(session.clientId()), session.epoch());
+        long row = sessions.findLatestRow(session);
         RecordRun run = null;
         for (int index = blocks.size() - 1; index >= 0 && run == null; index--) {
-            run = blocks.get(index).findRun(hash, sequence);
+            run = blocks.get(index).findRun(row, session.epoch(), sequence);
         }
         return run;
     }
 
     private void addRun(RecordRun run) {
-        if (run.batchIndex() != hashedBatchIndex) {
-            hashedBatchIndex = run.batchIndex();
-            batch.wrap(run.entry().entry().data(), hashedBatchIndex);
-            sessionHash = hashSession(
-                    key.setName(batch.getArray(), batch.getClientIdIndex(), batch.getClientIdLength()),
-                    batch.getEpoch());
+        if (run.batchIndex() != currentBatchIndex) {
+            currentBatchIndex = run.batchIndex();
+            batch.wrap(run.entry().entry().data(), currentBatchIndex);
+            clientRow = sessions.findLatestRow(batch);
         }
         if (blocks.isEmpty() || blocks.get(blocks.size() - 1).isFull()) {
             blocks.add(new RunBlock());
         }
-        blocks.get(blocks.size() - 1).addRun(sessionHash, run);
-    }
-
-    private static long hashSession(RowKey clientId, long epoch) {
-        return clientId.computeHash() + epoch;
+        blocks.get(blocks.size() - 1).addRun(clientRow, batch.getEpoch(), run);
     }
 }

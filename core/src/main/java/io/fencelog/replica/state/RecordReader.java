@@ -23,7 +23,7 @@ public final class RecordReader {
 
     private final ShardState state;
     private final ShardStore store;
-    private final RecentRecords recent = new RecentRecords();
+    private final RecentRecords recent;
 
     /**
      * The attempts that wait for each read. A retry joins the read of the attempt that timed out: with its own read it
@@ -38,6 +38,7 @@ public final class RecordReader {
     public RecordReader(ShardState state, ShardStore store) {
         this.state = state;
         this.store = store;
+        recent = new RecentRecords(state.getSessions());
     }
 
     /** Caches the entry that was just applied. */
@@ -119,15 +120,19 @@ public final class RecordReader {
             // read passed it, or be opened by damage that the read found.
             boolean absenceProvesTrim =
                     state.getTrimOffset() > 0 && hadNoGap && store.getGaps().isEmpty();
-            attempts.forEach(attempt ->
-                    attempt.callback().accept(createVerdicts(attempt.collector(), entries, absenceProvesTrim)));
+            attempts.forEach(attempt -> attempt.callback()
+                    .accept(createVerdicts(session, attempt.collector(), entries, absenceProvesTrim)));
         });
     }
 
     private static Reply createVerdicts(
-            VerdictCollector collector, List<AppliedEntry> entries, boolean absenceProvesTrim) {
+            SessionId session, VerdictCollector collector, List<AppliedEntry> entries, boolean absenceProvesTrim) {
         for (AppliedEntry entry : entries) {
-            RecordRun.splitEntry(entry, collector::collectRun);
+            RecordRun.splitEntry(entry, run -> {
+                if (run.openBatch().hasSession(session)) {
+                    collector.collectRun(run);
+                }
+            });
         }
         return collector.isComplete() || absenceProvesTrim
                 ? collector.createReply()

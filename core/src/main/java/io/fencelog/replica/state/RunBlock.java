@@ -11,14 +11,15 @@ import org.jspecify.annotations.Nullable;
 final class RunBlock {
     private static final int CAPACITY = 2048;
 
-    private static final int GROUP_HASH = 0;
-    private static final int FIRST_SEQUENCE = 1;
-    private static final int FIRST_OFFSET = 2;
+    private static final int CLIENT_ROW = 0;
+    private static final int EPOCH = 1;
+    private static final int FIRST_SEQUENCE = 2;
+    private static final int FIRST_OFFSET = 3;
 
     /** The batch index in the high half, and the result index in the low half. */
-    private static final int INDEXES = 3;
+    private static final int INDEXES = 4;
 
-    private static final int COLUMN_COUNT = 4;
+    private static final int COLUMN_COUNT = 5;
 
     private final @Nullable AppliedEntry[] entries = new AppliedEntry[CAPACITY];
     private final long[] columns = new long[CAPACITY * COLUMN_COUNT];
@@ -39,17 +40,18 @@ final class RunBlock {
         return endPosition == CAPACITY;
     }
 
-    void addRun(long sessionHash, RecordRun run) {
-        long groupHash = hashGroup(sessionHash, run.firstSequence());
+    void addRun(long clientRow, long epoch, RecordRun run) {
+        int bucket = getBucket(clientRow, epoch, run.firstSequence());
         int row = endPosition * COLUMN_COUNT;
-        columns[row + GROUP_HASH] = groupHash;
+        columns[row + CLIENT_ROW] = clientRow;
+        columns[row + EPOCH] = epoch;
         columns[row + FIRST_SEQUENCE] = run.firstSequence();
         columns[row + FIRST_OFFSET] = run.firstOffset();
         columns[row + INDEXES] = ((long) run.batchIndex() << Integer.SIZE) | run.resultIndex();
         entries[endPosition] = run.entry();
         sequenceMasks[endPosition] = getSequenceMask(run.firstSequence(), run.recordCount());
-        links[endPosition] = bucketHeads[getBucket(groupHash)];
-        bucketHeads[getBucket(groupHash)] = (char) ++endPosition;
+        links[endPosition] = bucketHeads[bucket];
+        bucketHeads[bucket] = (char) ++endPosition;
     }
 
     /** Releases the entries through {@code index}; returns whether this block is full of evicted runs. */
@@ -60,16 +62,18 @@ final class RunBlock {
         return startPosition == CAPACITY;
     }
 
-    /** Returns a run with {@code sequence} whose session has {@code sessionHash}; the caller compares the session. */
+    /** Returns the session's run with {@code sequence}, or null. It reads no entry, which would cost two cache misses. */
     @Nullable
-    RecordRun findRun(long sessionHash, long sequence) {
-        long groupHash = hashGroup(sessionHash, sequence);
+    RecordRun findRun(long clientRow, long epoch, long sequence) {
         char sequenceMask = getSequenceMask(sequence, 1);
-        for (int position = bucketHeads[getBucket(groupHash)] - 1;
+        for (int position = bucketHeads[getBucket(clientRow, epoch, sequence)] - 1;
                 position >= startPosition;
                 position = links[position] - 1) {
             int row = position * COLUMN_COUNT;
-            if ((sequenceMasks[position] & sequenceMask) != 0 && columns[row + GROUP_HASH] == groupHash) {
+            if ((sequenceMasks[position] & sequenceMask) != 0
+                    && columns[row + CLIENT_ROW] == clientRow
+                    && columns[row + EPOCH] == epoch
+                    && getGroup(columns[row + FIRST_SEQUENCE]) == getGroup(sequence)) {
                 long indexes = columns[row + INDEXES];
                 return new RecordRun(
                         getEntry(position),
@@ -102,15 +106,15 @@ final class RunBlock {
         return Objects.requireNonNull(entries[position]);
     }
 
-    private static long hashGroup(long sessionHash, long sequence) {
-        return Hashing.combine(sessionHash, sequence / RecordRun.GROUP_SEQUENCES);
+    private static long getGroup(long sequence) {
+        return sequence / RecordRun.GROUP_SEQUENCES;
     }
 
     private static char getSequenceMask(long firstSequence, int count) {
         return (char) (((1 << count) - 1) << (firstSequence % RecordRun.GROUP_SEQUENCES));
     }
 
-    private static int getBucket(long groupHash) {
-        return (int) groupHash & (CAPACITY - 1);
+    private static int getBucket(long clientRow, long epoch, long sequence) {
+        return (int) Hashing.combine(Hashing.combine(clientRow, epoch), getGroup(sequence)) & (CAPACITY - 1);
     }
 }

@@ -83,7 +83,7 @@ final class SessionTable {
      * of the batch. It is empty if the session is not open or the batch does not contain that sequence.
      */
     int commitBatch(RecordBatch batch) {
-        long row = latest.findRow(key.setName(batch.getArray(), batch.getClientIdIndex(), batch.getClientIdLength()));
+        long row = findLatestRow(batch);
         if (!isOpen(row, batch.getEpoch())) {
             return 0;
         }
@@ -144,7 +144,12 @@ final class SessionTable {
         superseded.restore(input);
     }
 
-    private long findLatestRow(SessionId session) {
+    /** Returns the row of the batch's client ID, which identifies that ID for the life of this table. */
+    long findLatestRow(RecordBatch batch) {
+        return latest.findRow(key.setName(batch.getArray(), batch.getClientIdIndex(), batch.getClientIdLength()));
+    }
+
+    long findLatestRow(SessionId session) {
         if (foundRow == RowTable.NONE || !session.clientId().equals(foundClientId)) {
             foundClientId = session.clientId();
             foundRow = latest.findRow(key.setName(foundClientId));

@@ -190,8 +190,8 @@ public final class ShardState {
         return versions.getMachineVersion();
     }
 
-    BitSet findCommitted(SessionId session, long firstSequence, int count) {
-        return sessions.findCommitted(session, firstSequence, count);
+    SessionTable getSessions() {
+        return sessions;
     }
 
     private void applyBatch(byte[] data, int batchIndex, @Nullable List<@Nullable Reply> replies) {

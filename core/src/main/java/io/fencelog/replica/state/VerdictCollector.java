@@ -22,7 +22,6 @@ final class VerdictCollector {
     private static final RecordVerdict MISMATCH = RecordVerdict.of(Status.PAYLOAD_MISMATCH);
 
     private final ShardState state;
-    private final SessionId session;
     private final long firstSequence;
     private final @Nullable RecordBatch attempt;
     private final long appliedFromOffset;
@@ -50,12 +49,11 @@ final class VerdictCollector {
                     + " must not exceed settledThrough=" + settledThrough);
         }
         this.state = state;
-        this.session = session;
         this.firstSequence = firstSequence;
         this.attempt = attempt == null ? null : new RecordBatch().wrap(attempt, 0);
         this.appliedFromOffset = appliedFromOffset;
         sessionClosed = settledThrough == SessionTable.CLOSED;
-        missing = state.findCommitted(session, firstSequence, count);
+        missing = state.getSessions().findCommitted(session, firstSequence, count);
         verdicts = new RecordVerdict[count];
         for (int index = 0; index < count; index++) {
             verdicts[index] = missing.get(index) ? TRIMMED : NEVER;
@@ -75,12 +73,10 @@ final class VerdictCollector {
         return missing.length() - missing.nextSetBit(0);
     }
 
-    /** Takes the details of the missing records that {@code run} holds; returns whether it holds any. */
+    /** Takes the details of the missing records in {@code run}, which must be of this session; returns whether it has any. */
     boolean collectRun(RecordRun run) {
         long startIndex = run.firstSequence() - firstSequence;
-        if (startIndex >= verdicts.length
-                || startIndex + run.recordCount() <= 0
-                || !run.openBatch().hasSession(session)) {
+        if (startIndex >= verdicts.length || startIndex + run.recordCount() <= 0) {
             return false;
         }
         boolean found = false;

@@ -13,6 +13,7 @@ import io.fencelog.storage.ShardStore;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,6 +97,21 @@ class RecordReaderTest {
                 callback -> shard.reader.read(3, Integer.MAX_VALUE, Integer.MAX_VALUE, 1400, callback));
 
         assertThat(reply).isEqualTo(new Reply.Entries(48_004, shard.history.subList(1, 1401)));
+    }
+
+    @Test
+    void distinguishesSessionsThatShareAnIndexBucket() {
+        List<SessionId> sessions = IntStream.range(0, 6000)
+                .mapToObj(index -> new SessionId("client-" + index % 40, 1 + index / 40))
+                .toList();
+        sessions.forEach(session -> shard.apply(new Command.Open(session), createAppend(session, 1, "p")));
+
+        long expectedOffset = 4;
+        for (SessionId session : sessions) {
+            Reply.Verdicts reply = (Reply.Verdicts) shard.awaitReply(
+                    callback -> shard.reader.findVerdicts(session, 1, 1, null, Long.MAX_VALUE, callback));
+            assertThat(reply.verdicts().get(0).offset()).as("%s", session).isEqualTo(expectedOffset++);
+        }
     }
 
     @Test
