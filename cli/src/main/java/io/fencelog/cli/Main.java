@@ -2,6 +2,7 @@ package io.fencelog.cli;
 
 import io.fencelog.api.RequestId;
 import io.fencelog.api.internal.Futures;
+import io.fencelog.server.status.StatusClient;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
@@ -49,6 +50,9 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        if (arguments.length > 0 && arguments[0].equals(StatusCommand.NAME)) {
+            StatusClient.preloadDecoder();
+        }
         System.exit(execute(arguments));
     }
 

@@ -15,8 +15,12 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "status", description = "Shows the health of every node. Exits with 1 if the cluster is unhealthy.")
+@Command(
+        name = StatusCommand.NAME,
+        description = "Shows the health of every node. Exits with 1 if the cluster is unhealthy.")
 final class StatusCommand implements Callable<Integer> {
+    static final String NAME = "status";
+
     private static final Duration NODE_TIMEOUT = Duration.ofSeconds(2);
 
     @Mixin

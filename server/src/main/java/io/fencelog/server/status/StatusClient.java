@@ -21,7 +21,6 @@ import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Sends GET requests to one node's HTTP port, with no retry through another node. Thread-safe. */
@@ -34,10 +33,6 @@ public final class StatusClient {
         return thread;
     });
 
-    /** Jackson's classes load while the caller finds the nodes and connects to them. */
-    private final CompletableFuture<ObjectReader> reportReader =
-            CompletableFuture.supplyAsync(() -> JsonMapper.shared().readerFor(StatusReport.class), EXECUTOR);
-
     private final @Nullable SSLSocketFactory socketFactory;
     private final int timeoutMillis;
 
@@ -47,9 +42,15 @@ public final class StatusClient {
         timeoutMillis = Math.toIntExact(timeout.toMillis());
     }
 
+    /** Builds the decoder of reports in the background. Its classes take longer to load than the nodes to answer. */
+    public static void preloadDecoder() {
+        EXECUTOR.execute(() -> JsonMapper.shared().readerFor(StatusReport.class));
+    }
+
     /** Returns a node's status. The future fails with {@link UncheckedIOException} if the node does not answer. */
     public CompletableFuture<StatusReport> fetchStatus(NodeInfo node) {
-        return fetchBody(node, "/v1/status").thenCombine(reportReader, (body, reader) -> reader.readValue(body));
+        return fetchBody(node, "/v1/status")
+                .thenApply(body -> JsonMapper.shared().readValue(body, StatusReport.class));
     }
 
     /** Queries all nodes at once, and returns the status of those that answered. */
