@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -78,15 +79,32 @@ final class Reconfigurer {
     private void moveReplicas(NodeInfo spare, BooleanSupplier isHealed) {
         do {
             // Not replaceNode, which needs an unused ID: from the second iteration on, the spare node is listed.
-            applyChange(() -> admin.addNode(spare));
+            addNode(spare);
             replacedNode.ifPresent(node -> applyChange(() -> admin.drainNode(node.id())));
             toggleSetting(isHealed);
-            replacedNode.ifPresent(node -> applyChange(() -> admin.addNode(node)));
+            replacedNode.ifPresent(this::addNode);
             applyChange(() -> admin.drainNode(spare.id()));
             toggleSetting(isHealed);
         } while (!isHealed.getAsBoolean());
 
-        applyChange(() -> admin.removeNode(spare.id()));
+        applyOnce(
+                admin,
+                () -> admin.removeNode(spare.id()),
+                metadata -> metadata.findNode(spare.id()).isEmpty());
+    }
+
+    private void addNode(NodeInfo node) {
+        applyOnce(admin, () -> admin.addNode(node), metadata -> metadata.nodes().contains(node));
+    }
+
+    /** Applies a change that is refused when it is repeated, as after an attempt that timed out but was committed. */
+    static void applyOnce(
+            ClusterAdmin admin, Supplier<CompletableFuture<Long>> change, Predicate<ClusterMetadata> isApplied) {
+        applyChange(() -> change.get()
+                .exceptionallyCompose(failure -> admin.readMetadata()
+                        .thenCompose(metadata -> isApplied.test(metadata)
+                                ? CompletableFuture.completedFuture(metadata.version())
+                                : CompletableFuture.failedFuture(failure))));
     }
 
     private void toggleSetting(BooleanSupplier isHealed) {
@@ -100,7 +118,7 @@ final class Reconfigurer {
     }
 
     /** Retries a change while other faults keep the metadata shard unavailable, or a drain is unfinished. */
-    private void applyChange(Supplier<CompletableFuture<Long>> change) {
+    private static void applyChange(Supplier<CompletableFuture<Long>> change) {
         BooleanSupplier attempt = () -> {
             try {
                 Futures.await(change.get());
