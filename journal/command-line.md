@@ -16,6 +16,24 @@ It also makes a real command's exit depend on the dump, and holds only what that
 is written by a separate process, and has the server's classes too. Training and dump took 15 s, so a checkout keeps
 the class list between builds and repeats only the dump.
 
+The class loading log of `status` later showed a quarter of its time in Logback, which Netty's thread factory and address formatting
+started, a fifth in Jackson and a quarter in picocli. Each row compares three alternating runs, in seconds, at a load average of 21 to 25.
+
+| change | `--dir`, before and after | `--servers`, before and after |
+| --- | --- | --- |
+| No Netty class in the status client; Jackson loads during the requests; one read of the configuration; no relocation of the class archive (not timed separately) | 0.51-0.65, 0.44-0.49 | 0.59-0.60, 0.54-0.62 |
+| Logback configured in Java, without the XML parser | 0.47-0.58, 0.49-0.50 | 0.57-0.64, 0.56-0.59 |
+| picocli without closures and SQL converters (five runs; rejected) | 0.49-0.54, 0.47-0.56 | |
+| Jackson loads while picocli parses (load average 165) | 0.60-0.63, 0.53-0.58 | 0.64-0.74, 0.62-0.68 |
+
+In that last series, 0.1.0 took 0.71-0.78 and 0.78-0.86 s. `--servers` stays slower, because it starts the Java client to learn the HTTP ports.
+
+## The SLF4J notice
+
+A project with only the client printed "No SLF4J providers were found". The client's own loggers were already lazy, but Netty probes
+SLF4J whenever it is on the class path. A no-op provider or a global Netty setting would override the application's choice, so the
+client dropped the dependency, and its four messages go to `System.Logger`.
+
 ## The launcher's build
 
 A first build took 84 s with Error Prone and Spotless, and 36 s without them, class archive included (one run each).

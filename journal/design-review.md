@@ -41,13 +41,28 @@ duplicates were a few lines each or spelled differently, and were found by searc
 | Separate ledger models in the checker, the simulator and the promise check | A shared model could share a defect |
 | `StatusClient` and `ClusterStatusFetcher` | One blocks and reads PEM files once. The other runs on Netty with the node's reloadable certificates |
 | Five binary searches | They differ in index type and bounds, and one is in the checker |
-| The common part of two peer benchmark scripts | Worth merging, but only together with a new run of both peers |
+
+## Second pass
+
+Another model that had written none of that code read the snapshot and checker packages, the client except its sockets, the relay,
+and most of what had changed after 79ca5bd. It also read the archives and the later changes to recovery.
+
+| Finding | Change |
+| --- | --- |
+| `Replica` replayed, applied, saved snapshots and drove Raft | `Applier` and `SnapshotSaver` |
+| `node` reached through `getRaft()` to the log and the leader | Methods of `Replica`, the interface `Leadership` and `ReplicaStatusCollector`. `ArchitectureTest` enforces it |
+| Status types were in `server.http`, and operator procedures in `harness` | `server.status` and `cli.admin` |
+| Two peer scripts shared most of their lines | `run-common.sh`, tested with a mock `java`; neither peer was run again for it |
+| Ledger operations were encoded in three places and decoded in a fourth | `OperationLayout` does both |
+| Two tests each defined a faulty state machine | `FaultyStateMachineTest` |
+| An exception from a state machine's `snapshot()`, `writeTo()` or `getStateHash()` stopped the node | A failed snapshot is reported and retried while the shard serves: its log holds the same state, so halting it would gain nothing |
+| A state machine that caught a disk error in `writeTo()` could have a snapshot with missing pages published | The stream remembers the error |
+| The checker accepted a committed verdict for a request that was neither sent nor logged | It is a violation |
+| Queues without a bound | [state-limit.md](state-limit.md#queues) |
 
 ## Weaknesses
 
-- `Replica` is the largest class on the path. It replays the log at start-up, applies entries, and saves and installs snapshots.
-- Classes in `node` reach through `Replica.getRaft()` to the log and the leader, so `replica` does not hide `raft`.
-- The harness and the command line take `StatusReport` and `MembershipChecks` from `server.http`. Operator procedures are in
-  `harness`, beside the fault injection, so the server archive ships both.
-- The queues between threads are unbounded types, and each producer enforces its own bound. The
-  [independent check](independent-check.md#findings) found two that had none.
+- Deleting a checkpoint is retried like an idempotent call. A delayed duplicate can delete the checkpoint of a consumer that
+  registered again under the same name, until its next update.
+- An exception from `restore()` of a node's own snapshot fails the node's start, not only that shard.
+- The server archive ships the fault injection, because `chaos` and `bench` are commands.

@@ -124,8 +124,8 @@ Each case ran for 60 s on the same machines as its base. Only the clients' case 
 
 **Wrong guess: a session is not a client.** A client opens a session on every shard, so 100,000 client IDs make 4 million
 sessions (`benchmarks/sessions`). I first asked for 4 million IDs. After about 140,000, four of five nodes exited with
-`OutOfMemoryError`; they restarted with 2 GiB, and filled that at about 450,000. Nothing refuses state that will not fit. **This is open**;
-there is only an alert. At 4,300 new IDs a second, the heap fills before the alert fires.
+`OutOfMemoryError`; they restarted with 2 GiB, and filled that at about 450,000. At 4,300 new IDs a second, the heap filled
+before the alert fired. [state-limit.md](state-limit.md) has the fix.
 
 ## Idle
 

@@ -43,7 +43,8 @@ each process. Snapshots store entries, not pages, and the state hash does not de
 
 A verdict must not depend on a hash, so rows store the client ID, at 7 bits a character. Earlier epochs refer to the
 client's row instead of repeating the ID, and one that settled nothing has no row. With 4 million distinct IDs, a closed
-session takes 76 bytes for 16 characters, 91 for 36 and 126 for 64. The goal of 100 bytes is missed for the longest IDs.
+session takes 76 bytes for 16 characters, 91 for 36 and 126 for 64. That missed the goal of 100 bytes for the longest IDs;
+[state-limit.md](state-limit.md) has the smaller representation.
 
 ## Apply speed
 
