@@ -44,6 +44,8 @@ public record ClusterSpec(
     private static final int DENSE_HEARTBEAT_MILLIS = 100;
     private static final int MAX_SERIAL_HEAP_MEBIBYTES = 192;
 
+    private static final int MAX_COMPILER_THREADS = 6;
+
     private static final int BASE_HEAP_MEBIBYTES = 40;
 
     private static final int MAX_DEFAULT_HEAP_MEBIBYTES = 1200;
@@ -108,10 +110,11 @@ public record ClusterSpec(
         }
         int processors = Math.max(2, Runtime.getRuntime().availableProcessors() / nodes);
         // A low processor count would leave one C2 thread, for which the load of a restarted node then waits.
+        // More compiler threads than processors would delay the loading threads instead.
         return List.of(
                 "-Xms" + heap + "m",
                 "-Xmx" + heap + "m",
-                "-XX:CICompilerCount=6",
+                "-XX:CICompilerCount=" + Math.min(MAX_COMPILER_THREADS, processors),
                 "-XX:ActiveProcessorCount=" + processors);
     }
 }
