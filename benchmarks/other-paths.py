@@ -115,12 +115,12 @@ def measure_replay(cluster: Cluster) -> str:
 
     def replay_log() -> str:
         # The default collector would occupy every core that the nodes use.
-        options = ["-XX:+UseSerialGC", "-Xms2g", "-XX:+AlwaysPreTouch", "-XX:+UseTransparentHugePages"]
+        options = ["-XX:+UseSerialGC", "-Xmn512m"]
         command = ["java", *options, "-cp", class_path, "ReplayBenchmark", f"127.0.0.1:{BASE_PORT + 10}", "3"]
         return ", then ".join(subprocess.check_output(command, text=True).splitlines())
 
     cluster.fund_accounts()
-    return cluster.run_beside_peak(replay_log)
+    return cluster.run_beside_peak(replay_log, durationSeconds=18)
 
 
 def measure_http(_: Cluster) -> str:

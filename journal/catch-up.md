@@ -68,6 +68,26 @@ A 70% higher pace gained only 15%, so the default stays. The rate now equals tha
 probably the receiver's one segment writer, which decodes, encodes, writes and fsyncs every 4 MiB in turn; it was not
 profiled. The full-size `compaction-race` was not repeated.
 
+### The pacer is the limit when cores are free
+
+`benchmarks/other-paths.py --only catch-up` repeats that measurement. Under a profiler on 18 cores it took 12.0 s. The receiver's
+segment writer used 35% of a core, of which `pwrite` took 40% and fsync 25%, and its compilers used more than a core.
+The following wipes ran in turn on one cluster with 32 cores, at a load average of 22:
+
+| Pace, MiB/s | MiB per fsync | Chunks per fetch | Fetches awaiting import | GB | Seconds | MB/s in the large shard |
+| --- | --- | --- | --- | --- | --- | --- |
+| **300** | **4** | **8** | **1** | 2.08 | 8.8 | 315 |
+| 800 | 4 | 8 | 1 | 2.08 | 7.6 | 435 |
+| 800 | 4 | 8 | 3 | 2.26 | 7.5 | 430 |
+| 800 | 16 | 8 | 4 | 2.20 | 6.8 | 550 |
+| 800 | 16 | 16 | 2 | 2.20 | 6.8 | 510 |
+
+About 2 s of each are the node's start. The defaults meet the goal and stay, because the transfer already raises the commits'
+one-second p99 from 2 ms to about 7, and a faster one to 10 to 14.
+
+One later run took **49 s**. Thread affinity confined the nodes' background threads to nine CPUs, on which about 30 threads of builds
+were runnable, and the disk was slower than usual in the same minutes. The two causes were not separated.
+
 ## Elections while nodes are replaced
 
 Replacing all five nodes at 25,000 transfers/s once caused 58 elections, at a load average near 100. That run's logs show no
