@@ -6,16 +6,22 @@ import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.TrafficClass;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Keeps this node's copy of the metadata current by polling its peers. */
 final class MetadataSync {
     private final NodeState node;
+
+    /** After a restore from an old backup, every other node of the stored metadata may have been removed. */
+    private final List<NodeInfo> configuredNodes;
+
     private final Interval promptedInterval = new Interval(100);
     private final Interval periodicInterval = new Interval(1000);
     private int sourceRotation;
 
-    MetadataSync(NodeState node) {
+    MetadataSync(NodeState node, List<NodeInfo> configuredNodes) {
         this.node = node;
+        this.configuredNodes = configuredNodes;
         sourceRotation = node.nodeId;
     }
 
@@ -41,7 +47,10 @@ final class MetadataSync {
         boolean mayBeOutdated =
                 node.replicas.getAll().stream().anyMatch(replica -> replica.getLeaderId() == NodeInfo.NO_NODE);
         List<Integer> sourceIds = metadata.version() == 0 || mayBeOutdated
-                ? metadata.nodes().stream().map(NodeInfo::id).toList()
+                ? Stream.concat(metadata.nodes().stream(), configuredNodes.stream())
+                        .map(NodeInfo::id)
+                        .distinct()
+                        .toList()
                 : metadata.getPlacement(ClusterMetadata.METADATA_SHARD);
         int sourceId = sourceIds.get(Math.floorMod(sourceRotation++, sourceIds.size()));
         if (sourceId != node.nodeId) {

@@ -80,7 +80,7 @@ public final class Node {
         reconciler = new MembershipReconciler(state, leaderPolicy);
         int machineVersion = environment.stateMachines().get().getSupportedVersion();
         heartbeats = new HeartbeatSender(state, machineVersion);
-        metadataSync = new MetadataSync(state);
+        metadataSync = new MetadataSync(state, seedMetadata.nodes());
         maintenance = new ShardMaintenance(state, machineVersion);
         snapshots = new SnapshotScheduler(state);
         RaftContext raftContext = new RaftContext(

@@ -110,7 +110,9 @@ final class Progress {
     void flush(long readRound, long budgetBytes) {
         boolean messageDue = replyRequired || commitNoticeDue || readRound > sentReadRound;
         Peers peers = raft.context.peers();
-        if ((!messageDue && sentIndex == log.getLastIndex()) || peers.isCongested(nodeId)) {
+        if ((!messageDue && sentIndex == log.getLastIndex())
+                || peers.isCongested(nodeId)
+                || raft.owner.isDiskStalled()) {
             if (replyRequired) {
                 startAwaiting();
             }

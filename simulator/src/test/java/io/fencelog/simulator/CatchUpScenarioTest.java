@@ -18,6 +18,28 @@ class CatchUpScenarioTest extends Scenario {
     private static final int PINNED_PAYMENT_COUNT = 80;
 
     @Test
+    void leaderWithAHungDiskStepsDownIfItsMajorityNeedsEvictedEntries() {
+        ActiveFault partition = network.partitionNodes(List.of(5));
+        commitPayments(OVERFLOW_PAYMENT_COUNT);
+        ActiveFault heldSnapshot =
+                network.dropPackets(packet -> packet.message() instanceof CatchUpMessage.SnapshotChunk);
+        partition.heal();
+        commitPayments(OVERFLOW_PAYMENT_COUNT);
+        crashNodes(List.of(4));
+        heldSnapshot.heal();
+        simulation.waitUntil("snapshot-installed", () -> getCount(ReplicaMetrics.Event.SNAPSHOTS_INSTALLED) > 0);
+        simulation.waitUntil(
+                "evicted-entries-arrive",
+                () -> getLog(5).getLastIndex() > getLog(5).getBaseIndex());
+        assertThat(getLog(5).getLastIndex()).isLessThan(getLog(1).getBaseIndex());
+        ActiveFault hang = cluster.getNode(1).getProcess().hangDisk();
+
+        simulation.checkWritesResume();
+        assertThat(getReplica(1).isLeading()).isFalse();
+        hang.heal();
+    }
+
+    @Test
     void leaderWithAHungDiskStepsDownIfItsMajorityNeedsASnapshot() {
         ActiveFault partition = network.partitionNodes(List.of(5));
         commitPayments(300);

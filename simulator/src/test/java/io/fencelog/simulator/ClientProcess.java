@@ -29,6 +29,7 @@ final class ClientProcess implements ClientNetwork, SimulatedClientSocket.Listen
                 context.random().split());
         core.onTopology(cluster.getMetadata());
         context.events().repeatWhile(() -> alive, () -> ClientCore.TICK_MILLIS, () -> {
+            replaceObsoleteAddresses();
             core.tick();
             core.flush();
         });
@@ -77,5 +78,15 @@ final class ClientProcess implements ClientNetwork, SimulatedClientSocket.Listen
             core.onMessage(nodeId, message);
             core.flush();
         }
+    }
+
+    /** Only the operator can help a client whose known nodes were all switched off for good while it was disconnected. */
+    private void replaceObsoleteAddresses() {
+        for (NodeInfo node : core.getMetadata().nodes()) {
+            if (!cluster.getNode(node.id()).isDecommissioned()) {
+                return;
+            }
+        }
+        core.onTopology(cluster.getMetadata());
     }
 }

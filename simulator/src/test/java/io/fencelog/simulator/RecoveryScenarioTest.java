@@ -88,6 +88,26 @@ class RecoveryScenarioTest extends Scenario {
     }
 
     @Test
+    void restoredNodeFindsTheClusterAfterAllItsFormerPeersAreGone() {
+        startCluster(Profile.createFixed(1).withNodes(3, 3));
+        MemoryDisk oldDisk = copyDirectory(1, false);
+        for (int nodeId : List.of(3, 2, 1)) {
+            simulation.operator.removeDrainedNode();
+            events.runFor(500);
+            simulation.operator.replaceNode(nodeId);
+            simulation.waitUntil(
+                    "node-drained", () -> cluster.getNode(nodeId).getReplicas().isEmpty());
+        }
+        assertThat(List.of(2, 3)).allMatch(nodeId -> cluster.getNode(nodeId).isDecommissioned());
+        cluster.getNode(1).replaceDirectory(oldDisk);
+        startNodes(List.of(1));
+
+        simulation.pollUntil(
+                "obsolete-replicas-deleted",
+                () -> cluster.getNode(1).getReplicas().isEmpty());
+    }
+
+    @Test
     void answersOfAMinorityDoNotEndRecovery() {
         crashNodes(ALL_NODE_IDS);
         startNodes(List.of(2, 3));
