@@ -3,22 +3,21 @@ package io.fencelog.server.affinity;
 import com.sun.jna.LastErrorException;
 import com.sun.jna.Platform;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Confines each thread of this process, the JVM's own included, to a {@link ProcessorSet}. Otherwise Linux often wakes a
- * thread on a processor that is busy for milliseconds, while others are idle. See journal/tail-latency.md.
+ * thread on a processor that is busy for milliseconds, while others are idle. The confinement is lifted while threads
+ * wait for processors, because other work may occupy a set. See journal/tail-latency.md.
  */
 public final class ThreadAffinity implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ThreadAffinity.class);
@@ -30,7 +29,7 @@ public final class ThreadAffinity implements AutoCloseable {
     private final CountDownLatch closed = new CountDownLatch(1);
     private Map<Integer, ProcessorSet> setsByThreadId = Map.of();
 
-    private ThreadAffinity() {}
+    ThreadAffinity() {}
 
     /**
      * Assigns present and future threads, if this is Linux with enough processors for the nodes and one client.
@@ -39,10 +38,7 @@ public final class ThreadAffinity implements AutoCloseable {
      * @param selector receives the first 15 characters of a thread's name
      */
     public static ThreadAffinity start(int nodeCount, Function<String, ProcessorSet> selector) {
-        return startWithMinimum(MIN_PROCESSORS_PER_PROCESS * (Math.max(1, nodeCount) + 1), selector);
-    }
-
-    static ThreadAffinity startWithMinimum(int minProcessorCount, Function<String, ProcessorSet> selector) {
+        int minProcessorCount = MIN_PROCESSORS_PER_PROCESS * (Math.max(1, nodeCount) + 1);
         ThreadAffinity affinity = new ThreadAffinity();
         if (Platform.isLinux() && !Boolean.getBoolean("fencelog.disableAffinity")) {
             Thread scanner = new Thread(() -> affinity.scanUntilClosed(minProcessorCount, selector), "affinity");
@@ -65,32 +61,32 @@ public final class ThreadAffinity implements AutoCloseable {
             BitSet allowed =
                     AffinityMasks.readMask((int) ProcessHandle.current().pid());
             if (allowed.cardinality() >= minProcessorCount) {
+                ContentionDetector contention = new ContentionDetector();
                 do {
-                    assignThreads(allowed, selector);
+                    List<NativeThread> threads = NativeThread.listThreads();
+                    contention.recordScan(
+                            threads.stream().collect(Collectors.toMap(NativeThread::id, NativeThread::waitNanos)));
+                    assignThreads(threads, allowed, contention.isContended() ? name -> ProcessorSet.ALL : selector);
                 } while (!closed.await(SCAN_INTERVAL_SECONDS, TimeUnit.SECONDS));
-                assignThreads(allowed, name -> ProcessorSet.ALL);
+                assignThreads(NativeThread.listThreads(), allowed, name -> ProcessorSet.ALL);
             }
         } catch (IOException | InterruptedException | LastErrorException | LinkageError e) {
             LOG.warn("cannot assign threads to processors: {}", e.toString());
         }
     }
 
-    private void assignThreads(BitSet allowed, Function<String, ProcessorSet> selector) throws IOException {
+    void assignThreads(List<NativeThread> threads, BitSet allowed, Function<String, ProcessorSet> selector) {
         Map<Integer, ProcessorSet> previous = setsByThreadId;
         setsByThreadId = new HashMap<>();
-        try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
-            for (Path thread : threads) {
-                try {
-                    int threadId = Integer.parseInt(thread.getFileName().toString());
-                    ProcessorSet set =
-                            selector.apply(Files.readString(thread.resolve("comm"), StandardCharsets.ISO_8859_1));
-                    if (previous.get(threadId) != set) {
-                        AffinityMasks.writeMask(threadId, set.selectFrom(allowed));
-                    }
-                    setsByThreadId.put(threadId, set);
-                } catch (IOException | LastErrorException e) {
-                    LOG.debug("skipping {}, which has ended or may not be moved", thread, e);
+        for (NativeThread thread : threads) {
+            ProcessorSet set = selector.apply(thread.name());
+            try {
+                if (previous.get(thread.id()) != set) {
+                    AffinityMasks.writeMask(thread.id(), set.selectFrom(allowed));
                 }
+                setsByThreadId.put(thread.id(), set);
+            } catch (LastErrorException e) {
+                LOG.debug("skipping {}, which has ended or may not be moved", thread, e);
             }
         }
     }

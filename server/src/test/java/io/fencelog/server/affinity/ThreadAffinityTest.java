@@ -7,7 +7,6 @@ import java.util.BitSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
@@ -26,33 +25,28 @@ class ThreadAffinityTest {
 
     @Test
     @EnabledOnOs(OS.LINUX)
-    @Timeout(60)
-    void confinesAThreadByNameUntilClosed() throws Exception {
+    void confinesAndReleasesAThreadByName() throws Exception {
         int mainThreadId = (int) ProcessHandle.current().pid();
         BitSet allowed = AffinityMasks.readMask(mainThreadId);
         ExecutorService executor = Executors.newSingleThreadExecutor(task -> new Thread(task, "confined"));
-        ThreadAffinity affinity = ThreadAffinity.startWithMinimum(
-                1, name -> name.startsWith("confined") ? ProcessorSet.WAL : ProcessorSet.ALL);
+        ThreadAffinity affinity = new ThreadAffinity();
         try {
             int threadId = executor.submit(() -> Integer.parseInt(Path.of("/proc/thread-self")
                             .toRealPath()
                             .getFileName()
                             .toString()))
                     .get();
-            awaitMask(threadId, ProcessorSet.WAL.selectFrom(allowed));
+            affinity.assignThreads(
+                    NativeThread.listThreads(),
+                    allowed,
+                    name -> name.equals("confined") ? ProcessorSet.WAL : ProcessorSet.ALL);
+            assertThat(AffinityMasks.readMask(threadId)).isEqualTo(ProcessorSet.WAL.selectFrom(allowed));
             assertThat(AffinityMasks.readMask(mainThreadId)).isEqualTo(allowed);
 
-            affinity.close();
-            awaitMask(threadId, allowed);
+            affinity.assignThreads(NativeThread.listThreads(), allowed, name -> ProcessorSet.ALL);
+            assertThat(AffinityMasks.readMask(threadId)).isEqualTo(allowed);
         } finally {
-            affinity.close();
             executor.shutdown();
-        }
-    }
-
-    private static void awaitMask(int threadId, BitSet expected) throws InterruptedException {
-        while (!AffinityMasks.readMask(threadId).equals(expected)) {
-            Thread.sleep(10);
         }
     }
 }
