@@ -19,19 +19,20 @@ class CatchUpScenarioTest extends Scenario {
 
     @Test
     void leaderWithAHungDiskStepsDownIfItsMajorityNeedsEvictedEntries() {
-        ActiveFault partition = network.partitionNodes(List.of(5));
+        startCluster(Profile.createFixed(1).withNodes(3, 3));
+        ActiveFault partition = network.partitionNodes(List.of(3));
         commitPayments(OVERFLOW_PAYMENT_COUNT);
         ActiveFault heldSnapshot =
                 network.dropPackets(packet -> packet.message() instanceof CatchUpMessage.SnapshotChunk);
         partition.heal();
         commitPayments(OVERFLOW_PAYMENT_COUNT);
-        crashNodes(List.of(4));
+
         heldSnapshot.heal();
         simulation.waitUntil("snapshot-installed", () -> getCount(ReplicaMetrics.Event.SNAPSHOTS_INSTALLED) > 0);
         simulation.waitUntil(
                 "evicted-entries-arrive",
-                () -> getLog(5).getLastIndex() > getLog(5).getBaseIndex());
-        assertThat(getLog(5).getLastIndex()).isLessThan(getLog(1).getBaseIndex());
+                () -> getLog(3).getLastIndex() > getLog(3).getBaseIndex());
+        assertThat(getLog(3).getLastIndex()).isLessThan(getLog(1).getBaseIndex());
         ActiveFault hang = cluster.getNode(1).getProcess().hangDisk();
 
         simulation.checkWritesResume();

@@ -91,7 +91,7 @@ public record ClusterSpec(
     }
 
     /** Divides memory and processors among the nodes, by each node's share of the data. */
-    List<String> createJvmOptions() {
+    List<String> createJvmOptions(int machineProcessorCount) {
         int sharedHeap = BASE_HEAP_MEBIBYTES + (MAX_DEFAULT_HEAP_MEBIBYTES - BASE_HEAP_MEBIBYTES) * replicas / nodes;
         int heap = heapMebibytes > 0 ? heapMebibytes : sharedHeap;
         if (nodes >= MIN_DENSE_NODE_COUNT && heap <= MAX_SERIAL_HEAP_MEBIBYTES) {
@@ -108,13 +108,16 @@ public record ClusterSpec(
                     "-XX:ArchiveRelocationMode=0",
                     "-XX:ActiveProcessorCount=2");
         }
-        int processors = Math.max(2, Runtime.getRuntime().availableProcessors() / nodes);
+        int processors = Math.max(2, machineProcessorCount / nodes);
         // A low processor count would leave one C2 thread, for which the load of a restarted node then waits.
-        // More compiler threads than processors would delay the loading threads instead.
+        // More compiler threads than processors would delay the loading threads instead. With less than one processor
+        // per node, C2 alone delays a restart by seconds; see journal/restart.md.
         return List.of(
                 "-Xms" + heap + "m",
                 "-Xmx" + heap + "m",
-                "-XX:CICompilerCount=" + Math.min(MAX_COMPILER_THREADS, processors),
+                machineProcessorCount < nodes
+                        ? "-XX:TieredStopAtLevel=1"
+                        : "-XX:CICompilerCount=" + Math.min(MAX_COMPILER_THREADS, processors),
                 "-XX:ActiveProcessorCount=" + processors);
     }
 }

@@ -48,7 +48,9 @@ public final class LocalCluster {
         ClusterConfig config = spec.createConfig(directory.toAbsolutePath());
         ClusterInitializer.initialize(
                 config, config.nodes().stream().map(NodeConfig::id).toList());
-        Files.write(directory.resolve(JVM_OPTIONS_FILE), spec.createJvmOptions());
+        Files.write(
+                directory.resolve(JVM_OPTIONS_FILE),
+                spec.createJvmOptions(Runtime.getRuntime().availableProcessors()));
         ConfigFile.save(config, directory.toAbsolutePath().resolve(CONFIG_FILE));
         return new LocalCluster(directory);
     }
