@@ -67,7 +67,7 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
         return PendingCall.start(loop, createRead(shard, fromOffset, maxRecords, 0));
     }
 
-    /** Like {@link #read}, but waits up to a second for a record, and may miss the most recent ones. */
+    /** Like {@link #read}, but waits up to a second for a record, may miss the newest, and returns up to about 256 KiB. */
     public final CompletableFuture<RecordPage> poll(int shard, long fromOffset, int maxRecords) {
         int waitMillis = (int) Math.min(MAX_POLL_MILLIS, (loop.getOptions().requestTimeoutMillis() + 1) / 2);
         return PendingCall.startUnlimited(loop, createRead(shard, fromOffset, maxRecords, waitMillis));

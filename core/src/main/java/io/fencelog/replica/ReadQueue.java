@@ -15,8 +15,8 @@ import java.util.function.Consumer;
 final class ReadQueue {
     private static final int MAX_READ_BYTES = 1 << 20;
 
-    /** Each cached entry costs the event loop several cache misses, and a subscriber reads all shards at once. */
-    private static final int MAX_POLL_CACHED_ENTRIES = 1024;
+    /** A subscriber replays all shards at once, and commits wait while the event loop encodes and sends their pages. */
+    private static final int MAX_POLL_BYTES = 256 << 10;
     /** The least time between two rounds of replies to subscribers, so that under load a reply carries several records. */
     private static final long POLL_INTERVAL_NANOS = 2_000_000;
 
@@ -110,8 +110,7 @@ final class ReadQueue {
             applied.reader.read(
                     read.fromOffset(),
                     read.maxRecords(),
-                    Math.min(read.maxBytes(), MAX_READ_BYTES),
-                    read.waitMillis() == 0 ? Integer.MAX_VALUE : MAX_POLL_CACHED_ENTRIES,
+                    Math.min(read.maxBytes(), read.waitMillis() == 0 ? MAX_READ_BYTES : MAX_POLL_BYTES),
                     callback);
         } else if (request instanceof Request.GetEpoch get) {
             callback.accept(new Reply.Epoch(false, applied.state.getGrantedEpoch(get.clientId())));

@@ -140,6 +140,16 @@ class LoadScenarioTest extends Scenario {
     }
 
     @Test
+    void subscriberGetsSmallerPagesThanALinearizableRead() {
+        commitPayments(3000);
+
+        Reply.Entries read = (Reply.Entries) awaitReply(sendCall(1, new Request.Read(0, 10_000, 1 << 20, 0)));
+        Reply.Entries polled = (Reply.Entries) awaitReply(sendCall(1, new Request.Read(0, 10_000, 1 << 20, 100)));
+
+        assertThat(polled.entries()).isNotEmpty().hasSizeLessThan(read.entries().size());
+    }
+
+    @Test
     void throttledReplicaAndSlowReaderSurviveRepeatedCompaction() {
         crashNodes(List.of(5));
         commitPayments(1000);

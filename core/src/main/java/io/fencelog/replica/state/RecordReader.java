@@ -51,19 +51,14 @@ public final class RecordReader {
         recent.evictThrough(index);
     }
 
-    /**
-     * Answers with {@link Reply.Entries}, {@code OFFSET_TRIMMED}, or {@code UNAVAILABLE} for a gap in the history.
-     *
-     * @param maxCachedEntries a further limit on a reply from memory
-     */
-    public void read(long fromOffset, int maxRecords, int maxBytes, int maxCachedEntries, Consumer<Reply> callback) {
+    /** Answers with {@link Reply.Entries}, {@code OFFSET_TRIMMED}, or {@code UNAVAILABLE} for a gap in the history. */
+    public void read(long fromOffset, int maxRecords, int maxBytes, Consumer<Reply> callback) {
         List<AppliedEntry> entries = new ArrayList<>();
         MutableLong byteCount = new MutableLong();
         recent.visitEntries(fromOffset, entry -> {
             entries.add(entry);
             return byteCount.addAndGet(entry.entry().data().length + entry.results().length) < maxBytes
-                    && entry.getEndOffset() - fromOffset < maxRecords
-                    && entries.size() < maxCachedEntries;
+                    && entry.getEndOffset() - fromOffset < maxRecords;
         });
         if (entries.isEmpty() && fromOffset >= state.getTrimOffset() && fromOffset < state.getEndOffset()) {
             store.readByOffset(

@@ -86,17 +86,15 @@ class RecordReaderTest {
     }
 
     @Test
-    void readsEachCachedEntryOnceUpToTheEntryLimit() {
+    void readsEachCachedEntryOnce() {
         // Each entry has three runs, so some lie in two index blocks.
         String[] payloads = Collections.nCopies(32, "p").toArray(String[]::new);
         for (int index = 0; index < 1500; index++) {
             shard.apply(createAppend(SESSION, 5 + 32L * index, payloads));
         }
 
-        Reply reply = shard.awaitReply(
-                callback -> shard.reader.read(3, Integer.MAX_VALUE, Integer.MAX_VALUE, 1400, callback));
-
-        assertThat(reply).isEqualTo(new Reply.Entries(48_004, shard.history.subList(1, 1401)));
+        assertThat(read(3, Integer.MAX_VALUE, Integer.MAX_VALUE))
+                .isEqualTo(new Reply.Entries(48_004, shard.history.subList(1, 1502)));
     }
 
     @Test
@@ -135,7 +133,7 @@ class RecordReaderTest {
         for (long sequence = 1; sequence <= 7000; sequence++) {
             List<Reply> replies = new ArrayList<>();
             shard.reader.findVerdicts(SESSION, sequence, 1, null, Long.MAX_VALUE, replies::add);
-            shard.reader.read(sequence - 1, 1, 1000, 1, replies::add);
+            shard.reader.read(sequence - 1, 1, 1000, replies::add);
             if (sequence <= 3002) {
                 assertThat(replies).isEmpty();
                 shard.completeReads();
@@ -174,7 +172,6 @@ class RecordReaderTest {
     }
 
     private Reply read(long fromOffset, int maxRecords, int maxBytes) {
-        return shard.awaitReply(
-                callback -> shard.reader.read(fromOffset, maxRecords, maxBytes, Integer.MAX_VALUE, callback));
+        return shard.awaitReply(callback -> shard.reader.read(fromOffset, maxRecords, maxBytes, callback));
     }
 }

@@ -715,7 +715,7 @@ components:
     limit:
       name: limit
       in: query
-      description: The most records. A page also ends at 10,000 records or about 1 MiB
+      description: The most records. A page also ends at 10,000 records or about 1 MiB (256 KiB with waitMillis)
       schema: {type: integer, minimum: 1, default: 100}
     waitMillis:
       name: waitMillis
