@@ -138,12 +138,14 @@ class ArchiveTest {
     }
 
     @Property(tries = 40, seed = "1", shrinking = ShrinkingMode.OFF)
-    void logContinuesWhenSpaceRunsOutInSparseArchive(@ForAll long seed) throws IOException {
+    void logContinuesWhenSpaceRunsOutInSparseArchive(@ForAll long seed, @ForAll boolean deletionsFreeSpace)
+            throws IOException {
         StorageFixture fixture = copyNode(seed);
         startShards(fixture);
         int lastIndex = ENTRY_COUNT + fixture.random.nextInt(100, 200);
         applyEntries(fixture, ENTRY_COUNT + 1, lastIndex);
-        fixture.disk.setCapacityBytes(fixture.disk.getUsedBytes() + fixture.random.nextInt(3 * Disk.PAGE_BYTES));
+        long capacityBytes = fixture.disk.getUsedBytes() + fixture.random.nextInt(3 * Disk.PAGE_BYTES);
+        fixture.disk.setCapacityBytes(deletionsFreeSpace ? capacityBytes : 0);
         byte[] value = TestEntries.createBytes(seed, 3 * Disk.PAGE_BYTES);
         fixture.waitUntilDurable(fixture.storage.putNodeValue(2, value));
         fixture.stop();
