@@ -32,9 +32,6 @@ So most stalls are the scheduler placing a woken WAL thread behind a compiler or
 | fsync each 64 KiB segment block, against only at checkpoints | 4.4, 5.2, 5.1 against 6.3, 4.0, 4.2 | no gain; `experiments/segment-write-back.patch` |
 | polling, with a spinning generator on a pre-touched heap | 3.8, 2.9, 3.5 | the best result, on 7.1 cores. Not comparable with the peers, whose driver sleeps |
 
-Two flushes in flight were not built: 10 writers took 418 µs against 282 µs for 5, which cancels the shorter wait. io_uring
-and writing the WAL on the event loop were not tried.
-
 | collector, 1 GiB heap | p99.9 ms | server cores |
 | --- | --- | --- |
 | Shenandoah, Java 17 | 4.4, 5.2, 5.1 | 5.8 |
@@ -46,17 +43,82 @@ and writing the WAL on the event loop were not tried.
 ZGC on 17 was slightly ahead, but had 45 to 61 ms stalls during warm-up, reports three times its resident memory and cannot use
 the class archive. Shenandoah stays.
 
+## Thread affinity
+
+Taking one cause away at a time bounded what each could give. A script outside the processes changed their threads' scheduling
+every 3 s within one run. The figures are the median of the per-second p99.9, in ms, which is lower than a whole run's.
+
+| | kernel's choice | `SCHED_FIFO` | a processor for each busy thread |
+| --- | --- | --- | --- |
+| default heap | 3.5 | 3.2 | 2.1 (a separate run) |
+| heaps so large that nothing is collected | 3.2 | 2.9 | 2.5 |
+| data on tmpfs | 2.4 | 1.1 | 1.0 |
+
+So even without a disk, scheduling alone exceeded the goal. The disk was not the limit: five pinned WAL writers in C, beside
+25 MB/s of background writes, had a time-weighted p99.9 of 0.7 to 1.0 ms for buffered or direct writes of 16 to 384 KiB, as
+without them. Only fsyncs of 4 MiB hurt (6.1 ms).
+
+`experiments/run-queue-trace.patch` then attributed each commit over 2.5 ms, of 750,000, to the longest delay that overlapped it:
+
+| delay | no affinity | processor sets |
+| --- | --- | --- |
+| the generator's sender or I/O thread in a run queue | 4,989 | 173 |
+| three WAL threads in run queues | 2,561 | under 40 |
+| three slow flushes | 2,441 | 606 |
+| long tasks, safepoints and the rest | 2,294 | about 440 |
+
+| change | median per-second p99.9 ms | verdict |
+| --- | --- | --- |
+| 100 µs scheduler slices for busy threads; the same with `SCHED_IDLE` for the others | 3.5; 3.5, against 3.5 | no gain |
+| two sets: busy threads and the rest | 3.1 | WAL threads share processors with loops |
+| three sets: loops, WAL threads and the rest | 2.3 in the same run | kept. It needs no privilege and no agreement between nodes |
+| further sets for the generator; private processors for each loop or WAL thread | 2.9 to 3.1, against 3.0 for three sets | no gain |
+
+Whole runs of the kept design, alternating, had a p99.9 of 5.5, 3.8 and 2.5 ms, against 4.7, 4.9 and 4.9 ms with
+`-Dfencelog.disableAffinity=true`. The host withheld 5 to 12 times more processor time in the first pair than in the others.
+Part of the gain is the generator's: an application that shares a machine with compilers and collectors, and sets no affinity,
+keeps its own run-queue delay.
+
+The cost appeared when builds were pinned to the background set: a 2 GB catch-up took 49 s instead of 9, with 17 processors
+idle. So a process lifts the sets while its threads wait for more than 0.5 s per second, and for its first seconds.
+
+## Variants of the commit path
+
+These are `experiments/commit-path-variants.patch`, with affinity. The first five alternated every 3 s within one run (medians of seconds).
+
+| variant | p50 ms | p99 ms | p99.9 ms | server cores |
+| --- | --- | --- | --- | --- |
+| unchanged | 0.99 | 1.71 | 3.5 | 5.49 |
+| at most one loop iteration per 100 µs | 1.16 | 2.14 | 3.5 | 5.16 |
+| at most one per 150 µs | 1.31 | 2.02 | 3.3 | 4.88 |
+| two of four peers get frames only every 700 µs | 1.06 | 1.92 | 3.3 | 5.11 |
+| two flushes in flight | 1.10 | 1.87 | 3.2 | 6.70 |
+| io_uring, three runs alternating with epoll's 5.5, 3.8 and 2.5 | 1.05-1.12 | 1.8-2.1 | 4.1, 3.2, 6.1 | 5.6-5.8 |
+| polling loops, one run | 0.75 | 1.48 | 2.4 | 6.97 |
+| the event loop writes the WAL, one run, nodes without affinity | 3.8 | 7.8 | 11.1 | 3.49 |
+
+None changes p99.9 for the better by more than the noise, and all but polling raise the median.
+
+## Processor time
+
+The goal is 5 cores. The five loops take 3.6, the WAL threads 1.0, the collector 0.3, segment writers 0.2 and compilers 0.15 to 0.4.
+Of a loop's time 53% is in the kernel, mostly sending on loopback and waking the receiver, and of a WAL thread's 76%. Both run as
+often as they can, so cheaper Java code yields more iterations and not less time. Ending the collector's polling (0.1 cores)
+and Netty's leak sampling (2% of a loop) took 5.7 cores to 5.5. Only fewer iterations reach the goal, as the table shows, and
+they cost 0.3 ms on every commit. Latency is the main job, so the goal stays missed.
+
 ## Wrong guesses
 
 - Polling looked decisive at first: 4.4 against 24.6 ms. That was one pair of runs on a host with 10% steal time. On a
   steady host it does nothing for p99.9.
 - Segment fsyncs overlapped a third of the slow WAL writes, but making them small gained nothing.
+- The first affinity runs showed no gain. Local nodes run with a lowered `ActiveProcessorCount`, so they had not divided
+  their processors at all. Reading the masks from `/proc` showed it.
 
 ## Result
 
-The goal is missed: p99.9 is slightly above the best peer's, on a third of its cores. What remains is thread wake-up in the
-generator and the WAL thread, and collector cycles. Next steps are CPU affinity for the loop and the WAL thread, and a log
-cache without several objects per entry.
+The goal of 2 ms is missed. Half of the remaining slow commits wait for three slow flushes at once, and the rest for
+safepoints, long tasks and the generator's threads. The host's own scheduling decides between 2.5 and 5 ms.
 
 ## Failover
 

@@ -10,7 +10,7 @@ Rewriting a partly filled page puts acknowledged bytes at risk in a torn write. 
 25,000 entries/s this turns 4.7 MB/s of entries into 8 MB/s or more of WAL (about 2,000 fsyncs/s), far below the disk's bandwidth.
 
 Only one frame is ever unsynced. That gives the damage rule for free: a valid frame proves that everything before it was fsynced.
-Several flushes in flight would need an explicit fsynced position in each frame; this was not built. The last frame has no
+Several flushes in flight would need an explicit fsynced position in each frame, and [gained nothing](tail-latency.md#variants-of-the-commit-path). The last frame has no
 successor, so an idle or stopping node appends a marker. A file's last frame names the next file, or a deleted newest file would go unnoticed.
 
 Records form a byte stream across frames and files, so the largest entry does not set a minimum file size. Files keep their
