@@ -85,11 +85,12 @@ public final class HttpListener implements AutoCloseable {
     /** Closes the port and every connection. Calls in flight get no response. */
     @Override
     public void close() {
-        backgroundThread.shutdownGracefully(0, 0, TimeUnit.SECONDS);
-        metricsThread.shutdownGracefully(0, 0, TimeUnit.SECONDS);
         for (EventLoopGroup threads : List.of(acceptThread, statusThread, callThreads)) {
             threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
         }
+        // Stopped last, because a request that found them stopped would get status 500.
+        backgroundThread.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+        metricsThread.shutdownGracefully(0, 0, TimeUnit.SECONDS);
     }
 
     /** Lists the most frequent calls first, because the router searches in this order. */
