@@ -76,8 +76,55 @@ Seed 39604 left a shard without a leader for good. One voter held the uncommitte
 learner's vote. The learner held an entry of a later term, whose leader had lost its disk, so it refused. It never campaigned,
 because its own log called it a learner. A learner now campaigns after 2 s without a leader, with no vote of its own.
 
-## Open: three seeds
+## Three seeds under partial partitions
 
-With that fix, 99,997 seeds pass. Seeds 32876, 46794 and 47892 miss the 5 s limit for writes, with no wrong answer. In each, some
-links between nodes are still down, and a new client cannot connect or commit its first record. The grant check between two
-shards is the suspect; the cause has not been confirmed. CI does not run these three seeds.
+With that fix (`860fb59`), three of 100,000 seeds missed the 5 s for writes. The suspect was the grant check, which was right for two.
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 47892 | A grant check that reached a follower failed at once, before its relay was due. The client then avoided the leader and chose a node that heard the leader but could not send to it, whose forwarded call took 1.5 s to fail | A check retries for 600 ms. `Forwarder` probes a target that owes a reply, and fails after 600 ms without a round trip |
+| 32876 | The same 1.5 s. Also, during a membership change the home shard's leader reached only voters that the placement no longer listed | With up to 12 nodes, the second hop asks every node, and relays start after 350 ms. A larger cluster still has this gap |
+| 46794 | A deadlock. A recovering replica knew four voters, one of them down. The removal of another was committed, but looked uncommitted in the only reachable log, and that node had deleted its replica | A replica copies the best log before it has a quorum of answers, and so learns the membership |
+
+`SeedRunner` now prints the distribution of resume times, because a pass says nothing about the margin. Its tail showed two more
+delays: a client added its backoff to the 300 ms for which a node had held the call, and the last answer of a silent peer
+reported a leader for a further second.
+
+| Code | Seeds | 2.5 to 3 s | 3 to 3.5 s | Above | Longest, ms |
+| --- | --- | --- | --- | --- | --- |
+| `860fb59` | 10,000 | 19 | 6 | 1 | 4,322 |
+| The three fixes | 40,000 | 7 | 1 | 1 | 4,379 |
+| With hung disks (below), their fixes and the backoff | 12,000 | 43 | 3 | 1 | 4,270 |
+| Stale reports of a leader ignored | 40,000 | 13 | 2 | 0 | 3,066 |
+
+## A hung disk in the failed minority
+
+A run on real processes showed a Rejoin that waited for a slow disk. The simulator had always healed hung disks before it required
+writes. Once the permanent minority included them, about one seed in 500 failed, even with a fix for that Rejoin. A replica with a
+hung disk kept replying, so:
+
+- its leader passed CheckQuorum without being able to commit;
+- a restarted replica waited forever for its Rejoin;
+- as a leader or donor, it never delivered the snapshot that a majority needed.
+
+I first added a rule for each of the last two, which left five failures in 10,000 seeds. One rule replaced both: a node whose WAL
+lag exceeds 1 s sends no Raft message. The price is that a shard whose majority stays above that lag is unavailable instead of slow.
+
+Seeds 40,001 to 100,000 on `b65ccf3` found three more:
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 53024 | A leader that waited for a read of its hung disk sent nothing, so it expected no reply | Its follower counts as silent |
+| 66980 | A node restored from an old backup knew only nodes that had been removed | It also polls the nodes of its configuration |
+| 79289 | The only node that a disconnected client knew was removed. No system could settle its payments | The simulated operator gives such a client new addresses |
+
+With those fixes, one of seeds 1 to 100,000 failed, and the slowest other one took 3,440 ms. In seed 95428, a shard's only replica kept
+polling a removed node for metadata, and so never added its replacement. A poll now also tells its receiver of a newer version, and
+in a small cluster a node with a leaderless replica polls all nodes.
+
+## Reaching figure 8 reliably
+
+Seeds 1 to 10,000 on `860fb59` never truncated an entry that a majority held, and CI exempted that state. One seed in ten now begins with
+two nodes that lead in turns. The first two versions of this fault reached the state in none of 2,000 seeds. One dropped the messages
+with which a leader finds a follower's log end, and the other let it overwrite its rival's entry. The third truncates 2,354 such entries
+in 2,000 seeds, and CI requires every rare state.

@@ -61,4 +61,12 @@ On `4b2c23f`, `lock-stall` failed twice at full size, while its small version pa
    backlog of two thirds of the refusal threshold now moves leaders away.
 
 `workloads/long-slow-disk.json` reproduces the second alone. One run each on 8 cores: before, there were 8 availability violations and the longest wait was
-57 s; after, the longest wait was 183 ms. No test in CI covers it.
+57 s; after, the longest wait was 183 ms. No test in CI covers that backlog rule.
+
+## A slow disk that regained its leaders
+
+With 40 ms per operation, a node's WAL lag is near the limit, so it was impaired only at times, and balancing returned leaders in
+between. A lower limit would also stop transfers when all disks are slow. The balancing leader now compares instead: it skips a node
+that, in the last half of `warmUpMillis`, lacked an entry 50 ms after its commit. In one run each of that workload with 40 ms for 45 s, the
+node regained 8 leaders during the fault before, and none after. The machine was too busy to compare latencies.
+`SlowDiskScenarioTest` covers one slow disk and five.

@@ -26,9 +26,6 @@ final class GrantChecks {
 
     private static final long RETRY_DELAY_MILLIS = 20;
 
-    /** Up to this many nodes, connections between all of them cost little, so every node serves as a relay. */
-    private static final int SMALL_CLUSTER_NODE_COUNT = 12;
-
     /** Longer than a failover, during which relays would only add load. */
     private static final long SMALL_CLUSTER_OUTAGE_MILLIS = 350;
 
@@ -65,7 +62,7 @@ final class GrantChecks {
     /** Passes on a peer's check, without retries. Each hop lowers {@code relayCount}, so no call circulates. */
     void relayCheck(Request.GetEpoch request, Consumer<Reply> callback) {
         // During a membership change, the home shard's leader may reach only voters that this node does not know of.
-        List<Integer> relayIds = isSmallCluster()
+        List<Integer> relayIds = node.isSmallCluster()
                 ? node.getMetadata().nodes().stream().map(NodeInfo::id).toList()
                 : List.of();
         Check check = new Check(request.clientId(), relayIds, 0, callback);
@@ -81,13 +78,9 @@ final class GrantChecks {
         }
     }
 
-    private boolean isSmallCluster() {
-        return node.getMetadata().nodes().size() <= SMALL_CLUSTER_NODE_COUNT;
-    }
-
     private boolean isDirectRouteDown(int homeShard) {
         return node.getNowMillis() - unansweredSinceMillis.getOrDefault(homeShard, node.getNowMillis())
-                >= (isSmallCluster() ? SMALL_CLUSTER_OUTAGE_MILLIS : LARGE_CLUSTER_OUTAGE_MILLIS);
+                >= (node.isSmallCluster() ? SMALL_CLUSTER_OUTAGE_MILLIS : LARGE_CLUSTER_OUTAGE_MILLIS);
     }
 
     /** Returns the voters according to the local replica. During a membership change they differ from the placement. */

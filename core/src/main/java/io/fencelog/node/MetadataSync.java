@@ -32,6 +32,7 @@ final class MetadataSync {
     }
 
     void onPoll(int senderId, PeerMessage.TopologyPoll poll) {
+        onPeerVersion(senderId, poll.knownVersion());
         if (poll.knownVersion() < node.getMetadata().version()) {
             node.environment.network().send(senderId, TrafficClass.CONTROL, new Message.Topology(node.getMetadata()));
         }
@@ -52,9 +53,13 @@ final class MetadataSync {
                         .distinct()
                         .toList()
                 : metadata.getPlacement(ClusterMetadata.METADATA_SHARD);
-        int sourceId = sourceIds.get(Math.floorMod(sourceRotation++, sourceIds.size()));
-        if (sourceId != node.nodeId) {
-            poll(sourceId);
+        // The outdated node may also be that replica's leader, which learns of the newer version from the poll.
+        int pollCount = mayBeOutdated && node.isSmallCluster() ? sourceIds.size() : 1;
+        for (int index = 0; index < pollCount; index++) {
+            int sourceId = sourceIds.get(Math.floorMod(sourceRotation++, sourceIds.size()));
+            if (sourceId != node.nodeId) {
+                poll(sourceId);
+            }
         }
     }
 

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** What the parts of one {@link Node} share. */
 final class NodeState {
     private static final int METADATA_STORAGE_KEY = 1;
+    private static final int SMALL_CLUSTER_NODE_COUNT = 12;
 
     final int nodeId;
     final Tuning tuning;
@@ -51,6 +52,11 @@ final class NodeState {
     void setMetadata(ClusterMetadata newMetadata) {
         metadata = newMetadata;
         saveMetadata(environment.storage(), newMetadata);
+    }
+
+    /** Returns whether connections between all nodes cost little. */
+    boolean isSmallCluster() {
+        return metadata.nodes().size() <= SMALL_CLUSTER_NODE_COUNT;
     }
 
     long getNowMillis() {

@@ -3,6 +3,7 @@ package io.fencelog.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.Sharding;
+import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.RaftMessage;
@@ -50,6 +51,20 @@ class PartialPartitionScenarioTest extends Scenario {
 
         simulation.checkWritesResume();
         hang.heal();
+    }
+
+    @Test
+    void leaderThatCannotReachTheMetadataShardLearnsOfItsReplacement() {
+        startCluster(Profile.createFixed(2).withNodes(2, 1));
+        int metadataNodeId = cluster.getMetadata()
+                .getPlacement(ClusterMetadata.METADATA_SHARD)
+                .get(0);
+        int replacedId = metadataNodeId == 1 ? 2 : 1;
+        network.dropPackets(packet -> packet.hasEndpoint(1) && packet.hasEndpoint(2));
+        simulation.operator.replaceNode(replacedId);
+
+        simulation.waitUntil(
+                "node-drained", () -> cluster.getNode(replacedId).getReplicas().isEmpty());
     }
 
     @Test
