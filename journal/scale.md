@@ -23,10 +23,32 @@ p99.9 of 12, and a commit takes two.
 
 The base runs under [Ten times the work](#ten-times-the-work) are further, mostly worse, samples.
 
+### The tail is the network's
+
+I suspected snapshots, compaction and the collector. So each machine logged its safepoints and fsyncs, ran a real-time thread
+per core that sleeps 20 ms, and timed 45 TCP handshakes a second with the next machine.
+
+| 860fb59, 24 minutes with compaction | measured |
+| --- | --- |
+| transfers in three runs | p50 7.3, 6.8, 8.2; p99.9 25, 22, 31; longest 110; no election |
+| p99.9 of the median second | 22, 19, 22, so rare events do not make the tail |
+| one handshake, by machine | p50 2.1 to 3.4; p99.9 11 to 16 |
+| longest safepoint | 4.5 |
+| fsyncs over 10 | under 1 in 10,000; 1 in 4,000 on a machine whose real-time threads then woke up to 32 late |
+
+| tried | p99.9 | against |
+| --- | --- | --- |
+| 500 transfers/s, which leaves processors and disks idle | 16 | 24 to 28 at peak |
+| CUBIC in place of BBR | 26, 24 | 28 |
+| 8 cores with thread affinity (bb04ebc+), alternately; the median second | 20, 22 | 18, 22 without |
+
+Even a nearly idle cluster misses 15 here. The better runs at peak are 10 above one round trip's p99.9. One run with affinity
+had an unexplained wait of 206. One run of a6f5b51 had a p99.9 of 58, with every second slow; I did not find why.
+
 ### Faults
 
 All ran at peak, and all but the last row with TLS. The goals are 100 for a kill, **missed**, and 300 for a pause, an
-isolation or a slow disk, met except for one direction of a one-way partition.
+isolation or a slow disk, met except for one direction of a one-way partition, which is fixed below.
 
 | fault | commit | longest wait |
 | --- | --- | --- |
@@ -54,10 +76,40 @@ committed 10.0 million transfers, and the checker found none lost. First commits
 
 **Healing cost more than the partition.** Leaders moved back one second after it healed, as soon as one peer heard the node.
 The likely cause is that its other connections were still in TCP backoff. Balancing now requires `warmUpMillis` of
-uninterrupted contact. The zone run was not repeated after that change.
+uninterrupted contact.
 
 **A leader that sends but does not receive** keeps its followers with heartbeats for up to `quorumTimeoutMillis`, which
-explains the 639. A shorter timeout was not tried.
+explains the 639.
+
+| option | verdict |
+| --- | --- |
+| step down after the failure timeout | not built: the followers would wait another failure timeout, and each short stall of a majority would cost an election |
+| list no shard in heartbeats to a silent peer | built. A single follower behind a broken link lost its leader for no gain |
+| **omit a shard from heartbeats while its majority is silent; followers then campaign at once** | kept. They ignore that leader's retries for one timeout, which would otherwise cancel the election |
+
+These runs had no TLS.
+
+| fault | commit | longest wait |
+| --- | --- | --- |
+| its peers' packets to a node are lost | dc89f4a+ | 278, 226, 257; after healing at most 67 |
+| the other direction; both directions; a 10 s pause | dc89f4a+ | 219; 224; 191 |
+| SIGKILL of each node in turn | 860fb59 | 239, 92, 113, 78, 60 |
+| the first SIGKILL of a new cluster, 1 million accounts | 860fb59 | 122, 97, 112 |
+| alternately with that row, with `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` | 860fb59 | 87, 105, 97 |
+| the first SIGKILL, 8 cores | bb04ebc+ | 121, 133, 135 |
+| a zone with two nodes cut off for 15 s, round trip 10 | 22a2e3d; 5a25195 | 406, 335; 346. After healing 100, 190; 110 |
+| power loss of two machines | 5a25195 | 298 |
+| power loss of all machines, twice | 5a25195 | 7,586, 7,279 |
+| the same three times, and once of two machines, at 70,000/s and 65 MB/s over 8 shards, in [archives](../docs/storage.md#archives) | 22a2e3d; 5a25195 | 7,668; 7,078 |
+
+The three runs with power losses committed 14.0 million transfers and lost none. In the last two, the clients' full buffers refused
+3% and 2% of the transfers.
+
+**A kill still misses 100.** The kernel closed the killed process's sockets after 21 to 55, and the new leaders were elected 10 to 35
+later. The term fence and the resent request take three more round trips. I guessed that the first failover deoptimizes the
+event loop. Compiling without speculation gained 14 on average, within the spread, so it is not kept.
+
+**A lost zone misses 300.** Every remaining vote is needed, and the last shard had its leader 110 after the detection.
 
 The deployment page's commands ran as an unprivileged user on one machine, and as root on five. The machines had no
 running systemd, so the unit is untested. The page used `sudo`, which they did not have.
@@ -82,6 +134,7 @@ runs are void: their generators overlapped only in part, or lagged by seconds.
 
 Growth from 5 to 15 nodes at peak (e4a704b+) took 112 s, with a longest wait of 276 and 35 elections. That run **failed** with 56
 `STATUS_AVAILABILITY` violations and no wrong answer: node 5 had not recovered from the second overload below.
+On a new cluster (a6f5b51), it took 77 s, with a longest wait of 207, no election and no violation.
 
 ### Overload collapsed the cluster
 
@@ -103,19 +156,21 @@ Throughput under overload still falls to 61% of capacity, where the goal is 90%,
 
 ## Ten times the work
 
-Each case ran for 60 s on the same machines as its base. Only the clients' case alternated with its base.
+Each case ran for 60 or 70 s on the same machines as its base. Only the clients and the second row of shards alternated with it.
 [Sizing](../docs/sizing.md#memory) has the memory, snapshot and restart figures.
 
 | case | commit | base p50 | p50 | base p99.9 | p99.9 |
 | --- | --- | --- | --- | --- | --- |
 | 120 million accounts, 6 GiB heap | eab1ff7 | 6.1, 6.4 | 6.3, 7.8 | 22, 28 | 37, 26 |
 | 400 shards | a7d43e3+; base d75c64b | 10.7, 9.6 | 12.5, 12.9 | 233, 214 | 58, 57 |
+| 400 shards, alternately | 6ed8d90 | 8.7, 9.9, 10.6 | 11.3, 10.4, 13.4 | 24, 27, 32 | 44, 45, 46 |
 | 10,000 clients | d75c64b | 8.5, 6.3 | 8.2, 6.6 | 76, 82 | 39, 86 |
 | 4 million closed sessions | 276d53d+ | 9.1 | 7.8, 7.2 | 28 | 32, 26 |
 | 14 GB of log against 1 GB | eab1ff7 | 7.2, 8.5 | 11.6, 8.9 | 101, 200 | 97, 50 |
 
-- No p99.9 doubled, and memory grew no faster than the state. The comparison for 400 shards is **inconclusive**: its base ran
-  before the collector's pacing was turned off, and later bases on other machines had 24 to 73.
+- No p99.9 doubled, and memory grew no faster than the state. The first comparison for 400 shards was inconclusive: its base ran
+  before the collector's pacing was turned off, and later bases on other machines had 24 to 73. The second gives 1.4 to 1.9 times,
+  with the event loop at 58% against 41% and at most 1,466 MiB resident.
 - Two base runs (233 and 200) had 8 elections without a fault. Filling the log at 120,000/s for ten minutes had 125.
 - With the longer log, restarts took 6.9 and 5.7 s against 4.8 and 5.1 s. The first followed load at once. They also
   interrupted a third latency run, which is left out.
@@ -135,6 +190,20 @@ much as one with 41, so the cost is in the 360 wake-ups a second. Even a thread 
 microseconds per wake-up here. Fewer heartbeats would slow failover. `-XX:ShenandoahControlIntervalMin=10` saved about one
 point and delays collections, so I left it out.
 
+That estimate was wrong: per-thread scheduler statistics gave the collector's control thread 770 wake-ups a second and 3 points.
+The option is now set. The event loop also ticks only when heartbeats are due, until work arrives.
+
+| percent of a core | control thread | event loop | its wake-ups a second | process |
+| --- | --- | --- | --- | --- |
+| separate machines after load, 860fb59 | 2.8 to 3.8 | 4.7 to 6.1 | 420 | 12 to 15, of which 2 to 5 compiling and collecting |
+| the same, dc89f4a+; four machines | 0.5 to 0.8 | 3.3 to 4.6 | 270 | 5.2 to 6.9 |
+| the fifth machine, in a period when it was four times as fast; before and after | 1.1; 0.1 | 1.1; 0.8 | 430; 286 | 2.8; 1.4 |
+| `cluster up` on a busy 32-core machine, after three minutes, 860fb59 | 0.8 | 4.9, 5.0, 5.0 | 420 | 8.2, 7.6, 7.8 |
+| alternately, 6ed8d90+ | 0.3 | 3.8, 3.5, 3.3 | 283 | 5.5, 5.3, 6.7, the last with 1.8 compiling |
+
+The goal is **narrowly missed**. Of the remaining wake-ups, 200 are heartbeats. Half as many would leave an idle cluster
+little margin against the stalls described under [One hour](#one-hour).
+
 ## Many processes on one machine
 
 I tuned a quarter of the layout: 50 processes, 10 shards and 6,250/s on 8 cores. Each row adds to the one above.
@@ -153,12 +222,30 @@ The last two rows alternated. The last is the default, and doubles the failure t
 is not pre-touched was worse (109). A 3 MiB young generation changed nothing (79). More inlining with Netty's pooled allocator was worse (155).
 The JVM relocates the class archive by default, which made 41 MiB of it private in every process.
 
-The goal for 200 processes is a p99.9 of 50 in 24 GiB. Latency is **missed**. Memory is met only if shared pages count once.
+The goal for 200 processes is a p99.9 of 50 in 24 GiB. Latency was **met in the one run** that had the machine nearly to itself after the
+changes below. Memory is met only if shared pages count once.
 
 | 200 processes on 32 cores, at peak | commit | p50 | p99.9 | cores | memory: proportional; sum of resident sizes |
 | --- | --- | --- | --- | --- | --- |
 | other work took 22 cores before the run; **failed** with 28 status replies of 1 to 1.6 s | 276d53d+ | 60 | 311 | 14 | 20.9; 29.2 GiB |
 | a machine with no other work; no election; `cluster up` took 28 s | 68d3595 | 28 | 133 | 22 | 21.7; 30.0 GiB |
+| other work took about 2 cores; no election | 6ed8d90+, as bb04ebc | 14 | **40** | 19.5 | 25.9; 29.3 GiB, with an invalid class archive |
+| other work took about 11 cores | bb04ebc+ | 35 | 205 | 14.7 | 21.6; 30.1 GiB |
+| other work took about 10 cores | a6f5b51 | 59 | 234 | 16 | 22.2; 30.6 GiB |
+
+The disk is not the limit: the interval is counted in ticks of 20, so a node has about 57 fsyncs a second. Processors are. An event
+loop runs for 7% of the time and waits for a processor for 16% or more. **The generator made much of the tail**: it
+polled the status of all nodes at the same instant. These runs had 50 processes on 8 cores, whose speed drifted.
+
+| change | p99.9 without | with | verdict |
+| --- | --- | --- | --- |
+| status polls spread over their interval, alternately | 69, 116, 74 | 50, 64, 121 | kept |
+| read rounds wait for the next entry, and 16 KiB read buffers, alternately | 41, 56 | 55, 49, 65 | the loop fell from 6.8-7.3% to 6.2-6.4%, but read p99 rose from 26 to 36. Only the buffers are kept; allocating the larger ones was 5% of the profile |
+| Netty's allocator without its low-memory mode | 50, 53, 64 | 66, 79 | dropped; 4 MiB more per process |
+| with that, ticks every 10 | 79 | 100 | dropped |
+| with that, earlier compilation, a 56 MiB heap and no check of the class archive | 79 | 133 | dropped; 9 MiB less |
+
+The run with a p99.9 of 40 had the paced read rounds (`experiments/paced-read-rounds.patch`).
 
 **`chaos paused-leader --nodes 200` failed** on that busy machine while funding (9123616+): the proxy ran out of its 20,000 file
 descriptors. A leader that opens a session asks the client's home shard, and after 150 ms it also asked through nine other
@@ -171,6 +258,8 @@ With 200 nodes, **both still failed** on the quiet machine (68d3595), again at t
 leader of a shard asks a random replica, and idle connections stay open. Now it asks the preferred node first.
 Both scenarios then passed once at
 full size, as did 1,000 simulator seeds. The proxy still reached 17,717 descriptors, so the margin is small.
+Of those, 4,800 served the twelve transports with which the generator funds and scans; large clusters now share three. Then `random`
+(a6f5b51, 30 s, full size) passed with at most 12,529.
 
 ## One hour
 
@@ -178,6 +267,18 @@ At peak with 64 MiB of retention per shard (d75c64b), five machines committed 90
 p99.9 73, longest 372. From the third minute on, every node had 1,230 to 1,258 MiB resident, which **meets** the goal of 1.5 GiB.
 The goals of a p99.9 of 10 and no election are **missed**: there were 9 elections, on two occasions. Both times the heartbeats of node 5 stopped;
 I did not find why.
+
+The second hour (dc89f4a) committed 90.5 million transfers: p50 7.0, p99 17, p99.9 30, longest 224, so 10 is still **missed**.
+After 30 minutes, one machine was lost, which was not planned. That caused the longest wait and all 8 elections. Its replacement
+(22a2e3d) started empty three minutes later, and was a voter of every shard after 30 s and 3.8 GB.
+Resident memory was 1,420 to 1,438 MiB with the default heap, rose to at most 1,467 MiB while the nodes served the catch-up, and stayed there.
+
+The likely cause of the earlier elections is the host. An idle machine that ran no node once answered no
+handshake for 140. After each SIGKILL, its machine's network stalled for 70 to 140, two and four seconds later, presumably while it returned the
+freed pages. In this hour, real-time threads woke up to 58 late, whereas safepoints took at most 14. Such a stall cannot be told
+from a pause, and a failure timeout much above 150 would miss the goal for pauses.
+
+### Random faults
 
 `chaos random` ran at a tenth of peak on one 8-core machine, which it nearly saturated.
 
@@ -189,8 +290,40 @@ I did not find why.
 | 9123616+ | 4 | 20 minutes, 353 faults | **failed**: 156 `WRITE_AVAILABILITY` violations, and no other |
 
 The three printed examples of seed 4 lasted 5.0 to 5.5 s. In each, a majority had been lost. The 5 s count from a restarted
-node's first status answer, and such nodes needed about 3 s to start and more to recover from their peers. **This is open.**
+node's first status answer, and such nodes needed about 3 s to start and more to recover from their peers.
 
 In the hour of seed 1, the printed examples lasted 5.0, 6.4 and 20 s, and the longest wait was 138 s. During the 20 s, a node
 exited with `OutOfMemoryError` while 150,000 transfers were pending after an outage. That resembles the first overload above, whose
-fixes this commit lacks. No heap dump confirms it, and the hour was not repeated with the fixes.
+fixes this commit lacks. No heap dump confirms it.
+
+Further runs, all on 8 cores, follow. None had a wrong answer, an unsettled transfer or a node that exited.
+
+| commit | scale | seeds and minutes | `WRITE_AVAILABILITY` violations |
+| --- | --- | --- | --- |
+| 860fb59 | 0.02, 0.05, 0.1 | 113, 114, 112; 8 each | 0, 2, 3 |
+| 860fb59 | 0.1, 0.2 | 214, 212; 10 each | 45, 74 |
+| 7bb8f10 | 0.1, 0.1, 0.2 | 314, 313, 312; 7 each | 0, 22, 41 |
+| 6ed8d90, bb04ebc+: the wait for silent peers overlaps the load | 0.1 | 514, 614, 613; 10, 10, 8 | 0, 0, 0 |
+| 6ed8d90 | 0.1 | 512; 45, with 800 faults | 149; the examples lasted 5.1 to 6.5 s |
+| 22a2e3d: six compiler threads | 0.1 | 815, 914; 10, 15 | 125, 16 |
+| 5a25195: two compiler threads | 0.1 | 815, 1114; 10 each | 0, 0 |
+| dc89f4a+, 6ed8d90, bb04ebc+ | 1 | 412, 513, and 513 twice; 5, 6, 1.5, 0.7 | 78, 334, 42, 48 |
+| fcf2b4e, `bench` with such faults and retention | 1 | 1013; 11 | 831, and 14 of `STATUS_AVAILABILITY`; 4 million transfers were pending at once |
+
+One incident counts once per shard. In those that I traced, a restarted node was needed for a majority, and it counts
+from its first status answer, before it has loaded its replicas. Some also exposed faults in recovery, which
+[restart.md](restart.md) covers. **What remains open is processor time**: a node restarts every 10 s or so, so the JIT compilers took 55 to 78% of the nodes'
+samples at full size, and a load of 1.5 s stretched to 4 to 7 s. The longest example of seed 513, 12 s, did not recur in two repeats, and is unexplained.
+
+| all five nodes killed for 3 s at scale 0.1, 8 cores, alternately | load, s | longest wait, s |
+| --- | --- | --- |
+| six compiler threads | 3.4 to 5.1 | 13.1, 13.9, 14.4 |
+| **two, one per processor of the node** | 2.9 to 3.6 | 9.6, 10.5, 10.0 |
+| six at a lower priority | 2.7 to 4.3 | 9.3, 10.5, 12.1 |
+| C1 only | 1.7 to 2.3 | 7.0, 7.2, 7.9 |
+
+C1 alone would probably pass these runs. It is not kept, because the scenarios would then test other compiled code than production runs.
+
+Two more runs ended early through faults of the harness, both fixed. In seed 213, a node that had just been started counted as exited;
+a process is recognized by its arguments, which the kernel publishes only at the end of exec. In seed 913, a retried `addNode` was refused because its
+first attempt had been committed.
