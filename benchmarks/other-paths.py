@@ -180,7 +180,8 @@ def measure_overload(cluster: Cluster, capacity: int) -> str:
     return (
         f"{statistics.mean(rates):,.0f}/s, {statistics.mean(rates) / capacity:.0%} of {capacity:,}, "
         f"worst second {min(rates):,}; Resolve p99 {result['resolves']['p99Ms']}, {result['resolves']['failed']} failed; "
-        f"slowest status {result['maxStatusMs']}; {result['elections']} elections, {transfer_count} leader transfers; "
+        f"slowest status {result['maxStatusMs']}; {result['elections']} elections; "
+        f"{transfer_count} leader transfers since the cluster started; "
         f"p99 (and backlog) in the seconds after: {recovery}"
     )
 

@@ -86,7 +86,8 @@ About 2 s of each are the node's start. The defaults meet the goal and stay, bec
 one-second p99 from 2 ms to about 7, and a faster one to 10 to 14.
 
 One later run took **49 s**. Thread affinity confined the nodes' background threads to nine CPUs, on which about 30 threads of builds
-were runnable, and the disk was slower than usual in the same minutes. The two causes were not separated.
+were runnable, and the disk was slower than usual in the same minutes. The two causes were not separated. A repeat without affinity, at a
+load average above 30, took 10.0 s, and the commits' p99.9 was 56 ms, the node's stop and start included. So the goal that it at most doubles is missed.
 
 ## Elections while nodes are replaced
 

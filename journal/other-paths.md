@@ -41,7 +41,7 @@ The profiles of those runs:
 
 Builds kept the load average between 17 and 90, and the p99.9 of peak alone varied from 8 to 30 ms. Separate runs could not be
 compared, so an instrumented build **switched variants every second within one run**, on the nodes and in the generator, and kept
-a histogram per variant. Each variant got four to six turns, without the first 150 ms of each. A row below is one such run.
+a histogram per variant. Each variant got two to six turns, without the first 150 ms of each. A row below is one such run.
 `benchmarks/calls/CallCost.java` gives the cost of a call without system calls.
 
 ## A million reads or Resolves a second
@@ -132,13 +132,20 @@ The collectors and the compilers together use more CPU than the loops meanwhile.
 | --- | --- |
 | 0.1.0's two binary searches per cached entry; a separate run | 43 / 68 |
 | A sequential walk instead (kept) | 115 / 222 |
-| and at most 1,024 cached entries in a subscriber's page (kept) | 42 / 57 |
+| and at most 1,024 cached entries in a subscriber's page | 42 / 57 |
 | and at most 256 | 30 / 60 |
+| A second run: at most 1,024 cached entries | 24 / 37 |
+| and a page pauses its connection until the next iteration | 35 / 59 |
+| and a subscriber's page ends at 256 KiB | 14 / 24 |
+
+The 256 KiB limit was kept, and replaces the limit on entries; it was not measured alone. That run replayed 590 to 860 MB/s across its variants.
+Over a real network, one shard's replay now takes four times as many round trips. The goal for the writes is still missed, and would need pages to be
+encoded and sent by another thread.
 
 ## Results
 
-Single runs of `taskset -c 0-30 benchmarks/other-paths.py` while the changes landed, at load averages of 23 to 80. Peak alone had a
-p99 of 3.0 ms and a p99.9 of 8.1 ms in its one such run. No run had a violation.
+The replay row predates the smaller pages. Single runs of `taskset -c 0-30 benchmarks/other-paths.py` while the changes landed, at load averages of 23 to 80. Peak alone had a
+p99 of 3.0 and 3.4 ms, and a p99.9 of 8.1 and 6.8 ms. No run had a violation.
 
 | path | goal | result | writes' p99.9 |
 | --- | --- | --- | --- |

@@ -12,6 +12,7 @@ with 4 clients, on a machine that also ran builds. No run had a violation, an el
 | 800,000, with archives | 14 GiB, earlier collections | 800,000 | 1,411,000 | 1,252,000 | 22 | 44 | 8.3, 8.4 |
 | 1,200,000 | the same | 1,170,000 | 656,000 | 183,000 | 1,458 | 746 | 7.3, 6.1 |
 | 1,200,000, nodes profiled | 24 GiB, six collector threads, cheap refusals | 940,000 | 973,000 | 817,000 | 84 | 56 | 38, 8.0 |
+| 1,000,000 | the same | 1,007,000 | 1,027,000 | 897,000 | 42 | 55 | 6.8, 3.6 |
 
 **The guess was wrong: the generator was the limit.** In the third row the nodes used 2 to 6 cores during the overload, down from 8, and
 the generator 10 to 13. It held 2.7 million pending transfers, and its client refused over a million more each second. The worst second
@@ -22,7 +23,9 @@ of the first row coincides with a degenerated collection of 1.3 s in the generat
 | The client's exception for a full buffer has no stack trace | A refusal 12 frames deep takes 181, 145 and 185 ns instead of 945, 954 and 1,467 |
 | A larger heap and earlier collections for the generator | Not isolated from the above |
 
-With both, the cluster commits as much at twice the load as at saturation. In that run it did not sustain 1,200,000/s before the overload
+With both, the cluster commits as much at twice the load as at saturation. In the fourth run it did not sustain 1,200,000/s before the overload
 either, so its 973,000/s are 81% of the offered N and 104% of what it committed at N. Saturation varied from 940,000 to 1,410,000/s between runs.
+
+The last run counted 97 voluntary leader transfers since the cluster's start, funding included. Their times and causes were not examined.
 
 An application pays for a backlog in its own collector too. `maxBufferedBytes` bounds it, at about 690,000 transfers per transport by default.
