@@ -29,7 +29,9 @@ final class ClientProcess implements ClientNetwork, SimulatedClientSocket.Listen
                 context.random().split());
         core.onTopology(cluster.getMetadata());
         context.events().repeatWhile(() -> alive, () -> ClientCore.TICK_MILLIS, () -> {
-            replaceObsoleteAddresses();
+            if (cluster.replacesObsoleteClientAddresses) {
+                replaceObsoleteAddresses();
+            }
             core.tick();
             core.flush();
         });

@@ -25,6 +25,7 @@ final class FaultSchedule {
         context = simulation.context;
         events = context.events();
         cluster = simulation.cluster;
+        cluster.replacesObsoleteClientAddresses = true;
         dataLoss = new DataLossFaults(context, cluster);
         factory = new FaultFactory(simulation, workload, dataLoss);
         for (int remaining = context.random().nextInt(2, 12); remaining > 0; remaining--) {

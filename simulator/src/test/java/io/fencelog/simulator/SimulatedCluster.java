@@ -33,6 +33,9 @@ final class SimulatedCluster {
     private final List<CommittedLog> logs = new ArrayList<>();
 
     /** Formats the founding nodes' directories. No node runs yet. */
+    /** Set under random faults, which can disconnect a client for as long as all of its known nodes are replaced. */
+    boolean replacesObsoleteClientAddresses;
+
     SimulatedCluster(SimulationContext context) {
         this.context = context;
         network = new SimulatedNetwork(context);
