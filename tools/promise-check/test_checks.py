@@ -25,6 +25,7 @@ class ChecksTest(unittest.TestCase):
         self.commit_write(create_deposit(1))
         self.add_call("resolve", create_deposit(2), {"outcome": "never"})
         self.add_call("balance", {"account": ACCOUNT}, {"balance": 5})
+        self.add_call("long_poll", {"shard": SHARD, "from": 0}, {"records": self.records.copy(), "nextOffset": 1})
         self.add_call("status", {}, {})
         for check in checks.CHECKS:
             self.assertEqual(list(check(Analysis(self.history))), [])
@@ -60,6 +61,21 @@ class ChecksTest(unittest.TestCase):
     def test_diverged_replica(self) -> None:
         self.read_records([self.records[0] | {"result": "AQ=="}])
         self.assert_violation(checks.check_single_log, "offset=0 was read as")
+
+    def test_skipped_record_in_a_subscription(self) -> None:
+        self.add_call("long_poll", {"shard": SHARD, "from": 0}, {"records": [], "nextOffset": 1})
+        self.assert_violation(checks.check_subscriptions, "offsets=range(0, 1)")
+
+    def test_uncommitted_record_in_a_subscription(self) -> None:
+        record = self.records[0] | {"offset": 1}
+        self.add_call("long_poll", {"shard": SHARD, "from": 1}, {"records": [record], "nextOffset": 2})
+        self.assert_violation(checks.check_subscriptions, "offsets=range(1, 2)")
+
+    def test_truncated_large_record(self) -> None:
+        write = create_deposit(3, "AAAA")
+        self.add_call("write", write | {"memoRepeats": 1000}, {}, 503)
+        self.commit_write(write | {"memoRepeats": 999})
+        self.assert_violation(checks.check_payments, "no client sent")
 
     def test_request_applied_twice(self) -> None:
         self.commit_write(create_deposit(1))

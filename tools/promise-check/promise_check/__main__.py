@@ -12,20 +12,21 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from random import Random
+from typing import get_args
 
 from .analysis import Analysis
 from .checks import CHECKS, TIMING_CHECKS
 from .cluster import Cluster, wait_until
 from .faults import FaultInjector
 from .final_reads import read_final_state
-from .history import History
+from .history import ArchiveEvent, History
 from .workload import run_workload
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="tools/promise-check/run", description=__doc__)
     parser.add_argument("--seed", type=int, default=Random().getrandbits(31), help="selects the faults and the load")
-    parser.add_argument("--duration", type=float, default=180, help="seconds in which faults start (default: 180)")
+    parser.add_argument("--duration", type=float, default=180, help="seconds of random faults (default: 180)")
     parser.add_argument("--base-port", type=int, default=31000, help="as for `cluster up` (default: 31000)")
     parser.add_argument("--control", action="store_true", help="roll back all five disks; the check must then fail")
     return parser.parse_args()
@@ -55,6 +56,7 @@ def record_history(cluster: Cluster, arguments: argparse.Namespace) -> None:
                 time.sleep(5)
             else:
                 with run_relay(cluster):
+                    injector.inject_archive_faults()
                     injector.inject_faults(arguments.duration)
             cluster.wait_until_healthy()
         injector.kill_all(cluster.nodes)
@@ -72,6 +74,8 @@ def print_coverage(analysis: Analysis) -> None:
     intervals = analysis.history.select_intervals("no_quorum")
     minority_count = sum(interval.contains_call(call) for interval in intervals for call in calls if call.status == 503)
     print(f"refusals by nodes without a majority: {minority_count}")
+    archive_counts = (f"{event}: {analysis.history.archive_events.count(event)}" for event in get_args(ArchiveEvent))
+    print(f"while archives were written: {', '.join(archive_counts)}")
 
 
 def report_violations(analysis: Analysis) -> int:

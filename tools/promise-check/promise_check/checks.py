@@ -13,6 +13,11 @@ Check = Callable[[Analysis], Iterator[str]]
 
 MAX_WRITE_GAP_SECONDS = 5
 MAX_STATUS_SECONDS = 1
+DOCUMENTED_ERRORS = {
+    "altered_write": (409, "PAYLOAD_MISMATCH"),
+    "records": (410, "OFFSET_TRIMMED"),
+    "long_poll": (410, "OFFSET_TRIMMED"),
+}
 
 
 def check_durability(analysis: Analysis) -> Iterator[str]:
@@ -45,6 +50,15 @@ def check_single_log(analysis: Analysis) -> Iterator[str]:
                 yield f"shard={shard} offset={offset} was read as {log.get(offset)} and as {record}"
         if page.reply["endOffset"] > len(log):
             yield f"shard={shard} had endOffset={page.reply['endOffset']}, but only {len(log)} records were readable"
+
+
+def check_subscriptions(analysis: Analysis) -> Iterator[str]:
+    """A long poll returns exactly the committed records from its offset to `nextOffset`."""
+    for poll in analysis.history.select_successes("long_poll"):
+        log = analysis.logs[poll.request["shard"]]
+        offsets = range(poll.request["from"], poll.reply["nextOffset"])
+        if offsets.stop < offsets.start or poll.reply["records"] != [log.get(offset) for offset in offsets]:
+            yield f"expected the records at offsets={offsets} in {poll}"
 
 
 def check_sequence_order(analysis: Analysis) -> Iterator[str]:
@@ -170,9 +184,7 @@ def check_fencing(analysis: Analysis) -> Iterator[str]:
 def check_errors(analysis: Analysis) -> Iterator[str]:
     """Valid calls get 200 or 503, and a retry with another payload is not reported as paid."""
     for call in analysis.history.calls:
-        documented_error = {"altered_write": (409, "PAYLOAD_MISMATCH"), "records": (410, "OFFSET_TRIMMED")}.get(
-            call.kind
-        )
+        documented_error = DOCUMENTED_ERRORS.get(call.kind)
         if call.status not in (NO_REPLY, 200, 503) and (call.status, call.reply.get("error")) != documented_error:
             yield f"unexpected error in {call}"
         if call.kind == "altered_write" and "result" in call.reply:
@@ -188,7 +200,7 @@ def check_trims(analysis: Analysis) -> Iterator[str]:
             requested_offsets[shard] = max(requested_offsets[shard], call.request["beforeOffset"])
         if any(offset < call.reply["trimOffset"] for offset in call.reply.get("checkpoints", {}).values()):
             yield f"trimOffset exceeds a checkpoint in {call}"
-        if call.kind == "records" and call.status == 410:
+        if call.kind in ("records", "long_poll") and call.status == 410:
             shard, offset = call.request["shard"], call.request["from"]
         elif call.reply.get("detailsTrimmed") and call.request_id in analysis.records_by_id:
             shard, offset = RequestId.parse(call.request_id).shard, analysis.records_by_id[call.request_id]["offset"]
@@ -229,6 +241,7 @@ CHECKS: list[Check] = [
     check_durability,
     check_final_verdicts,
     check_single_log,
+    check_subscriptions,
     check_sequence_order,
     check_payments,
     check_ledger,

@@ -6,6 +6,7 @@ import time
 from urllib.parse import urlencode
 
 from .history import NO_REPLY, Call, CallKind, History, Json
+from .payloads import expand_memo, shorten_records
 
 TIMEOUT_SECONDS = 2.0
 
@@ -21,7 +22,7 @@ class RecordingClient:
     def send_call(self, kind: CallKind, node: int, route: str, request: Json, timeout: float = TIMEOUT_SECONDS) -> Call:
         """Sends `request` to a route such as `GET /v1/shards/{shard}`. Other fields form the query or the body."""
         method, path = route.format(**request).split()
-        fields = {name: value for name, value in request.items() if f"{{{name}}}" not in route}
+        fields = {name: value for name, value in expand_memo(request).items() if f"{{{name}}}" not in route}
         if node not in self._connections:
             self._connections[node] = http.client.HTTPConnection("127.0.0.1", self._base_port + 10 * node + 1)
         connection = self._connections[node]
@@ -40,5 +41,6 @@ class RecordingClient:
             connection.close()
             status, reply = NO_REPLY, {"error": type(error).__name__}
         call = Call(kind, node, start, time.monotonic(), request, status, reply)
+        shorten_records(reply)
         self._history.calls.append(call)
         return call

@@ -9,11 +9,12 @@ import subprocess
 import time
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
+from threading import Event
 
 from .client import RecordingClient
-from .history import History, Interval, IntervalKind, Json
+from .history import ArchiveEvent, History, Interval, IntervalKind, Json
 from .ledger import SHARD_COUNT
 
 LAUNCHER = Path(__file__).resolve().parents[3] / "bin" / "fencelog"
@@ -40,6 +41,7 @@ class Cluster:
         self.directory = directory
         self.history = history
         self.nodes = [1, 2, 3, 4, 5]
+        self.heavy_load_requested = Event()
         self._base_port = base_port
         self._cluster_id = ""
 
@@ -73,6 +75,9 @@ class Cluster:
     def wait_until_healthy(self) -> None:
         wait_until("every node is healthy", lambda: all(status.get("healthy") for status in self.fetch_statuses()))
 
+    def wait_until_archiving(self) -> None:
+        wait_until("every node writes archives", lambda: all(map(self._is_archiving, self.nodes)))
+
     @contextmanager
     def record_interval(self, kind: IntervalKind, nodes: Iterable[int] = ()) -> Iterator[None]:
         start = time.monotonic()
@@ -86,6 +91,8 @@ class Cluster:
         """Ends the processes of `nodes`. Leaving the context starts them, and waits until they answer status."""
         with self.record_interval("node_down", nodes):
             pids = self._send_signal(nodes, stop_signal)
+            if stop_signal == signal.SIGKILL:
+                self.count_archive_event("kills", nodes)
             wait_until(f"nodes {nodes} exit", lambda: not any(map(read_process_state, pids)))
             yield
             with ThreadPoolExecutor(len(nodes)) as executor:
@@ -134,7 +141,13 @@ class Cluster:
             self.nodes = [node for node in self.nodes if node != old_node] + [new_node]
 
     def wipe_data(self, node: int) -> None:
+        self.count_archive_event("wipes", self.nodes)
         shutil.rmtree(self._get_path(node, "data"))
+
+    def count_archive_event(self, event: ArchiveEvent, nodes: list[int]) -> None:
+        """Counts `event` if one of `nodes` wrote to an archive within the last second."""
+        if any(map(self._is_archiving, nodes)):
+            self.history.archive_events.append(event)
 
     def back_up_data(self, node: int) -> None:
         shutil.copytree(self._get_path(node, "data"), self._get_path(node, "backup"))
@@ -150,6 +163,16 @@ class Cluster:
             else:
                 (data / name).unlink()
         shutil.rmtree(backup)
+
+    def _is_archiving(self, node: int) -> bool:
+        """An archive that is only prepared has no header. Files and the directory may be deleted concurrently."""
+        min_write_time = time.time() - 1
+        with suppress(FileNotFoundError):
+            for path in self._get_path(node, "data").glob("archive_*"):
+                with suppress(FileNotFoundError), path.open("rb", buffering=0) as archive:
+                    if path.stat().st_mtime > min_write_time and archive.read(4) == b"FLOG":
+                        return True
+        return False
 
     def _get_path(self, node: int, name: str) -> Path:
         return self.directory / f"node-{node}" / name

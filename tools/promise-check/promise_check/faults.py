@@ -8,7 +8,7 @@ from contextlib import ExitStack, contextmanager
 from itertools import permutations, product
 from random import Random
 
-from .cluster import Cluster
+from .cluster import Cluster, wait_until
 
 Fault = Callable[[list[int]], None]
 
@@ -45,6 +45,20 @@ class FaultInjector:
             print(f"{elapsed_seconds:6.1f} s: {fault.__name__} nodes={nodes}", file=sys.stderr)
             fault(nodes)
             time.sleep(self._random.choice([0, 1, 6]))
+
+    def inject_archive_faults(self) -> None:
+        """Has a trim, a SIGKILL of all nodes and a wipe of a minority occur while every node writes archives."""
+        cluster = self._cluster
+        nodes = self._random.sample(cluster.nodes, 5)
+        print(f"inject_archive_faults nodes={nodes}", file=sys.stderr)
+        cluster.heavy_load_requested.set()
+        cluster.wait_until_archiving()
+        wait_until("a trim occurs while archives are written", lambda: "trims" in cluster.history.archive_events)
+        self.kill_all(nodes)
+        cluster.wait_until_healthy()
+        cluster.wait_until_archiving()
+        self.wipe_minority(nodes)
+        cluster.heavy_load_requested.clear()
 
     def kill_minority(self, nodes: list[int]) -> None:
         with self._cluster.stop_nodes(self._choose_minority(nodes)):

@@ -7,8 +7,9 @@ from pathlib import Path
 from typing import Any, Literal, NamedTuple
 
 Json = dict[str, Any]
-CallKind = Literal["session", "write", "altered_write", "resolve", "balance", "records", "status", "admin"]
+CallKind = Literal["session", "write", "altered_write", "resolve", "balance", "records", "long_poll", "status", "admin"]
 IntervalKind = Literal["load", "outage", "no_quorum", "node_down"]
+ArchiveEvent = Literal["kills", "wipes", "trims"]
 
 NO_REPLY = 0
 
@@ -73,6 +74,8 @@ class Interval:
 class History:
     calls: list[Call] = field(default_factory=list)
     intervals: list[Interval] = field(default_factory=list)
+    # Events that occurred while a node wrote archives. They measure coverage; no promise depends on them.
+    archive_events: list[ArchiveEvent] = field(default_factory=list)
 
     def select_successes(self, kind: CallKind) -> list[Call]:
         return [call for call in self.calls if call.kind == kind and call.status == 200]

@@ -7,6 +7,7 @@ from collections import Counter
 from typing import NamedTuple
 
 from .history import Json
+from .payloads import expand_memo, shorten_payload
 
 SHARD_COUNT = 8
 ACCOUNTS = range(1, 49)
@@ -34,12 +35,12 @@ def get_shard(account: int) -> int:
 
 
 def encode_payload(payment: Json) -> bytes:
-    """Returns the record payload for the JSON body of a deposit or transfer."""
+    """Returns the record payload, as the history holds it, for the JSON body of a deposit or transfer."""
     if "account" in payment:
         operation = struct.pack("<bqq", DEPOSIT, payment["account"], payment["amount"])
     else:
         operation = struct.pack("<bqqq", TRANSFER, payment["debitAccount"], payment["amount"], payment["creditAccount"])
-    return operation + b64decode(payment["memo"])
+    return shorten_payload(operation + b64decode(expand_memo(payment)["memo"]))
 
 
 def decode_result(record: Json) -> str:

@@ -80,7 +80,7 @@ class Writer(Actor):
         if self._epoch == 0:
             self._open_session()
         account = self.choose_account()
-        payment: Json = {"amount": self.random.randint(1, 10**6), "memo": b64encode(self.random.randbytes(96)).decode()}
+        payment = self.create_memo_fields() | {"amount": self.random.randint(1, 10**6)}
         if self.random.random() < 0.1:
             payment["account"] = account
         else:
@@ -88,6 +88,9 @@ class Writer(Actor):
             payment |= {"debitAccount": account, "creditAccount": self.random.choice(others)}
         while not self.shared.stopped.is_set() and self._attempt_payment(payment, get_shard(account)) == "never":
             pass
+
+    def create_memo_fields(self) -> Json:
+        return {"memo": b64encode(self.random.randbytes(96)).decode()}
 
     def _attempt_payment(self, payment: Json, shard: int) -> str | None:
         self._sequences[shard] += 1
@@ -116,6 +119,28 @@ class Writer(Actor):
                 self._epoch = call.reply["epoch"]
                 self._sequences.clear()
                 return
+
+
+class LargeWriter(Writer):
+    """Sends memos of 29 to 960 kB, at a rate at which nodes alternate between archives and recycled WAL files."""
+
+    def run_step(self) -> None:
+        time.sleep(0.02)
+        super().run_step()
+
+    def create_memo_fields(self) -> Json:
+        return super().create_memo_fields() | {"memoRepeats": self.random.choice([300, 2000, 10000])}
+
+
+class HeavyLoadWriter(Writer):
+    """Sends memos of 960 kB while a fault needs every node to write archives."""
+
+    def run_step(self) -> None:
+        if self.shared.cluster.heavy_load_requested.wait(0.1):
+            super().run_step()
+
+    def create_memo_fields(self) -> Json:
+        return super().create_memo_fields() | {"memoRepeats": 10000}
 
 
 class Duplicator(Actor):
@@ -151,6 +176,7 @@ class Consumer(Actor):
     def __init__(self, shared: SharedState, shard: int) -> None:
         super().__init__(shared)
         self._shard = shard
+        self._trim_offset = 0
 
     def run_step(self) -> None:
         time.sleep(0.1)
@@ -164,7 +190,24 @@ class Consumer(Actor):
             checkpoint = {"shard": self._shard, "offset": offset // 2}
             if self.send_call("admin", "PUT /v1/shards/{shard}/consumers/promise-check", checkpoint).status == 200:
                 trim = {"shard": self._shard, "beforeOffset": self.random.randint(0, offset)}
-                self.send_call("admin", "POST /v1/shards/{shard}/trim", trim)
+                reply = self.send_call("admin", "POST /v1/shards/{shard}/trim", trim).reply
+                if reply.get("trimOffset", 0) > self._trim_offset:
+                    self._trim_offset = reply["trimOffset"]
+                    self.shared.cluster.count_archive_event("trims", self.shared.cluster.nodes)
+
+
+class Subscriber(Actor):
+    """Follows one shard with `waitMillis`."""
+
+    def __init__(self, shared: SharedState, shard: int) -> None:
+        super().__init__(shared)
+        self._shard = shard
+        self._offset = 0
+
+    def run_step(self) -> None:
+        request = {"shard": self._shard, "from": self._offset, "waitMillis": 200}
+        reply = self.send_call("long_poll", RECORDS_ROUTE, request).reply
+        self._offset = max(self._offset, reply.get("nextOffset", 0), reply.get("trimOffset", 0))
 
 
 class StatusPoller(Actor):
@@ -186,6 +229,9 @@ def run_workload(cluster: Cluster, random: Random) -> Iterator[None]:
         *(Reader(shared) for _ in range(8)),
         *(Consumer(shared, shard) for shard in range(SHARD_COUNT)),
         *(StatusPoller(shared, index) for index in range(len(cluster.nodes))),
+        *(Subscriber(shared, shard) for shard in range(2)),
+        LargeWriter(shared, "large-writer"),
+        *(HeavyLoadWriter(shared, f"heavy-writer-{index}") for index in range(3)),
     ]
     with ThreadPoolExecutor(len(actors)) as executor, cluster.record_interval("load"):
         futures = [executor.submit(actor.run_steps) for actor in actors]
