@@ -232,6 +232,7 @@ changes below. Memory is met only if shared pages count once.
 | other work took about 2 cores; no election | 6ed8d90+, as bb04ebc | 14 | **40** | 19.5 | 25.9; 29.3 GiB, with an invalid class archive |
 | other work took about 11 cores | bb04ebc+ | 35 | 205 | 14.7 | 21.6; 30.1 GiB |
 | other work took about 10 cores | a6f5b51 | 59 | 234 | 16 | 22.2; 30.6 GiB |
+| other work took about 11 cores, and 5% of the time was stolen | a6f5b51 | 95 | 423 | 14.2 | 22.1; 30.6 GiB |
 
 The disk is not the limit: the interval is counted in ticks of 20, so a node has about 57 fsyncs a second. Processors are. An event
 loop runs for 7% of the time and waits for a processor for 16% or more. **The generator made much of the tail**: it
