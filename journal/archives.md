@@ -34,3 +34,7 @@ shard, and scans read from the disk.
 
 At the time of `8d2551f`, 10,000 simulator seeds passed with 2,007,279 reads of archived entries, 307,983 reused archives and
 107,933 deleted ones, and so did `chaos compaction-race` at full size. The simulated disk now has sparse files.
+
+The storage tests catch five seeded bugs: no directory fsync before an archive is freed, no file ID in the salt, references into a
+released archive, a reference to a truncated entry's data, and no extra page. The last survived at first, because the test's full disk
+regained the space of the unused archives.

@@ -1,10 +1,72 @@
 # Capacity and overload
 
-The goal is 2,000,000 transfers/s with a p99 of at most 20 ms. **It is missed.** The cluster saturates at 850,000 to
-950,000/s, where the shared disk writes 1.3 to 1.5 GB/s. None of these runs establishes a capacity by the 20 ms rule,
-which needs three runs of three at one rate.
+The goals are 2,000,000 transfers/s with a p99 of at most 20 ms, for the cluster and for one shard, and 70% of the disk's limit with
+2 KiB records. **All three are missed.** With [archives](archives.md) the cluster saturates near 1,380,000/s instead of 1,000,000.
+No run here establishes a capacity by the 20 ms rule, which needs three runs of three at one rate.
 
-## Method
+## With archives
+
+```sh
+FENCELOG_JAVA_OPTS='-Xms10g -Xmx10g -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages' benchmarks/run-fencelog.sh \
+  '{"name": "capacity", "seed": 1, "durationSeconds": 20, "warmupSeconds": 5, "clients": 4, "readsPerWrite": 0,
+    "rate": [{"atSecond": 0, "writesPerSecond": 400000}, {"atSecond": 2, "writesPerSecond": 1000000}]}' [--shards 1]
+```
+
+Five nodes on one 32-core machine, default settings, commits from just before `8d2551f` to `6071cba`, most with a temporary trace of
+slow tasks. Rates and durations differed. Ranges are over the seconds of a step, without its first one or two. Builds shared the
+machine; "other cores" is what they used, and **it mattered more than most changes**. Each row is one run unless stated, and only the
+row with a count of violations ran the checker.
+
+| load | rate | other cores | p50 ms | p99 ms |
+| --- | --- | --- | --- | --- |
+| 40 shards, 4 clients | 800,000 (10 s as a whole; 0 violations, no election, 1,520 MiB resident) | 9 to 11 | 8.1 | 29 |
+| | 1,000,000, three runs | 0 to 3 | 5 to 23 | medians 17, 23 and 23; worst seconds 171, 41 and 105 |
+| | 1,000,000, the worst run | 9 to 13 | 25 to 1,029 | 57 to 1,519 |
+| | 1,200,000 | 3 to 5 | 10 to 17 | 29 to 55 |
+| | saturated: 1,380,000. Release 0.1.0 next, with 10 other cores: 800,000 to 1,170,000 | 2 to 6 | | |
+| one shard | 600,000, between snapshots | 0 to 1 | 2.6 to 2.9 | 4 to 12 |
+| | 800,000, between snapshots | 0 to 1 | 3.0 to 4.2 | 5 to 12 |
+| | 800,000, during snapshots, before they were paced | 0 to 3 | up to 44 | up to 91 |
+| | saturated, two runs with paced snapshots: about 730,000 and 800,000 | 9 to 13 | | |
+| 64 clients | 600,000; 800,000 | 9 to 12 | 20 to 29; 29 to 32 | 41 to 71; 56 to 65 |
+| 10,000 clients | 200,000; 300,000 | 10 to 12 | 8 to 16; 35 to 50 | 29 to 75; 83 to 115 |
+| 2 KiB records | 80,000 | 0 to 1 | 3 to 4 | 7 to 13 |
+| | saturated: 100,000 | 0 to 4 | | |
+
+### Limits
+
+| row | profile | what stops it |
+| --- | --- | --- |
+| cluster | At 1,000,000/s the disk writes 890 MB/s. Each loop uses 93% of a core: apply 47%, socket writes 16%, reads and decoding 21%. The largest method, the prefetch of balances, has 9% | The disk at 1,160 MB/s; the loops are close behind |
+| one shard | At 800,000/s the leader's loop uses 83%: apply 44%, socket writes 34%, reads 15%. Followers use 45 to 54% | That one thread. Moving socket writes off it was not tried |
+| 2 KiB | At 100,000/s the disk writes 1,150 MB/s, of which 1,024 are payload | The disk. 80,000/s is 83% of what new files allow at 1.0 GB/s, but 44% of recycled files at 1.9 |
+
+`fio` with five direct writers and an fdatasync per write gave 0.86 and 1.09 GB/s into new files (256 KiB and 1 MiB), and 1.25 to
+1.96 GB/s over old ones. **After 25 GB of new files it fell to 0.28 GB/s for 5 s.** All three runs of over 35 s met such a dip, at
+second 33 to 36, and there it lasted 17 s or more; with small records, bench then exhausted its heap. So this disk does not sustain
+these rates. Trimmed archives are reused, but with 40 shards the first is free only when every shard has filled a 64 MiB segment.
+
+### Attempts
+
+| attempt | rows | result |
+| --- | --- | --- |
+| Archives | all | Disk writes at 800,000/s fell from 1,270 to 780 MB/s. Saturation with 2 KiB records rose from 60,000 to 100,000/s |
+| Reuse of trimmed archives, with a retention of 16 MiB | cluster, 2 KiB | No gain shown: the dip came anyway. With 12 other cores, the 2 KiB run committed only 65,000/s before it |
+| Reno instead of BBR, on both sides | cluster | `ss` had shown BBR estimates of 260 to 390 Mbit/s on three client connections. Median p99 at 1,000,000/s: 36 ms with Reno, 25 with BBR. Not kept |
+| Eight batches in flight per session instead of four | cluster | Median p99 81 ms against 43. Not kept |
+| No thread affinity | cluster | Median p99 43 ms against 38. Not kept |
+| Pace a snapshot beyond 8 MiB, and free the old one in 8 MiB steps (`718a55b`) | one shard | Five nodes wrote 192 MB each within 2 s, and then discarded as much. **The gain is unmeasured**: both later runs were saturated by other work |
+
+### The tail, traced
+
+Commits of 30 ms or more at 1,000,000/s were matched with slow storage tasks, loop iterations and collections. Most were of two kinds:
+
+- All shards at once, 30 to 60 ms, during WAL writes of 12 to 37 ms. The disk is near its limit.
+- Exactly the eight shards of one leader, up to 128 ms, for 0.2 to 0.8 s. Where it was traced, that loop had a whole core, but an
+  iteration took 5 to 14 ms. This fits a slower processor, such as [the one that serves the disk's interrupts](other-paths.md). The guess
+  that `apply` was deoptimized fitted only one of four such episodes.
+
+## Method and results of release 0.1.0
 
 ```sh
 FENCELOG_JAVA_OPTS='-Xms14g -Xmx14g -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages -XX:ConcGCThreads=3' \
@@ -23,7 +85,7 @@ one run unless several are listed.
 
 | limit | calculation | transfers/s |
 | --- | --- | --- |
-| disk, today's design | five copies of 142 bytes into recycled files at 1.9 GB/s, and of 153 bytes into new files at 1.0 GB/s | 880,000 |
+| disk, each byte twice | five copies of 142 bytes into recycled files at 1.9 GB/s, and of 153 bytes into new files at 1.0 GB/s | 880,000 |
 | disk, each byte once, new files | five copies of 153 bytes at 1.0 GB/s | 1,300,000 |
 | disk, each byte once, recycled files | the same at 1.9 GB/s | 2,500,000 |
 | the leader's loop, one shard | 87% of a core at 850,000/s | about 1,000,000 |
@@ -109,7 +171,7 @@ files are kept, and their successors are sparse, since zeros would be the second
 | disk writes at 400,000/s | 700 MB/s | 460 MB/s |
 
 Both match the roofline. Below saturation the latencies did not differ. The design is 30 to 46% faster, but it is **not
-complete, so it was not kept**. It passes 45 of the 49 storage tests, the crash tests among them. It lacks:
+complete**; [archives](archives.md) replaced it. It passes 45 of the 49 storage tests, the crash tests among them. It lacks:
 
 - Reclamation. A kept file is never deleted or recycled, and a restart leaks the spare files too. One idle shard would pin files
   that all shards share, so trimming needs a copying compaction. Two `DiskSpaceTest` cases fail.
@@ -121,7 +183,7 @@ complete, so it was not kept**. It passes 45 of the 49 storage tests, the crash 
 ## The tail below saturation
 
 From 100,000/s on, most seconds contain a wait of 30 to 90 ms, and 600,000/s is no worse than 300,000/s. This tail, not
-throughput, fails the 20 ms rule. **Its cause was not found.**
+throughput, fails the 20 ms rule. Its cause was not found then; see [the later trace](#the-tail-traced).
 
 | guess | test | result |
 | --- | --- | --- |

@@ -53,7 +53,7 @@ had run out of files, because each 256 KiB allocation step waited behind the bac
 | the segment writer | 991, 1067 | 197, 194 |
 | the reader (kept) | 219, 65, 403 | 214, 209, 196 |
 
-Each byte is written twice, so five processes at 200 MB/s are at this disk's limit of about 2 GB/s. Reaching 300 MB/s needs WAL files kept as segments.
+Each byte is written twice, so five processes at 200 MB/s are at this disk's limit of about 2 GB/s. Reaching 300 MB/s needs WAL files kept as segments: see [archives](archives.md).
 
 ## Bugs found
 
