@@ -127,7 +127,19 @@ presumably while the kernel frees the process's memory, which it does before it 
 options above, the longest wait fell from 154, 143 and 192 ms to 53, 54 and 71 ms.
 
 A pause costs the 150 ms failure timeout and the election: 172 to 187 ms. The timeout rises to twice the recent longest gap
-between heartbeats, so that a busy machine does not cause elections. A fixed timeout was not measured against it.
+between heartbeats, so that a busy machine causes fewer elections. `-DfixedTimeout=true` in `experiments/commit-path-variants.patch`
+disables that. The two alternated on `9ef4eac`, at 5,000 transfers/s with 100,000 accounts. In each 18 s run, one node was paused ten
+times, a second apart, for 80 to 250 ms. Both runs of a pair had the same pauses, and none had a violation.
+
+| first pauses, ms | elections, fixed | elections, adaptive | longest wait ms, fixed | longest wait ms, adaptive |
+| --- | --- | --- | --- | --- |
+| 100, 220 | 8 | 8 | 173 | 218 |
+| 240 | 8 | 8 | 180 | 166 |
+| 120, 170, 140, 180 | 8 | 0 | 176 | 220 |
+
+**This test shows no gain for clients.** The adaptive timeout avoided counted elections in one run of three, and lengthened the
+longest wait by 45 ms in two. The later pauses cost under 18 ms with either timeout, presumably because the node no longer led a
+shard. The adaptive timeout stays for a machine on which all nodes stall, which this test does not cover.
 
 ## Commits behind docs/performance.md
 
