@@ -122,6 +122,12 @@ With those fixes, one of seeds 1 to 100,000 failed, and the slowest other one to
 polling a removed node for metadata, and so never added its replacement. A poll now also tells its receiver of a newer version, and
 in a small cluster a node with a leaderless replica polls all nodes.
 
+## Imported records that were never fsynced
+
+Seed 5267 on `2be6bd4` lost 15 records of a shard with one replica. An import was sealed at the last index of its gap, but a gap
+closes at its last record. The final entries held none, so the learner reported a complete history without an fsync, replaced the
+only other holder, and then lost power. The import is now sealed at the last record. Version 0.1.0 has the same condition.
+
 ## Reaching figure 8 reliably
 
 Seeds 1 to 10,000 on `860fb59` never truncated an entry that a majority held, and CI exempted that state. One seed in ten now begins with

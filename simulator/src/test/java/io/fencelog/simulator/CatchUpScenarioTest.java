@@ -3,6 +3,7 @@ package io.fencelog.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.protocol.CatchUpMessage;
+import io.fencelog.protocol.Command;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.replica.ReplicaMetrics;
 import java.util.List;
@@ -16,6 +17,25 @@ class CatchUpScenarioTest extends Scenario {
 
     /** These exceed the log cache, but not what a pin keeps. */
     private static final int PINNED_PAYMENT_COUNT = 80;
+
+    @Test
+    void completedHistorySurvivesAPowerLossIfTheGapEndsWithEntriesWithoutRecords() {
+        crashNodes(List.of(5));
+        commitPayments(5);
+        for (int epoch = 0; epoch < 1000; epoch++) {
+            callWithRetries(new Command.GrantEpoch("client", epoch, "nonce-" + epoch), SHARD);
+        }
+        startNodes(List.of(5));
+        simulation.waitUntil(
+                "history-complete",
+                () -> getCount(ReplicaMetrics.Event.SNAPSHOTS_INSTALLED) > 0
+                        && getReplica(5).isHistoryComplete());
+        events.runFor(50);
+        crashNodes(List.of(5));
+        startNodes(List.of(5));
+
+        assertThat(getReplica(5).isHistoryComplete()).isTrue();
+    }
 
     @Test
     void leaderWithAHungDiskStepsDownIfItsMajorityNeedsEvictedEntries() {

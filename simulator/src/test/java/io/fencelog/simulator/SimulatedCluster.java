@@ -32,10 +32,10 @@ final class SimulatedCluster {
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final List<CommittedLog> logs = new ArrayList<>();
 
-    /** Formats the founding nodes' directories. No node runs yet. */
     /** Set under random faults, which can disconnect a client for as long as all of its known nodes are replaced. */
     boolean replacesObsoleteClientAddresses;
 
+    /** Formats the founding nodes' directories. No node runs yet. */
     SimulatedCluster(SimulationContext context) {
         this.context = context;
         network = new SimulatedNetwork(context);

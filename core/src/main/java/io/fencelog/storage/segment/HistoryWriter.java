@@ -127,7 +127,8 @@ final class HistoryWriter {
             missing.removeIf(applied ->
                     applied.entry().index() < gap.fromIndex() || applied.entry().index() > gap.toIndex());
             writeEntries(Source.IMPORTED, missing, Map.of());
-            if (!missing.isEmpty() && missing.get(missing.size() - 1).entry().index() == gap.toIndex()) {
+            // The gap counts as closed after its last record, so the entries that follow may never be imported.
+            if (!missing.isEmpty() && missing.get(missing.size() - 1).getEndOffset() == gap.endOffset()) {
                 sealSegment(Source.IMPORTED);
                 syncDirectory();
             }
