@@ -56,6 +56,31 @@ class HistoryTest {
     }
 
     @Test
+    void gapStaysOpenIfItsImportCannotBeSealed() throws IOException {
+        int closedCount = 0;
+        for (int freeBytes = 0; closedCount == 0; freeBytes += 128) {
+            StorageFixture node = StorageFixture.createWithEntries(390);
+            node.installSnapshotFrom(donor);
+            node.runMillis(31_000);
+            long largeBytes = 1L << 40;
+            node.disk.setCapacityBytes(largeBytes);
+            node.disk.setCapacityBytes(largeBytes - node.disk.getFreeBytes() + freeBytes);
+            for (int chunk = 0; chunk < 10 && !node.getStore().getGaps().isEmpty(); chunk++) {
+                node.importChunkFrom(donor);
+            }
+            if (node.getStore().getGaps().isEmpty()) {
+                closedCount++;
+                node.stop();
+                node.disk.setCapacityBytes(largeBytes);
+                node.start();
+                assertThat(node.getStore().getGaps())
+                        .as("freeBytes=%d", freeBytes)
+                        .isEmpty();
+            }
+        }
+    }
+
+    @Test
     void importProgressSurvivesCrash() throws IOException {
         while (receiver.getStore().getGaps().get(0).fromIndex() < 350) {
             assertThat(receiver.importChunkFrom(donor)).isTrue();

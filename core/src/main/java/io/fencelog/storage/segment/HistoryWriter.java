@@ -129,10 +129,22 @@ final class HistoryWriter {
             writeEntries(Source.IMPORTED, missing, Map.of());
             // The gap counts as closed after its last record, so the entries that follow may never be imported.
             if (!missing.isEmpty() && missing.get(missing.size() - 1).getEndOffset() == gap.endOffset()) {
-                sealSegment(Source.IMPORTED);
-                syncDirectory();
+                sealImport();
             }
         }
+    }
+
+    /** Without space for the seal, the open segment is dropped, because it would close the gap without being durable. */
+    private void sealImport() throws IOException {
+        try {
+            sealSegment(Source.IMPORTED);
+        } catch (DiskFullException e) {
+            deleteSegments(Objects.requireNonNull(writers.get(Source.IMPORTED))
+                    .createView()
+                    .extent()::equals);
+            throw e;
+        }
+        syncDirectory();
     }
 
     /** Makes everything written so far durable. */
