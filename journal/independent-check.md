@@ -93,16 +93,60 @@ Every check name on the page exists in the checker or the simulator. The stateme
 Before and after that change, the first trim alone can satisfy the scenario's two thresholds on compaction. A pass therefore
 does not prove that the later, unthrottled trims overlapped the transfer.
 
+## Third check, for release 0.2.0
+
+The tool gained two subscribers (`check_subscriptions`) and large records, so that it covers all nine promises and
+[archives](../docs/storage.md#archives). Wrong guess: that one writer of large records would keep archives in use. In 90 s they
+were written during only 2 kills and no wipe, so each run now starts with a trim, a SIGKILL of all nodes and a wipe under heavy load.
+
+Two new seeds ran once each at commit e08a102, with `--duration 150`, on 32 shared cores at a load average of 19 to 28.
+
+| Seed | Kinds of fault | Calls | Records | Kills, wipes and trims while archives were written | Result |
+| --- | --- | --- | --- | --- | --- |
+| 73129 | all 15 | 183,441 | 59,928 | 4, 1, 10 | all 14 checks passed |
+| 26854 | all but `kill_minority` and `replace_node` | 140,954 | 44,364 | 4, 1, 8 | all 14 checks passed |
+
+At 436eb8a, `--control` failed as it must, with 618 violations of durability and 8 of subscriptions. The last two fixes (a190c8e
+and e08a102) concern a power loss and a full disk, which this tool does not inject.
+
+### Upgrade from 0.1.0 and the state limit
+
+These one-off trials used 860fb59 as the old build and a6f5b51 as the new one, and were not repeated on the final commit.
+
+| Trial | Result |
+| --- | --- |
+| Five nodes upgraded in turn under the tool's load and the old relay. While mixed: wipes of old and new nodes, a SIGKILL of all, and both command lines | 272,695 calls, no safety violation. **Five status replies exceeded 1 s**, at a load average of up to 195. The three printed took 1.39 to 1.46 s and began within 16 ms on three nodes, which suggests the machine or the client; the cause is not established |
+| The same with large records, so that an old node catches up from nodes with archives | 73,927 calls. **An old node answered one status call with 500** during SIGTERM, as its executor stopped before its connections. By review, the new build had that race for metrics; 55c8264 changes the order. Every other check passed |
+| The old build on an upgraded directory | Refused, with both format versions in the message. After a wipe it caught up |
+| New Java client and command line against old nodes | 10,000 deposits with the expected verdicts and balances |
+| Both Java clients at a state limit of 1.5 MB, while nodes are killed | 157,600 deposits with the expected balances; every refused one resolved as never. A higher limit lifted the refusal |
+| The old client at the limit | **It gets `INVALID_REQUEST` for a whole batch**, which failed 26,607 deposits to existing accounts. Later batches without a new account commit. Now documented |
+| The new client at the limit | It fails only the refused records, but 200 appends, half of them refused, took up to 2 s. Now documented |
+
+Not checked: the heap at the default state limit, its thresholds other than 100%, a failing `snapshot()`, the space that archives
+free, their reuse, damaged archives, and every claim about speed.
+
+### Changes to existing tests since 860fb59
+
+No threshold or timeout was raised, and the 0.1.0 fixture and its test are unchanged.
+
+| Change | Review |
+| --- | --- |
+| 300 to 2,000 simulator seeds (31c2d41, before the release) | The safety checks run on a superset. The coverage assertion is easier to meet with more seeds, but still requires each state, and now has no exception |
+| New random draws in the simulator | They add faults, but change every seed's schedule. **The older seeds in `failed-seeds.csv` no longer replay their failures**; only directed scenarios and mutants guard those bugs. No seed reaches the state limit |
+| `ClientProcess.replaceObsoleteAddresses` | Weaker, and accepted: under random faults, a client whose known nodes are all decommissioned gets new addresses, as no system could serve it |
+| `ThreadAffinityTest` (added after the release) | Weaker than its first version: it no longer starts or closes `ThreadAffinity` |
+| `StatusMonitor`, `Reconfigurer`, `ObservedLog`, `CrashRecoveryTest`, `MemoryDisk`, five mutants, and the tests merged into `FaultyStateMachineTest` | As strict or stricter, by review |
+
 ## Open
 
 - **The status reply of 1.46 s.** Two nodes were paused right after their start. After SIGCONT, at a load average of 98,
   neither answered any HTTP call for over a second. Eight repeats of that fault at about 60 gave at most 0.15 s. The cause
-  is not established. Status shares its threads with other HTTP calls: during the 1,000 large reads it took up to 0.49 s.
+  is not established. Status then shared its threads with other HTTP calls: during the 1,000 large reads it took up to 0.49 s.
 - **A moderately slow disk gets its leaders back.** With 40 ms added to each write and sync, a node gave up its leaders,
   received them 10 s later and gave them up again after 0.24 s. `status` names the disk only while a write is over 150 ms
   old; `DISK_LAG_MS` and the fsync histogram did show it. A stricter `canLead` would also stop transfers away from a hung
-  disk when every disk is slow, so it is unchanged.
-- By review, an unchecked exception from a custom machine's `snapshot` stops the node, not only the shard. The manual says so.
+  disk when every disk is slow, so it was unchanged in 0.1.0. The fix in 0.2.0 was not tried here.
 
 ## Assumptions
 
