@@ -134,3 +134,11 @@ Seeds 1 to 10,000 on `860fb59` never truncated an entry that a majority held, an
 two nodes that lead in turns. The first two versions of this fault reached the state in none of 2,000 seeds. One dropped the messages
 with which a leader finds a follower's log end, and the other let it overwrite its rival's entry. The third truncates 2,354 such entries
 in 2,000 seeds, and CI requires every rare state.
+
+## A full disk at the end of an import
+
+Reading the fix for seed 5267 showed a second way to the same loss: if space ran out for the seal, the open segment closed the gap
+without an fsync. `HistoryTest` reproduced it with 2,048 free bytes. That segment is now dropped and fetched again (`e08a102`).
+
+On that commit, seeds 1 to 100,000 passed and reached every rare state, and the 21 mutants were caught. One of them first needed
+context lines: it had applied at a stale line number, and did not compile.
