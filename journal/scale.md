@@ -222,8 +222,8 @@ The last two rows alternated. The last is the default, and doubles the failure t
 is not pre-touched was worse (109). A 3 MiB young generation changed nothing (79). More inlining with Netty's pooled allocator was worse (155).
 The JVM relocates the class archive by default, which made 41 MiB of it private in every process.
 
-The goal for 200 processes is a p99.9 of 50 in 24 GiB. Latency was **met in the one run** that had the machine nearly to itself after the
-changes below. Memory is met only if shared pages count once.
+The goal for 200 processes is a p99.9 of 50 in 24 GiB. Latency is **missed**: one run met it with paced read rounds, which were not kept,
+and the released code had 81 on an idle machine. Memory is met only if shared pages count once.
 
 | 200 processes on 32 cores, at peak | commit | p50 | p99.9 | cores | memory: proportional; sum of resident sizes |
 | --- | --- | --- | --- | --- | --- |
@@ -233,6 +233,7 @@ changes below. Memory is met only if shared pages count once.
 | other work took about 11 cores | bb04ebc+ | 35 | 205 | 14.7 | 21.6; 30.1 GiB |
 | other work took about 10 cores | a6f5b51 | 59 | 234 | 16 | 22.2; 30.6 GiB |
 | other work took about 11 cores, and 5% of the time was stolen | a6f5b51 | 95 | 423 | 14.2 | 22.1; 30.6 GiB |
+| no other work; no election; slowest status 315 | e08a102 | 25 | **81** | 22.4 | not measured |
 
 The disk is not the limit: the interval is counted in ticks of 20, so a node has about 57 fsyncs a second. Processors are. An event
 loop runs for 7% of the time and waits for a processor for 16% or more. **The generator made much of the tail**: it
