@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- Each message mirrors the record of the same name in io.fencelog.protocol, which documents its fields. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="io.fencelog.protocol.codec.sbe"
-                   id="19526" version="1" byteOrder="littleEndian">
+                   id="19526" version="2" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -23,6 +23,7 @@
     </composite>
     <type name="flag" primitiveType="int8" description="0 is false; anything else is true"/>
     <type name="ordinal" primitiveType="int8" description="The position of a constant in its Java enum"/>
+    <type name="optionalIndex" primitiveType="int64" presence="optional" nullValue="9223372036854775807"/>
     <type name="optionalFlag" primitiveType="int8" presence="optional" nullValue="0"/>
     <type name="mask" primitiveType="int32" presence="optional" nullValue="0"/>
   </types>
@@ -123,6 +124,7 @@
   </sbe:message>
   <sbe:message name="SetCheckpoint" id="108">
     <field name="checkpointOffset" id="1" type="int64"/>
+    <field name="readIndex" id="3" type="optionalIndex" sinceVersion="2"/>
     <data name="consumer" id="2" type="text"/>
   </sbe:message>
   <sbe:message name="Administer" id="109">
@@ -189,6 +191,7 @@
   <sbe:message name="ShardInfo" id="207">
     <field name="trimOffset" id="1" type="int64"/>
     <field name="endOffset" id="2" type="int64"/>
+    <field name="readIndex" id="6" type="optionalIndex" sinceVersion="2"/>
     <group name="checkpoints" id="3">
       <field name="checkpointOffset" id="4" type="int64"/>
       <data name="consumer" id="5" type="text"/>

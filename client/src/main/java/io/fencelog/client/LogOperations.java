@@ -110,12 +110,13 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
     public final CompletableFuture<ShardDescription> setCheckpoint(String consumer, int shard, long offset) {
         Limits.checkName("consumer", consumer);
         Limits.checkRange("offset", offset, 0, Long.MAX_VALUE);
-        return callForDescription(shard, new Command.SetCheckpoint(consumer, offset));
+        return changeCheckpoint(consumer, shard, offset);
     }
 
+    /** Deletes a consumer's checkpoint. Fails with {@code FENCED} if it may have been saved during this call. */
     public final CompletableFuture<ShardDescription> deleteCheckpoint(String consumer, int shard) {
         Limits.checkName("consumer", consumer);
-        return callForDescription(shard, new Command.SetCheckpoint(consumer, Command.SetCheckpoint.DELETE));
+        return changeCheckpoint(consumer, shard, Command.SetCheckpoint.DELETE);
     }
 
     /** Ends the current epoch of {@code clientId} on every shard, and returns the new, unused epoch. */
@@ -152,10 +153,20 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
 
     private CompletableFuture<ShardDescription> callForDescription(int shard, Request request) {
         checkShard(shard);
-        return call(shard, request).thenApply(reply -> {
-            Reply.ShardInfo info = (Reply.ShardInfo) reply;
-            return new ShardDescription(shard, info.trimOffset(), info.endOffset(), info.checkpoints());
-        });
+        return call(shard, request).thenApply(reply -> ((Reply.ShardInfo) reply).toDescription(shard));
+    }
+
+    private CompletableFuture<ShardDescription> changeCheckpoint(String consumer, int shard, long offset) {
+        checkShard(shard);
+        return PendingCall.start(
+                loop,
+                (core, call) -> new CheckpointChange(
+                                core,
+                                shard,
+                                consumer,
+                                offset,
+                                call.decodeReply(reply -> ((Reply.ShardInfo) reply).toDescription(shard)))
+                        .start());
     }
 
     private void checkShard(int shard) {

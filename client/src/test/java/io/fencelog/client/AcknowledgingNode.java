@@ -22,6 +22,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** A mock of a one-node cluster on a loopback socket. It acknowledges appends without storing them. */
@@ -30,6 +31,8 @@ final class AcknowledgingNode implements AutoCloseable {
 
     /** Whether calls get no reply. Pings are still echoed. */
     volatile boolean ignoringCalls;
+
+    volatile Function<Request, Reply> responder = AcknowledgingNode::createReply;
 
     private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     private final int shardCount;
@@ -92,7 +95,7 @@ final class AcknowledgingNode implements AutoCloseable {
             if (!(message instanceof Message.Call call)) {
                 messages.send(message);
             } else if (!ignoringCalls) {
-                messages.send(new Message.CallReply(call.callId(), createReply(call.request())));
+                messages.send(new Message.CallReply(call.callId(), responder.apply(call.request())));
             }
         }
 

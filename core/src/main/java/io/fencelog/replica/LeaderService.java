@@ -19,6 +19,7 @@ final class LeaderService {
     private final RequestValidator validator;
     private final SessionOpener opener;
     private final SessionRequests sessions;
+    private final CheckpointRequests checkpoints;
 
     LeaderService(Replica replica, ReplicaContext context, AppliedState applied, Leader leader) {
         this.leader = leader;
@@ -26,6 +27,7 @@ final class LeaderService {
         validator = new RequestValidator(
                 replica.getShard(), context.host().getMetadata().shardCount());
         proposals = new ProposalQueue(context, leader);
+        checkpoints = new CheckpointRequests(applied.state, proposals);
         reads = new ReadQueue(context, applied, leader, log);
         opener = new SessionOpener(replica.getShard(), context.host(), proposals, replica::requestFlush);
         sessions = new SessionRequests(context, applied, proposals, opener, new GrowthFilter(replica, context.host()));
@@ -48,6 +50,8 @@ final class LeaderService {
             sessions.open(open, callback);
         } else if (request instanceof Command.Close close) {
             sessions.close(close, callback);
+        } else if (request instanceof Command.SetCheckpoint change) {
+            checkpoints.add(change, callback);
         } else if (request instanceof Command command) {
             proposals.add(command, callback);
         } else if (request instanceof Request.TransferLeader transfer) {
@@ -60,6 +64,7 @@ final class LeaderService {
     /** Answers every waiting request. Proposed commands may still commit under the next leader. */
     void stop(Reply.Failure failure) {
         opener.failAll(failure);
+        checkpoints.failAll(failure);
         proposals.failAll(failure);
         reads.failAll(failure);
     }

@@ -23,10 +23,24 @@ public sealed interface Command extends Request {
     /** Raises the trim offset, at most to the lowest checkpoint; answered with {@link Reply.ShardInfo}. */
     record Trim(long beforeOffset) implements Command {}
 
-    /** Registers, moves or deletes a consumer's checkpoint; answered with {@link Reply.ShardInfo}. */
-    record SetCheckpoint(String consumer, long offset) implements Command {
+    /**
+     * Registers, moves or deletes a consumer's checkpoint; answered with {@link Reply.ShardInfo}.
+     *
+     * @param readIndex from a {@link Reply.ShardInfo} that the sender read before its first attempt. The leader answers
+     *     {@code FENCED} to a deletion if the checkpoint was saved since, and to a save if it was deleted since
+     */
+    record SetCheckpoint(String consumer, long offset, long readIndex) implements Command {
         /** The {@code offset} that deletes the checkpoint. */
         public static final long DELETE = -1;
+
+        /** Creates an unconditional change, as the log stores it and as clients before 0.3.0 send it. */
+        public SetCheckpoint(String consumer, long offset) {
+            this(consumer, offset, Long.MAX_VALUE);
+        }
+
+        public boolean isDeletion() {
+            return offset == DELETE;
+        }
     }
 
     /** An idempotent change on the metadata shard, without a session or offset; answered with {@link Reply.Value}. */

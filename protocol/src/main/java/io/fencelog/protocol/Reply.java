@@ -1,6 +1,7 @@
 package io.fencelog.protocol;
 
 import io.fencelog.api.ErrorCode;
+import io.fencelog.api.ShardDescription;
 import java.util.List;
 import java.util.SortedMap;
 
@@ -44,6 +45,15 @@ public sealed interface Reply {
     /** Bytes from a state machine. */
     record Value(byte[] bytes) implements Reply {}
 
-    /** The retained offsets of a shard, {@code endOffset} exclusive, and its consumers' checkpoints. */
-    record ShardInfo(long trimOffset, long endOffset, SortedMap<String, Long> checkpoints) implements Reply {}
+    /**
+     * The retained offsets of a shard, {@code endOffset} exclusive, and its consumers' checkpoints.
+     *
+     * @param readIndex the log index of this state, or {@link Long#MAX_VALUE} from a node before 0.3.0
+     */
+    record ShardInfo(long trimOffset, long endOffset, SortedMap<String, Long> checkpoints, long readIndex)
+            implements Reply {
+        public ShardDescription toDescription(int shard) {
+            return new ShardDescription(shard, trimOffset, endOffset, checkpoints);
+        }
+    }
 }

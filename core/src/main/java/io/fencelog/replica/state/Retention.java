@@ -25,6 +25,11 @@ import java.util.TreeMap;
 final class Retention {
     static final int MAX_CONSUMERS = 1024;
 
+    private final CheckpointChanges changes = new CheckpointChanges();
+
+    /** The index of the latest entry, or 0 if none was applied to this object. */
+    private long appliedIndex;
+
     private long trimOffset;
 
     /** Replaced on each change, because replies, status and snapshots share it with other threads. */
@@ -45,12 +50,24 @@ final class Retention {
                 trimOffset);
     }
 
+    /** Precedes the commands of each entry. The first one reveals which entries a restored snapshot covers. */
+    void beginEntry(long index) {
+        if (appliedIndex == 0) {
+            changes.forgetThrough(index - 1);
+        }
+        appliedIndex = index;
+    }
+
+    boolean isStale(Command.SetCheckpoint change) {
+        return changes.isStale(change);
+    }
+
     long getTrimOffset() {
         return trimOffset;
     }
 
     Reply.ShardInfo describe(long endOffset) {
-        return new Reply.ShardInfo(trimOffset, endOffset, Collections.unmodifiableSortedMap(checkpoints));
+        return new Reply.ShardInfo(trimOffset, endOffset, Collections.unmodifiableSortedMap(checkpoints), appliedIndex);
     }
 
     /** Refuses an offset above the end instead of clamping it, so that a mistyped number deletes nothing. */
@@ -67,9 +84,11 @@ final class Retention {
     }
 
     /** Never lowers a checkpoint, because the command may be a delayed duplicate. */
-    Reply setCheckpoint(String consumer, long offset, long endOffset) {
+    Reply setCheckpoint(Command.SetCheckpoint change, long endOffset) {
+        String consumer = change.consumer();
+        long offset = change.offset();
         SortedMap<String, Long> changed = new TreeMap<>(checkpoints);
-        if (offset == Command.SetCheckpoint.DELETE) {
+        if (change.isDeletion()) {
             changed.remove(consumer);
         } else if (offset < trimOffset) {
             return createTrimmedFailure(offset, trimOffset);
@@ -84,6 +103,7 @@ final class Retention {
                     "consumer=" + consumer + " exceeds the limit of " + MAX_CONSUMERS + " consumers per shard");
         }
         checkpoints = changed;
+        changes.recordChange(change, appliedIndex);
         return describe(endOffset);
     }
 

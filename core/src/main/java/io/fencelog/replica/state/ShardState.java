@@ -97,6 +97,7 @@ public final class ShardState {
     public AppliedEntry apply(LogEntry entry, @Nullable List<@Nullable Reply> replies) {
         long firstOffset = endOffset;
         results.clear();
+        retention.beginEntry(entry.index());
         CommandCursor commands = new CommandCursor(entry);
         while (commands.next()) {
             timestampMillis = Math.max(timestampMillis, commands.getTimestampMillis());
@@ -158,6 +159,11 @@ public final class ShardState {
 
     public Reply.ShardInfo describe() {
         return retention.describe(endOffset);
+    }
+
+    /** Returns whether a leader must refuse {@code change}, because it could undo a later one. */
+    public boolean isStale(Command.SetCheckpoint change) {
+        return retention.isStale(change);
     }
 
     public long getEndOffset() {
@@ -245,7 +251,7 @@ public final class ShardState {
         } else if (command instanceof Command.Trim trim) {
             return retention.trim(trim.beforeOffset(), endOffset);
         } else if (command instanceof Command.SetCheckpoint checkpoint) {
-            return retention.setCheckpoint(checkpoint.consumer(), checkpoint.offset(), endOffset);
+            return retention.setCheckpoint(checkpoint, endOffset);
         } else if (command instanceof Command.Administer administer) {
             return applyChange(administer.change());
         } else if (command instanceof Command.CheckHash check) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.RecordView;
+import io.fencelog.api.ShardDescription;
 import io.fencelog.api.StateMachine;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Reply;
@@ -75,7 +76,8 @@ class ShardStateTest {
 
         shard.apply(new Command.SetCheckpoint("sql", 2), new Command.SetCheckpoint("sql", 1), new Command.Trim(4));
 
-        assertThat(shard.state.describe()).isEqualTo(new Reply.ShardInfo(2, 4, new TreeMap<>(Map.of("sql", 2L))));
+        assertThat(shard.state.describe().toDescription(0))
+                .isEqualTo(new ShardDescription(0, 2, 4, new TreeMap<>(Map.of("sql", 2L))));
         assertThat(shard.apply(new Command.SetCheckpoint("late", 1)))
                 .containsExactly(new Reply.Failure(
                         ErrorCode.OFFSET_TRIMMED, "offset=1 was trimmed; the first retained offset is 2", 2));
@@ -87,10 +89,26 @@ class ShardStateTest {
     }
 
     @Test
+    void saveStaysStaleAfterItsDeletionWasEvictedFromMemory() {
+        shard.apply(new Command.SetCheckpoint("sql", 0));
+        Command.SetCheckpoint save =
+                new Command.SetCheckpoint("sql", 0, shard.state.describe().readIndex());
+        shard.apply(new Command.SetCheckpoint("other", Command.SetCheckpoint.DELETE));
+        assertThat(shard.state.isStale(save)).isFalse();
+
+        shard.apply(new Command.SetCheckpoint("sql", Command.SetCheckpoint.DELETE));
+        for (int index = 0; index < CheckpointChanges.MAX_NAMES; index++) {
+            shard.apply(new Command.SetCheckpoint("consumer-" + index, Command.SetCheckpoint.DELETE));
+        }
+
+        assertThat(shard.state.isStale(save)).isTrue();
+    }
+
+    @Test
     void initialConsumerPreventsTrim() {
         Retention retention = new Retention(Set.of("relay"));
 
-        assertThat(retention.trim(5, 5)).isEqualTo(new Reply.ShardInfo(0, 5, new TreeMap<>(Map.of("relay", 0L))));
+        assertThat(retention.trim(5, 5)).isEqualTo(new Reply.ShardInfo(0, 5, new TreeMap<>(Map.of("relay", 0L)), 0));
     }
 
     @Test
@@ -175,7 +193,7 @@ class ShardStateTest {
     private List<Object> describeState() {
         ShardState state = shard.state;
         return List.of(
-                state.describe(),
+                state.describe().toDescription(0),
                 state.getStateHash(),
                 state.createHashCheck(),
                 state.getMachineVersion(),

@@ -31,13 +31,17 @@ public final class MetadataCalls {
         return attemptChange(changeForVersion, MAX_CHANGE_ATTEMPTS);
     }
 
+    /** Applies {@code change} only to its expected version. */
+    public CompletableFuture<MetadataResult> sendChange(MetadataChange change) {
+        return metadataShard
+                .apply(new Command.Administer(change.encode()))
+                .thenApply(value -> MetadataResult.decode(value.bytes()));
+    }
+
     private CompletableFuture<MetadataResult> attemptChange(
             LongFunction<MetadataChange> changeForVersion, int remainingAttempts) {
         return readMetadata()
-                .thenApply(metadata -> new Command.Administer(
-                        changeForVersion.apply(metadata.version()).encode()))
-                .thenCompose(metadataShard)
-                .thenApply(value -> MetadataResult.decode(value.bytes()))
+                .thenCompose(metadata -> sendChange(changeForVersion.apply(metadata.version())))
                 .thenCompose(result -> result.status() == MetadataResult.Status.CONFLICT && remainingAttempts > 1
                         ? attemptChange(changeForVersion, remainingAttempts - 1)
                         : CompletableFuture.completedFuture(result));

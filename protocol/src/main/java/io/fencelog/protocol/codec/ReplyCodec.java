@@ -172,6 +172,7 @@ final class ReplyCodec {
         ShardInfoEncoder.CheckpointsEncoder group = output.begin(shardInfoEncoder)
                 .trimOffset(reply.trimOffset())
                 .endOffset(reply.endOffset())
+                .readIndex(reply.readIndex())
                 .checkpointsCount(reply.checkpoints().size());
         for (Map.Entry<String, Long> checkpoint : reply.checkpoints().entrySet()) {
             group.next().checkpointOffset(checkpoint.getValue()).consumer(checkpoint.getKey());
@@ -179,14 +180,15 @@ final class ReplyCodec {
     }
 
     private Reply decodeShardInfo(MessageInput input) {
-        ShardInfoDecoder.CheckpointsDecoder group =
-                input.begin(shardInfoDecoder).checkpoints();
+        ShardInfoDecoder fields = input.begin(
+                shardInfoDecoder, ShardInfoDecoder.readIndexSinceVersion(), ShardInfoDecoder.readIndexEncodingOffset());
+        ShardInfoDecoder.CheckpointsDecoder group = fields.checkpoints();
         checkBlockLength(group.actingBlockLength(), ShardInfoDecoder.CheckpointsDecoder.sbeBlockLength());
         SortedMap<String, Long> checkpoints = new TreeMap<>();
         while (group.hasNext()) {
             group.next();
             checkpoints.put(input.readText(), group.checkpointOffset());
         }
-        return new Reply.ShardInfo(shardInfoDecoder.trimOffset(), shardInfoDecoder.endOffset(), checkpoints);
+        return new Reply.ShardInfo(fields.trimOffset(), fields.endOffset(), checkpoints, fields.readIndex());
     }
 }

@@ -106,6 +106,7 @@ final class RequestCodec {
         } else if (request instanceof Command.SetCheckpoint setCheckpoint) {
             output.begin(setCheckpointEncoder)
                     .checkpointOffset(setCheckpoint.offset())
+                    .readIndex(setCheckpoint.readIndex())
                     .consumer(setCheckpoint.consumer());
         } else if (request instanceof Command.Administer administer) {
             output.begin(administerEncoder).putChange(administer.change(), 0, administer.change().length);
@@ -165,8 +166,11 @@ final class RequestCodec {
                 yield new Command.Trim(fields.beforeOffset());
             }
             case SetCheckpointDecoder.TEMPLATE_ID -> {
-                SetCheckpointDecoder fields = input.begin(setCheckpointDecoder);
-                yield new Command.SetCheckpoint(input.readText(), fields.checkpointOffset());
+                SetCheckpointDecoder fields = input.begin(
+                        setCheckpointDecoder,
+                        SetCheckpointDecoder.readIndexSinceVersion(),
+                        SetCheckpointDecoder.readIndexEncodingOffset());
+                yield new Command.SetCheckpoint(input.readText(), fields.checkpointOffset(), fields.readIndex());
             }
             case AdministerDecoder.TEMPLATE_ID -> {
                 input.begin(administerDecoder);

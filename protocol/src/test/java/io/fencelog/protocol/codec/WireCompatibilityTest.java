@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -62,6 +63,20 @@ class WireCompatibilityTest {
                 .containsExactly(
                         new Message.CallReply(7, new Reply.Failure(ErrorCode.INVALID_REQUEST, "x")),
                         new PeerMessage.Heartbeat(0, 0, 0, 1, 1, true, 0, List.of()));
+    }
+
+    @Test
+    void decodesCheckpointMessagesOfSchemaVersion1AsUnconditional() {
+        String deletion =
+                "0c00 0200 464c 0100 0700000000000000 03000000 0800 6c00 464c 0100 ffffffffffffffff 01000000 78";
+        String info = "0800 0300 464c 0100 0700000000000000 1000 cf00 464c 0100" + "00".repeat(16) + "0800 00000000";
+        ByteBuf frame = Unpooled.wrappedBuffer(ByteBufUtil.decodeHexDump((deletion + info).replace(" ", "")));
+        MessageCodec codec = new MessageCodec();
+
+        assertThat(List.of(codec.decode(frame), codec.decode(frame)))
+                .containsExactly(
+                        new Message.Call(7, 3, new Command.SetCheckpoint("x", Command.SetCheckpoint.DELETE)),
+                        new Message.CallReply(7, new Reply.ShardInfo(0, 0, new TreeMap<>(), Long.MAX_VALUE)));
     }
 
     @Test

@@ -35,14 +35,14 @@ final class AdminRoutes {
         String[] nodeFields = {"id", "host", "clientPort", "httpPort", "peerPort", "zone"};
         return List.of(
                 Route.of("GET /v1/cluster", exchange -> readMetadata(exchange).thenApply(Response::ofJson)),
-                Route.of("POST /v1/nodes", AdminRoutes::addNode, nodeFields),
-                Route.of("POST /v1/nodes/{node}/replace", AdminRoutes::replaceNode, nodeFields),
-                Route.of("POST /v1/nodes/{node}/drain", AdminRoutes::drainNode),
-                Route.of("DELETE /v1/nodes/{node}", AdminRoutes::removeNode),
+                Route.of("POST /v1/nodes?expectedVersion", AdminRoutes::addNode, nodeFields),
+                Route.of("POST /v1/nodes/{node}/replace?expectedVersion", AdminRoutes::replaceNode, nodeFields),
+                Route.of("POST /v1/nodes/{node}/drain?expectedVersion", AdminRoutes::drainNode),
+                Route.of("DELETE /v1/nodes/{node}?expectedVersion", AdminRoutes::removeNode),
                 Route.of("GET /v1/nodes/{node}/safe-to-stop", this::checkSafeToStop),
-                Route.of("POST /v1/shards/{shard}/leader", AdminRoutes::transferLeader, "node"),
+                Route.of("POST /v1/shards/{shard}/leader?expectedVersion", AdminRoutes::transferLeader, "node"),
                 Route.of("GET /v1/config", AdminRoutes::getSettings),
-                Route.of("PUT /v1/config/{key}", AdminRoutes::setSetting, "value"));
+                Route.of("PUT /v1/config/{key}?expectedVersion", AdminRoutes::setSetting, "value"));
     }
 
     private static CompletableFuture<Response> addNode(Exchange exchange) {
@@ -147,7 +147,12 @@ final class AdminRoutes {
 
     private static CompletableFuture<Response> changeMetadata(
             Exchange exchange, LongFunction<MetadataChange> changeForVersion) {
-        return createMetadataCalls(exchange).applyChange(changeForVersion).thenApply(result -> {
+        MetadataCalls calls = createMetadataCalls(exchange);
+        long expectedVersion = exchange.getOptionalLong("expectedVersion", 1, Long.MAX_VALUE, 0);
+        CompletableFuture<MetadataResult> change = expectedVersion == 0
+                ? calls.applyChange(changeForVersion)
+                : calls.sendChange(changeForVersion.apply(expectedVersion));
+        return change.thenApply(result -> {
             if (result.status() != MetadataResult.Status.APPLIED) {
                 throw new ApiException(
                         HttpResponseStatus.CONFLICT, result.status().name(), result.reason());

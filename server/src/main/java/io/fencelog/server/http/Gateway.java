@@ -10,6 +10,7 @@ import io.fencelog.protocol.TimeSource;
 import io.fencelog.server.security.Caller;
 import io.fencelog.server.service.NodeService;
 import io.netty.channel.EventLoop;
+import io.netty.channel.socket.DuplexChannel;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -31,14 +32,16 @@ final class Gateway {
     private final RetryQueue retryQueue;
     private final ReplyQueue replyQueue;
     private final Caller caller;
+    private final DuplexChannel channel;
     private final EventLoop eventLoop;
 
-    Gateway(NodeService service, RetryQueue retryQueue, ReplyQueue replyQueue, Caller caller, EventLoop eventLoop) {
+    Gateway(NodeService service, RetryQueue retryQueue, ReplyQueue replyQueue, DuplexChannel channel) {
         this.service = service;
         this.retryQueue = retryQueue;
         this.replyQueue = replyQueue;
-        this.caller = caller;
-        this.eventLoop = eventLoop;
+        this.channel = channel;
+        caller = Caller.of(channel);
+        eventLoop = channel.eventLoop();
     }
 
     /** Returns this node's copy of the metadata, which may be stale. */
@@ -52,9 +55,22 @@ final class Gateway {
 
     /** Sends {@code request} to the leader of {@code shard}, which answers it with {@code replyType}. */
     <R extends Reply> CompletableFuture<R> call(int shard, Request request, Class<R> replyType) {
+        if (request instanceof Command.SetCheckpoint || request instanceof Command.Administer) {
+            checkCallerConnected();
+        }
         PendingCall call = new PendingCall(shard, request);
         call.sendAttempt();
         return call.result.thenApply(replyType::cast);
+    }
+
+    /**
+     * Throws {@link ApiException} if the caller has closed its side of the connection. A request that waited in the socket
+     * of a paused node until its caller timed out would otherwise undo the changes that the caller made since.
+     */
+    private void checkCallerConnected() {
+        if (channel.isInputShutdown()) {
+            throw new ApiException(ErrorCode.INVALID_REQUEST, "keep the connection open until a change is answered");
+        }
     }
 
     private final class PendingCall {

@@ -7,7 +7,6 @@ import io.fencelog.server.config.Limit;
 import io.fencelog.server.config.NodeConfig;
 import io.fencelog.server.metrics.MetricsExporter;
 import io.fencelog.server.metrics.NodeMetrics;
-import io.fencelog.server.security.Caller;
 import io.fencelog.server.service.NodeService;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.Unpooled;
@@ -19,6 +18,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -98,6 +98,7 @@ public final class HttpListener implements AutoCloseable {
         return Stream.of(
                         LedgerRoutes.ROUTES,
                         LogRoutes.ROUTES,
+                        RetentionRoutes.ROUTES,
                         SessionRoutes.ROUTES,
                         statusRoutes.getRoutes(),
                         adminRoutes.getRoutes())
@@ -178,7 +179,7 @@ public final class HttpListener implements AutoCloseable {
 
     private Gateway createGateway(Channel channel) {
         try {
-            return new Gateway(service, retryQueue, replyQueue, Caller.of(channel), channel.eventLoop());
+            return new Gateway(service, retryQueue, replyQueue, (DuplexChannel) channel);
         } catch (IllegalArgumentException e) {
             throw new ApiException(ErrorCode.FORBIDDEN, String.valueOf(e.getMessage()));
         }

@@ -4,8 +4,6 @@ import io.fencelog.api.Limits;
 import io.fencelog.api.LogRecord;
 import io.fencelog.api.RecordPage;
 import io.fencelog.api.RequestId;
-import io.fencelog.api.ShardDescription;
-import io.fencelog.protocol.Command;
 import io.fencelog.protocol.RecordPages;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
@@ -15,22 +13,13 @@ import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Calls that write, settle, read and trim the records of any state machine. */
+/** Calls that write, settle and read the records of any state machine. */
 final class LogRoutes {
     static final List<Route> ROUTES = List.of(
             Route.of("POST /v1/append", LogRoutes::appendRecord, "requestId", "key", "keyBase64", "payload"),
             Route.of("POST /v1/resolve", LogRoutes::resolveRequest, "requestId"),
             Route.of("GET /v1/shards/{shard}/records?from&limit&waitMillis&settle", LogRoutes::readRecords),
-            Route.of("POST /v1/shards/{shard}/query?settle", LogRoutes::queryStateMachine, "query"),
-            Route.of("GET /v1/shards/{shard}", exchange -> callForShardInfo(exchange, new Request.Describe())),
-            Route.of("POST /v1/shards/{shard}/trim", LogRoutes::trimShard, "beforeOffset"),
-            Route.of(
-                    "PUT /v1/shards/{shard}/consumers/{consumer}",
-                    exchange -> setCheckpoint(exchange, exchange.body().getLong("offset", 0)),
-                    "offset"),
-            Route.of(
-                    "DELETE /v1/shards/{shard}/consumers/{consumer}",
-                    exchange -> setCheckpoint(exchange, Command.SetCheckpoint.DELETE)));
+            Route.of("POST /v1/shards/{shard}/query?settle", LogRoutes::queryStateMachine, "query"));
 
     private static final int DEFAULT_PAGE_RECORDS = 100;
     private static final int MAX_WAIT_MILLIS = 30_000;
@@ -105,21 +94,5 @@ final class LogRoutes {
                 () -> exchange.gateway()
                         .call(shard, new Request.Query(query), Reply.Value.class)
                         .thenApply(value -> Response.createObject().put("result", value.bytes())));
-    }
-
-    private static CompletableFuture<Response> trimShard(Exchange exchange) {
-        return callForShardInfo(exchange, new Command.Trim(exchange.body().getLong("beforeOffset", 0)));
-    }
-
-    private static CompletableFuture<Response> setCheckpoint(Exchange exchange, long offset) {
-        return callForShardInfo(exchange, new Command.SetCheckpoint(exchange.getName("consumer"), offset));
-    }
-
-    private static CompletableFuture<Response> callForShardInfo(Exchange exchange, Request request) {
-        int shard = exchange.getShard();
-        return exchange.gateway()
-                .call(shard, request, Reply.ShardInfo.class)
-                .thenApply(info -> Response.ofJson(
-                        new ShardDescription(shard, info.trimOffset(), info.endOffset(), info.checkpoints())));
     }
 }

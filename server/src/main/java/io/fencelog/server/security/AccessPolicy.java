@@ -56,8 +56,7 @@ public final class AccessPolicy {
         }
         boolean isAdministrative = request instanceof Command.Trim
                 || request instanceof Request.TransferLeader
-                || (request instanceof Command.SetCheckpoint checkpoint
-                        && checkpoint.offset() == Command.SetCheckpoint.DELETE);
+                || (request instanceof Command.SetCheckpoint checkpoint && checkpoint.isDeletion());
         return isAdministrative ? request.toString() : null;
     }
 

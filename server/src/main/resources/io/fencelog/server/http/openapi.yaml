@@ -233,6 +233,25 @@ paths:
               schema: {$ref: '#/components/schemas/Shard'}
         default: {$ref: '#/components/responses/Error'}
   /v1/shards/{shard}/consumers/{consumer}:
+    get:
+      operationId: getCheckpoint
+      tags: [log]
+      summary: Returns a checkpoint, and the readIndex for its next change
+      parameters:
+        - $ref: '#/components/parameters/shard'
+        - $ref: '#/components/parameters/consumer'
+      responses:
+        '200':
+          description: Success; offset is absent if the consumer is not registered
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [readIndex]
+                properties:
+                  offset: {type: integer, format: int64, minimum: 0}
+                  readIndex: {type: integer, format: int64, minimum: 0}
+        default: {$ref: '#/components/responses/Error'}
     put:
       operationId: setCheckpoint
       tags: [log]
@@ -240,6 +259,7 @@ paths:
       parameters:
         - $ref: '#/components/parameters/shard'
         - $ref: '#/components/parameters/consumer'
+        - $ref: '#/components/parameters/readIndex'
       requestBody:
         required: true
         content:
@@ -264,6 +284,7 @@ paths:
       parameters:
         - $ref: '#/components/parameters/shard'
         - $ref: '#/components/parameters/consumer'
+        - $ref: '#/components/parameters/readIndex'
       responses:
         '200':
           description: Success
@@ -420,6 +441,8 @@ paths:
       operationId: addNode
       tags: [administration]
       summary: Adds a node and starts moving replicas to it
+      parameters:
+        - $ref: '#/components/parameters/expectedVersion'
       requestBody:
         required: true
         content:
@@ -449,6 +472,7 @@ paths:
       summary: Removes a drained node. Refused with 409 while a shard still has a replica on it
       parameters:
         - $ref: '#/components/parameters/node'
+        - $ref: '#/components/parameters/expectedVersion'
       responses:
         '200':
           description: Success
@@ -463,6 +487,7 @@ paths:
       summary: Starts moving every replica off a node
       parameters:
         - $ref: '#/components/parameters/node'
+        - $ref: '#/components/parameters/expectedVersion'
       responses:
         '200':
           description: Success
@@ -477,6 +502,7 @@ paths:
       summary: Adds the node in the body and starts moving the replicas of the node in the path to it
       parameters:
         - $ref: '#/components/parameters/node'
+        - $ref: '#/components/parameters/expectedVersion'
       requestBody:
         required: true
         content:
@@ -524,6 +550,7 @@ paths:
       summary: Makes a node the preferred leader, and replies once it leads
       parameters:
         - $ref: '#/components/parameters/shard'
+        - $ref: '#/components/parameters/expectedVersion'
       requestBody:
         required: true
         content:
@@ -565,6 +592,7 @@ paths:
       summary: Changes one dynamic setting
       parameters:
         - $ref: '#/components/parameters/key'
+        - $ref: '#/components/parameters/expectedVersion'
       requestBody:
         required: true
         content:
@@ -722,6 +750,16 @@ components:
       in: query
       description: How long to wait for a record. Only a read with 0 is linearizable
       schema: {type: integer, minimum: 0, maximum: 30000, default: 0}
+    readIndex:
+      name: readIndex
+      in: query
+      description: From getCheckpoint. 409 refuses a deletion if the checkpoint was saved since, and a save if it was deleted since
+      schema: {type: integer, format: int64, minimum: 0}
+    expectedVersion:
+      name: expectedVersion
+      in: query
+      description: The version from /v1/cluster. The change applies at most once, and only to that version; otherwise 409
+      schema: {type: integer, format: int64, minimum: 1}
     settle:
       name: settle
       in: query

@@ -121,6 +121,38 @@ class HttpLogTest {
     }
 
     @Test
+    void repeatedDeletionKeepsACheckpointThatWasRegisteredAgain() throws Exception {
+        String path = " /v1/shards/0/consumers/audit";
+        node.call("PUT" + path, "{'offset':0}").assertSuccess();
+        String deletion = "DELETE" + path + "?readIndex="
+                + node.call("GET" + path).assertSuccess().required("readIndex");
+        node.call(deletion).assertSuccess();
+        assertThat(node.call("GET" + path).assertSuccess().has("offset")).isFalse();
+        node.call("PUT" + path, "{'offset':0}").assertSuccess();
+
+        node.call(deletion).assertError(409, "FENCED");
+
+        assertThat(node.call("GET" + path).assertSuccess().required("offset").asLong())
+                .isZero();
+    }
+
+    @Test
+    void repeatedSettingChangeKeepsALaterValue() throws Exception {
+        String change = "PUT /v1/config/retentionBytes?expectedVersion="
+                + node.call("GET /v1/cluster").assertSuccess().required("version");
+        node.call(change, "{'value':1073741824}").assertSuccess();
+        node.call("PUT /v1/config/retentionBytes", "{'value':0}").assertSuccess();
+
+        node.call(change, "{'value':1073741824}").assertSuccess();
+
+        assertThat(node.call("GET /v1/config")
+                        .assertSuccess()
+                        .required("retentionBytes")
+                        .asLong())
+                .isZero();
+    }
+
+    @Test
     void preservesTextAndBinaryKeys() throws Exception {
         String body = "{'requestId':'a:0:1:%d',%s'payload':''}";
         for (String invalidFields : List.of("", "'key':'k','keyBase64':'aw==',", "'key':'\\ud800',")) {

@@ -1,0 +1,55 @@
+package io.fencelog.server.http;
+
+import io.fencelog.protocol.Command;
+import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.Request;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Calls that describe and trim a shard, and that manage its consumers' checkpoints. */
+final class RetentionRoutes {
+    static final List<Route> ROUTES = List.of(
+            Route.of("GET /v1/shards/{shard}", exchange -> callForDescription(exchange, new Request.Describe())),
+            Route.of("POST /v1/shards/{shard}/trim", RetentionRoutes::trimShard, "beforeOffset"),
+            Route.of("GET /v1/shards/{shard}/consumers/{consumer}", RetentionRoutes::getCheckpoint),
+            Route.of(
+                    "PUT /v1/shards/{shard}/consumers/{consumer}?readIndex",
+                    exchange -> changeCheckpoint(exchange, exchange.body().getLong("offset", 0)),
+                    "offset"),
+            Route.of(
+                    "DELETE /v1/shards/{shard}/consumers/{consumer}?readIndex",
+                    exchange -> changeCheckpoint(exchange, Command.SetCheckpoint.DELETE)));
+
+    private RetentionRoutes() {}
+
+    private static CompletableFuture<Response> trimShard(Exchange exchange) {
+        return callForDescription(exchange, new Command.Trim(exchange.body().getLong("beforeOffset", 0)));
+    }
+
+    private static CompletableFuture<Response> getCheckpoint(Exchange exchange) {
+        String consumer = exchange.getName("consumer");
+        return callShard(exchange, new Request.Describe()).thenApply(info -> {
+            Long offset = info.checkpoints().get(consumer);
+            ObjectNode json = Response.createObject().put("readIndex", info.readIndex());
+            return Response.ofJson(offset == null ? json : json.put("offset", offset));
+        });
+    }
+
+    /** Without the caller's {@code readIndex}, the change is conditional on the state in which this node finds the shard. */
+    private static CompletableFuture<Response> changeCheckpoint(Exchange exchange, long offset) {
+        String consumer = exchange.getName("consumer");
+        long readIndex = exchange.getOptionalLong("readIndex", 0, Long.MAX_VALUE, Long.MAX_VALUE);
+        return callShard(exchange, new Request.Describe())
+                .thenCompose(info -> callForDescription(
+                        exchange, new Command.SetCheckpoint(consumer, offset, Math.min(readIndex, info.readIndex()))));
+    }
+
+    private static CompletableFuture<Response> callForDescription(Exchange exchange, Request request) {
+        return callShard(exchange, request).thenApply(info -> Response.ofJson(info.toDescription(exchange.getShard())));
+    }
+
+    private static CompletableFuture<Reply.ShardInfo> callShard(Exchange exchange, Request request) {
+        return exchange.gateway().call(exchange.getShard(), request, Reply.ShardInfo.class);
+    }
+}

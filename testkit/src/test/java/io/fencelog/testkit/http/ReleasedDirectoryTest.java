@@ -1,0 +1,50 @@
+package io.fencelog.testkit.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencelog.testkit.EmbeddedCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
+import org.junit.jupiter.api.Test;
+
+/** Starts a node on a data directory that release 0.2.0 wrote. Later releases must pass with the same ZIP file. */
+class ReleasedDirectoryTest {
+    @Test
+    void keepsRecordsVerdictsBalancesAndCheckpoints() throws Exception {
+        try (EmbeddedCluster cluster = FormatFixtureWriter.startCluster()) {
+            cluster.crashNode(1);
+            cluster.wipeNode(1);
+            extractFixture(
+                    Files.createDirectories(cluster.getConfig().getNode(1).dataDirectory()));
+            cluster.startNode(1);
+            JsonClient node = JsonClient.of(cluster, 1);
+
+            for (int offset = 1; offset < 135; offset++) {
+                assertThat(node.call("GET /v1/shards/1/records?limit=1&from=" + offset)
+                                .assertSuccess()
+                                .at("/records/0/offset")
+                                .asInt())
+                        .isEqualTo(offset);
+            }
+            node.call("POST /v1/resolve", "{'requestId':'open:1:1:5'}").assertBody("{'outcome':'never'}");
+            node.call("GET /v1/ledger/accounts/1").assertBody("{'account':1,'balance':150}");
+            node.call("GET /v1/ledger/accounts/4").assertBody("{'account':4,'balance':70}");
+            node.call("POST /v1/shards/1/trim", "{'beforeOffset':135}")
+                    .assertBody("{'shard':1,'trimOffset':2,'endOffset':135,'checkpoints':{'ledger-relay':2}}");
+            node.call("DELETE /v1/shards/1/consumers/ledger-relay")
+                    .assertBody("{'shard':1,'trimOffset':2,'endOffset':135,'checkpoints':{}}");
+        }
+    }
+
+    private static void extractFixture(Path directory) throws IOException {
+        try (ZipFile zip = new ZipFile("src/test/resources/data-directory-0.2.0.zip")) {
+            for (ZipEntry entry : Collections.list(zip.entries())) {
+                Files.copy(zip.getInputStream(entry), directory.resolve(entry.getName()));
+            }
+        }
+    }
+}
