@@ -6,6 +6,8 @@ import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.replica.Replica;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,13 +29,15 @@ final class GrantChecks {
     private static final long RETRY_DELAY_MILLIS = 20;
 
     /** Longer than a failover, during which relays would only add load. */
-    private static final long SMALL_CLUSTER_OUTAGE_MILLIS = 350;
+    private static final long MIN_OUTAGE_MILLIS = 350;
 
     /**
      * A relayed check makes about 60 calls. When a mere delay started them, 200 nodes connected each to each, which
      * delayed the next checks.
      */
-    private static final long LARGE_CLUSTER_OUTAGE_MILLIS = 1000;
+    private static final long OUTAGE_MILLIS_PER_NODE = 25;
+
+    private static final long MAX_OUTAGE_MILLIS = 1000;
 
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -61,10 +65,8 @@ final class GrantChecks {
 
     /** Passes on a peer's check, without retries. Each hop lowers {@code relayCount}, so no call circulates. */
     void relayCheck(Request.GetEpoch request, Consumer<Reply> callback) {
-        // During a membership change, the home shard's leader may reach only voters that this node does not know of.
-        List<Integer> relayIds = node.isSmallCluster()
-                ? node.getMetadata().nodes().stream().map(NodeInfo::id).toList()
-                : List.of();
+        List<Integer> relayIds =
+                request.relayCount() > 1 ? selectPossibleVoters(getHomeShard(request.clientId())) : List.of();
         Check check = new Check(request.clientId(), relayIds, 0, callback);
         check.sendDirectly();
         if (request.relayCount() > 1) {
@@ -78,9 +80,31 @@ final class GrantChecks {
         }
     }
 
+    /**
+     * During a membership change, a leader may reach only voters that the placement no longer lists. A new replica that it
+     * has not reached is evidence of that, and asks every node. Any other node asks a fixed few, which bounds its connections.
+     */
+    private List<Integer> selectPossibleVoters(int homeShard) {
+        Replica replica = node.replicas.find(homeShard);
+        List<Integer> nodeIds = new ArrayList<>(
+                node.getMetadata().nodes().stream().map(NodeInfo::id).toList());
+        if (replica != null && replica.isLogEmpty()) {
+            return nodeIds;
+        }
+        Collections.rotate(nodeIds, -1 - nodeIds.indexOf(node.nodeId));
+        return nodeIds.subList(0, Math.min(nodeIds.size(), node.getSweepSize()));
+    }
+
+    private int getHomeShard(String clientId) {
+        return Sharding.getHomeShard(clientId, node.getMetadata().shardCount());
+    }
+
     private boolean isDirectRouteDown(int homeShard) {
+        long outageMillis = Math.min(
+                MAX_OUTAGE_MILLIS,
+                OUTAGE_MILLIS_PER_NODE * node.getMetadata().nodes().size());
         return node.getNowMillis() - unansweredSinceMillis.getOrDefault(homeShard, node.getNowMillis())
-                >= (node.isSmallCluster() ? SMALL_CLUSTER_OUTAGE_MILLIS : LARGE_CLUSTER_OUTAGE_MILLIS);
+                >= Math.max(MIN_OUTAGE_MILLIS, outageMillis);
     }
 
     /** Returns the voters according to the local replica. During a membership change they differ from the placement. */
@@ -101,7 +125,7 @@ final class GrantChecks {
         private boolean completed;
 
         Check(String clientId, List<Integer> relayIds, long retryTimeoutMillis, Consumer<Reply> callback) {
-            homeShard = Sharding.getHomeShard(clientId, node.getMetadata().shardCount());
+            homeShard = getHomeShard(clientId);
             this.clientId = clientId;
             this.relayIds = relayIds;
             retryDeadlineMillis = node.getNowMillis() + retryTimeoutMillis;

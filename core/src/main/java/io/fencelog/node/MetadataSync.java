@@ -54,7 +54,7 @@ final class MetadataSync {
                         .toList()
                 : metadata.getPlacement(ClusterMetadata.METADATA_SHARD);
         // The outdated node may also be that replica's leader, which learns of the newer version from the poll.
-        int pollCount = mayBeOutdated && node.isSmallCluster() ? sourceIds.size() : 1;
+        int pollCount = mayBeOutdated ? Math.min(sourceIds.size(), node.getSweepSize()) : 1;
         for (int index = 0; index < pollCount; index++) {
             int sourceId = sourceIds.get(Math.floorMod(sourceRotation++, sourceIds.size()));
             if (sourceId != node.nodeId) {

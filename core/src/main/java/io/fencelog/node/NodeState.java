@@ -9,7 +9,9 @@ import org.jspecify.annotations.Nullable;
 /** What the parts of one {@link Node} share. */
 final class NodeState {
     private static final int METADATA_STORAGE_KEY = 1;
-    private static final int SMALL_CLUSTER_NODE_COUNT = 12;
+
+    /** The pairs of nodes that may connect when every node sweeps once; see {@link #getSweepSize}. */
+    private static final int MAX_SWEEP_PAIRS = 144;
 
     final int nodeId;
     final Tuning tuning;
@@ -54,9 +56,12 @@ final class NodeState {
         saveMetadata(environment.storage(), newMetadata);
     }
 
-    /** Returns whether connections between all nodes cost little. */
-    boolean isSmallCluster() {
-        return metadata.nodes().size() <= SMALL_CLUSTER_NODE_COUNT;
+    /**
+     * Returns how many arbitrary nodes to ask at once when the known peers do not suffice. All nodes may do so together,
+     * so the number falls as the cluster grows.
+     */
+    int getSweepSize() {
+        return Math.max(1, MAX_SWEEP_PAIRS / metadata.nodes().size());
     }
 
     long getNowMillis() {

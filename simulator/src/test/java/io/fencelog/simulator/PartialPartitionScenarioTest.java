@@ -109,6 +109,28 @@ class PartialPartitionScenarioTest extends Scenario {
     }
 
     @Test
+    void grantCheckFindsTheReplacedVotersOfALargeCluster() {
+        startCluster(Profile.createFixed(2).withNodes(30, 3));
+        Command.Open open = createOpenWithHomeShard(1);
+        List<Integer> leaderIds = getLeaderIds();
+        int homeLeaderId = leaderIds.get(1);
+        List<Integer> followerIds = cluster.getMetadata().getPlacement(1).stream()
+                .filter(nodeId -> nodeId != homeLeaderId)
+                .toList();
+        network.dropPackets(packet ->
+                packet.hasEndpoint(homeLeaderId) && followerIds.stream().noneMatch(packet::hasEndpoint));
+        for (int followerId : followerIds) {
+            simulation.operator.replaceNode(followerId);
+            events.runFor(3000);
+        }
+        assertThat(cluster.getMetadata().getPlacement(1)).doesNotContainAnyElementsOf(followerIds);
+
+        awaitReply(sendCall(leaderIds.get(SHARD), open));
+
+        assertThat(awaitReply(sendCall(leaderIds.get(SHARD), open))).isInstanceOf(Reply.Done.class);
+    }
+
+    @Test
     void balancingToAPreferredNodeThatCannotWinLeavesTimeToCommit() {
         crashNodes(List.of(1));
         simulation.operator.setSetting(Setting.LEADER_BALANCING, 1);
