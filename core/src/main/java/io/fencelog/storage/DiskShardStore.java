@@ -144,7 +144,7 @@ final class DiskShardStore implements ShardStore {
     @Override
     public void appendApplied(AppliedEntry entry) {
         prepareWrite();
-        history.appendApplied(entry);
+        history.appender.appendApplied(entry);
     }
 
     @Override
@@ -159,18 +159,18 @@ final class DiskShardStore implements ShardStore {
 
     @Override
     public void readByOffset(long fromOffset, int maxRecords, int maxBytes, Consumer<List<AppliedEntry>> callback) {
-        history.readByOffset(fromOffset, maxRecords, maxBytes, callback);
+        history.reader.readByOffset(fromOffset, maxRecords, maxBytes, callback);
     }
 
     @Override
     public void readBySequence(
             SessionId session, long firstSequence, int count, Consumer<List<AppliedEntry>> callback) {
-        history.readBySequence(session, firstSequence, count, callback);
+        history.reader.readBySequence(session, firstSequence, count, callback);
     }
 
     @Override
     public void readLog(long previousIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
-        history.readLog(previousIndex, maxBytes, callback);
+        history.reader.readLog(previousIndex, maxBytes, callback);
     }
 
     @Override
@@ -186,7 +186,7 @@ final class DiskShardStore implements ShardStore {
             int chunkBytes,
             int chunkCount,
             Consumer<ExportedHistory> callback) {
-        history.exportHistory(fromIndex, toIndex, fromOffset, chunkBytes, chunkCount, callback);
+        history.reader.exportHistory(fromIndex, toIndex, fromOffset, chunkBytes, chunkCount, callback);
     }
 
     /** Drops {@code chunk} while the disk is full, so that history cannot use up the reserve. */
@@ -284,7 +284,7 @@ final class DiskShardStore implements ShardStore {
 
     void tick(long nowMillis) {
         finishRecovery();
-        history.tick(nowMillis);
+        history.appender.tick(nowMillis);
     }
 
     /**
@@ -313,7 +313,7 @@ final class DiskShardStore implements ShardStore {
         if (isDeleted) {
             callback.accept(false);
         } else {
-            history.sync(minIndex, isSynced -> callback.accept(isSynced && !isDeleted));
+            history.appender.sync(minIndex, isSynced -> callback.accept(isSynced && !isDeleted));
         }
     }
 

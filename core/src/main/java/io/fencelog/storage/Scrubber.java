@@ -35,7 +35,7 @@ final class Scrubber {
         long intervalMillis = 2 * 1000L * options.ioBytes() / options.scrubBytesPerSecond();
         return List.of(
                 new Scrubber(shards, intervalMillis, DiskShardStore::scrubSnapshot),
-                new Scrubber(shards, intervalMillis, (store, callback) -> store.history.scrub(callback)));
+                new Scrubber(shards, intervalMillis, (store, callback) -> store.history.reader.scrub(callback)));
     }
 
     void tick(long nowMillis) {

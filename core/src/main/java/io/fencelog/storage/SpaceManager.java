@@ -68,7 +68,7 @@ final class SpaceManager implements ArchiveOwner {
         for (ArchivedEntry entry : entries) {
             DiskShardStore store = shards.get(entry.shard());
             if (store != null) {
-                store.history.addArchivedEntry(entry);
+                store.history.appender.addArchivedEntry(entry);
             }
         }
     }

@@ -2,6 +2,8 @@ package io.fencelog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.protocol.AppliedEntry;
+import io.fencelog.protocol.LogEntry;
 import io.fencelog.raft.DiskTrust;
 import io.fencelog.raft.HardState;
 import java.io.IOException;
@@ -30,6 +32,21 @@ class DiskSpaceTest {
         assertThat(recovered.hardState()).isEqualTo(state);
         assertThat(recovered.entries()).hasSize(1);
         assertThat(node.storage.getNodeValue(4)).containsExactly(7);
+    }
+
+    @Test
+    void backlogCoversTheHeapOfSmallEntries() {
+        int entryCount = 10_000;
+        // LogEntry, AppliedEntry, WalRecord, the element of the tail and two array headers, with compressed pointers.
+        long minEntryBytes = 40 + 32 + 48 + 24 + 2 * 16;
+        long endOffset = node.createApplied(100, 1).getEndOffset();
+        for (int index = 101; index <= 100 + entryCount; index++) {
+            LogEntry entry = new LogEntry(index, 1, LogEntry.Kind.BARRIER, new byte[0]);
+            node.getStore().appendEntry(entry);
+            node.getStore().appendApplied(new AppliedEntry(entry, endOffset, 0, new byte[0]));
+        }
+
+        assertThat(node.storage.getBacklogBytes()).isGreaterThan(entryCount * minEntryBytes);
     }
 
     @Test

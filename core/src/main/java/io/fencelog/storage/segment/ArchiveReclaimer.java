@@ -51,7 +51,7 @@ public final class ArchiveReclaimer {
     }
 
     public void addArchive(long archiveId) {
-        resources.histories.forEach(history -> history.removeArchivedEntries(archiveId));
+        resources.histories.forEach(history -> history.appender.removeArchivedEntries(archiveId));
         addStoredArchives(List.of(archiveId));
     }
 

@@ -1,6 +1,7 @@
 package io.fencelog.storage.segment;
 
 import io.fencelog.protocol.AppliedEntry;
+import io.fencelog.raft.InvariantViolationError;
 import io.fencelog.storage.ShardStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -90,5 +91,15 @@ final class HistoryCatalog {
             remainingBytes -= segment.getTotalBytes();
         }
         return 0;
+    }
+
+    void advanceApplied(int shard, AppliedEntry applied) {
+        if (applied.entry().index() != appliedIndex + 1 || applied.firstOffset() != appliedEndOffset) {
+            throw new InvariantViolationError("shard=%d: applied entry has index=%d, firstOffset=%d; expected %d and %d"
+                    .formatted(
+                            shard, applied.entry().index(), applied.firstOffset(), appliedIndex + 1, appliedEndOffset));
+        }
+        appliedIndex++;
+        appliedEndOffset = applied.getEndOffset();
     }
 }

@@ -22,7 +22,7 @@ public final class SegmentResources {
     /** Whether a segment was removed or an archive added since the last {@link ArchivePlan}. Event loop only. */
     boolean isArchivePlanStale;
 
-    /** Applied entries that wait for the segment writer, beyond each shard's incomplete block. Event loop only. */
+    /** The heap size of the entries that wait for the segment writer, beyond each shard's incomplete block. Event loop only. */
     long backlogBytes;
 
     private ByteBuffer blockBuffer = ByteBuffer.allocate(0);

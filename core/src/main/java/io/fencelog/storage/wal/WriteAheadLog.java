@@ -22,6 +22,9 @@ public final class WriteAheadLog {
     /** A write to an archive that is this late may be waiting for free space, which no event announces. */
     private static final int RETRY_DELAY_MILLIS = 100;
 
+    /** The heap size of the objects that hold one queued entry, beyond its encoded size. */
+    private static final int RECORD_OVERHEAD_BYTES = 144;
+
     private static final WalRecord MARKER = WalRecord.ofNumber(WalRecord.Type.MARKER, 0, 0);
 
     private final StorageContext context;
@@ -57,7 +60,7 @@ public final class WriteAheadLog {
     /** Adds {@code record} to the current group and returns its write ID. */
     public long append(WalRecord record) {
         group.add(record);
-        groupBytes += record.getEncodedBytes();
+        groupBytes += record.getEncodedBytes() + RECORD_OVERHEAD_BYTES;
         return ++lastWriteId;
     }
 

@@ -1,0 +1,105 @@
+package io.fencelog.storage.segment;
+
+import io.fencelog.protocol.AppliedEntry;
+import io.fencelog.protocol.LogEntry;
+import io.fencelog.protocol.SessionId;
+import io.fencelog.storage.ShardStore;
+import io.fencelog.storage.file.ReplicaId;
+import io.fencelog.storage.file.StorageContext;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Runs reads of one replica's history on the reader. {@link ShardStore} documents them. Event loop only. */
+public final class HistoryReader {
+    private final SegmentResources resources;
+    private final StorageContext context;
+    private final ReplicaId replica;
+    private final HistoryCatalog catalog;
+    private final Quarantine quarantine;
+
+    private long scrubIndex;
+
+    @FunctionalInterface
+    private interface HistoryRead<T> {
+        T run(HistoryView view) throws IOException;
+    }
+
+    HistoryReader(SegmentResources resources, ReplicaId replica, HistoryCatalog catalog, Quarantine quarantine) {
+        this.resources = resources;
+        this.replica = replica;
+        this.catalog = catalog;
+        this.quarantine = quarantine;
+        context = resources.context;
+    }
+
+    public void readByOffset(long fromOffset, int maxRecords, int maxBytes, Consumer<List<AppliedEntry>> callback) {
+        read(view -> view.readByOffset(fromOffset, maxRecords, maxBytes), callback);
+    }
+
+    public void readBySequence(
+            SessionId session, long firstSequence, int count, Consumer<List<AppliedEntry>> callback) {
+        read(view -> new SequenceSearch(view, session, firstSequence, count).findEntries(), callback);
+    }
+
+    public void readLog(long previousIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
+        read(view -> view.readLog(previousIndex, maxBytes), callback);
+    }
+
+    public void exportHistory(
+            long fromIndex,
+            long toIndex,
+            long fromOffset,
+            int chunkBytes,
+            int chunkCount,
+            Consumer<ShardStore.ExportedHistory> callback) {
+        read(view -> view.exportBlocks(fromIndex, toIndex, fromOffset, chunkBytes, chunkCount), callback);
+    }
+
+    /** Verifies up to {@code ioBytes} more. {@code callback} receives true when a pass is complete. */
+    public void scrub(Consumer<Boolean> callback) {
+        long fromIndex = scrubIndex;
+        read(
+                view -> {
+                    List<Segment> remaining = view.getSegmentsFrom(fromIndex, 0);
+                    if (remaining.isEmpty()) {
+                        return 0L;
+                    }
+                    // Each reference is a separate read, so one block of them occupies the reader for long enough.
+                    Segment segment = remaining.get(0);
+                    return view.verifySegment(
+                            segment, fromIndex, segment.archiveUsage().isEmpty() ? context.options.ioBytes() : 1);
+                },
+                nextIndex -> {
+                    scrubIndex = nextIndex;
+                    callback.accept(nextIndex == 0);
+                });
+    }
+
+    HistoryView createView() {
+        return new HistoryView(
+                context.disk,
+                resources.prefetcher,
+                context.header,
+                replica,
+                catalog.segments,
+                new ArrayList<>(catalog.unwritten),
+                catalog.appliedIndex);
+    }
+
+    /** Runs {@code read} on the reader. If it meets damage, the segment becomes a gap and the read starts again. */
+    private <T> void read(HistoryRead<T> read, Consumer<T> callback) {
+        HistoryView view = createView();
+        context.reader.execute(() -> {
+            try {
+                T result = read.run(view);
+                context.reader.postCompletion(() -> callback.accept(result));
+            } catch (DamagedSegmentException e) {
+                Quarantine.logDamage(e.segment.getFileName(replica), e.description);
+                context.reader.postCompletion(
+                        () -> quarantine.quarantineSegment(e.segment, () -> read(read, callback)));
+            }
+        });
+    }
+}
