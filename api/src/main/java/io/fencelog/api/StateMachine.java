@@ -54,10 +54,12 @@ public interface StateMachine {
 
     /**
      * Returns an incrementally maintained estimate of the heap that the state occupies. Nodes refuse appends before these
-     * estimates exhaust their heap, so a machine whose state can grow must implement it.
+     * estimates exhaust their heap, so a precise one lets the state grow furthest.
+     *
+     * @return a negative number, by default, to let the node estimate the size from snapshots
      */
     default long getHeapBytes() {
-        return 0;
+        return -1;
     }
 
     /**

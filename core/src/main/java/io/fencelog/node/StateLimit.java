@@ -37,8 +37,8 @@ final class StateLimit {
         long totalBytes = 0;
         long largestBytes = 0;
         for (Replica replica : replicas.getAll()) {
-            long replicaBytes =
-                    replica.getState().getSessionBytes() + replica.getState().getMachineBytes();
+            long replicaBytes = replica.getState().getSessionBytes()
+                    + replica.getSnapshots().estimateMachineBytes();
             sessionBytes += replica.getState().getSessionBytes();
             totalBytes += replicaBytes;
             largestBytes = Math.max(largestBytes, replicaBytes);

@@ -1,12 +1,15 @@
 package io.fencelog.replica;
 
+import io.fencelog.api.internal.MachineFailures;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.Reply;
 import io.fencelog.raft.HardState;
+import io.fencelog.raft.LogBase;
 import io.fencelog.raft.RaftLog;
 import io.fencelog.storage.ShardStore;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -38,16 +41,11 @@ final class Applier {
         long cacheBytes = context.tuning().logCacheBytes()
                 / Math.max(1, context.host().getMetadata().shardCount());
         try {
-            ShardStore.RecoveredLog recovered = store.recover(
-                    (base, input) -> {
-                        applied = AppliedState.restore(context.host().createMachine(shard), store, base.index(), input);
-                        log.reset(base);
-                    },
-                    entry -> {
-                        log.restore(entry, true);
-                        applyEntry(entry, null);
-                        evictLog(log.getBytesBetween(log.getBaseIndex(), entry.index()) - cacheBytes, entry.index());
-                    });
+            ShardStore.RecoveredLog recovered = store.recover(this::restoreSnapshot, entry -> {
+                log.restore(entry, true);
+                applyEntry(entry, null);
+                evictLog(log.getBytesBetween(log.getBaseIndex(), entry.index()) - cacheBytes, entry.index());
+            });
             recovered.tail().forEach(entry -> log.restore(entry, false));
             return recovered.hardState();
         } catch (IOException exception) {
@@ -85,10 +83,21 @@ final class Applier {
         return appliedBytes;
     }
 
-    /** Returns why an entry could not be applied, or null. The state is then undefined, and no later entry changes it. */
+    /** Returns why the snapshot or an entry failed, or null. The state is then undefined, and no later entry changes it. */
     @Nullable
     String getFailure() {
         return failure;
+    }
+
+    /** After a failure the log is still recovered whole, so that storage discards nothing. */
+    private void restoreSnapshot(LogBase base, InputStream input) {
+        log.reset(base);
+        try {
+            applied = AppliedState.restore(context.host().createMachine(shard), store, base.index(), input);
+        } catch (Throwable exception) {
+            MachineFailures.rethrowIfFatal(exception);
+            recordFailure("while restoring the snapshot at index=" + base.index(), exception);
+        }
     }
 
     private @Nullable AppliedEntry applyEntry(LogEntry entry, @Nullable List<@Nullable Reply> replies) {
@@ -98,10 +107,15 @@ final class Applier {
         appliedBytes += entry.data().length;
         try {
             return applied.apply(entry, replies);
-        } catch (RuntimeException | AssertionError | LinkageError | StackOverflowError exception) {
-            failure = "shard=" + shard + " halted at index=" + entry.index() + ": " + exception;
-            LOG.error("shard={}: halted at index={}", shard, entry.index(), exception);
+        } catch (Throwable exception) {
+            MachineFailures.rethrowIfFatal(exception);
+            recordFailure("at index=" + entry.index(), exception);
             return null;
         }
+    }
+
+    private void recordFailure(String position, Throwable exception) {
+        failure = "shard=" + shard + " halted " + position + ": " + exception;
+        LOG.error("shard={}: halted {}", shard, position, exception);
     }
 }

@@ -2,6 +2,7 @@ package io.fencelog.replica;
 
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.Limits;
+import io.fencelog.api.internal.MachineFailures;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.raft.Leader;
@@ -127,7 +128,8 @@ final class ReadQueue {
             byte[] value = applied.state.query(query.query());
             Limits.checkRange("query result length", value.length, 0, Limits.MAX_PAYLOAD_BYTES);
             return new Reply.Value(value);
-        } catch (RuntimeException | AssertionError | LinkageError | StackOverflowError exception) {
+        } catch (Throwable exception) {
+            MachineFailures.rethrowIfFatal(exception);
             // A query that ended the process would be retried through every other node, and end those too.
             return new Reply.Failure(
                     ErrorCode.INVALID_REQUEST,

@@ -5,7 +5,6 @@ import io.fencelog.api.StateMachine;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.Command;
-import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.Membership;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.RaftMessage;
@@ -18,7 +17,6 @@ import io.fencelog.raft.Leadership;
 import io.fencelog.raft.LogBase;
 import io.fencelog.raft.Raft;
 import io.fencelog.raft.RaftLog;
-import io.fencelog.raft.RaftOwner;
 import io.fencelog.replica.state.ShardState;
 import io.fencelog.storage.ShardStore;
 import java.util.ArrayList;
@@ -43,17 +41,14 @@ public final class Replica {
     private final Raft raft;
     private final Applier applier;
     private final SnapshotSaver snapshots;
-    private final SnapshotDonor donor;
-    private final HistoryTransfer history;
+    private final CatchUp catchUp;
     private final List<@Nullable Reply> replies = new ArrayList<>();
     private @Nullable LeaderService service;
-    private @Nullable SnapshotReceiver receiver;
-    /** Set when applying an entry fails. A halted replica takes no further part in its shard. */
+    /** Set when the state machine fails. A halted replica takes no further part in its shard. */
     private @Nullable String haltReason;
 
     private int reportedLeaderId = NodeInfo.NO_NODE;
     private long reportedTerm;
-    private long storedTrimOffset;
     /** Raises the limit of the next flush, so that a follower cannot receive entries faster than it applies them. */
     private int receivedEntryCount;
 
@@ -67,10 +62,11 @@ public final class Replica {
         log = new RaftLog(store);
         applier = new Applier(shard, context, store, log);
         HardState hardState = stored ? applier.recover() : HardState.EMPTY;
-        raft = new Raft(shard, bootId, context.raft(), new Owner(), store, log, hardState);
+        raft = new Raft(
+                shard, bootId, context.raft(), new ReplicaRaftOwner(this, context, store), store, log, hardState);
         snapshots = new SnapshotSaver(shard, context, store, log, applier);
-        donor = new SnapshotDonor(this, context, store);
-        history = new HistoryTransfer(this, context, store);
+        catchUp = new CatchUp(this, context, store);
+        haltReason = applier.getFailure();
     }
 
     /** Writes the first state of a founding member. */
@@ -91,15 +87,7 @@ public final class Replica {
     }
 
     public void onMessage(int senderId, CatchUpMessage message) {
-        if (message instanceof CatchUpMessage.HistoryFetch fetch) {
-            history.onFetch(senderId, fetch);
-        } else if (message instanceof CatchUpMessage.HistoryChunk chunk) {
-            history.onChunk(chunk);
-        } else if (message instanceof CatchUpMessage.SnapshotFetch fetch && haltReason == null) {
-            donor.onFetch(senderId, fetch);
-        } else if (message instanceof CatchUpMessage.SnapshotChunk chunk && receiver != null) {
-            receiver.onChunk(chunk);
-        }
+        catchUp.onMessage(senderId, message);
     }
 
     public void onLeaderHeartbeat(int leaderId, long term) {
@@ -132,14 +120,8 @@ public final class Replica {
         if (service != null) {
             service.reads.servePolls();
         }
-        if (receiver != null) {
-            receiver.tick();
-            receiver = receiver.isFinished() ? null : receiver;
-        }
-        storeTrimOffset();
         snapshots.tick();
-        donor.tick();
-        history.tick();
+        catchUp.tick();
     }
 
     /** Proposes, sends and applies what is due. Returns whether to call it again in the next iteration. */
@@ -183,15 +165,15 @@ public final class Replica {
 
     /** Drops about {@code bytes} of applied entries from memory. Only with {@code overridePin} may that end a pin. */
     public void evictLog(long bytes, boolean overridePin) {
-        long pinnedIndex = overridePin ? Long.MAX_VALUE : Math.min(snapshots.getPinnedIndex(), donor.getPinnedIndex());
+        long pinnedIndex =
+                overridePin ? Long.MAX_VALUE : Math.min(snapshots.getPinnedIndex(), catchUp.getPinnedIndex());
         applier.evictLog(bytes, Math.min(getAppliedIndex(), pinnedIndex));
     }
 
     /** Ends all activity, and answers waiting requests with {@code SHARD_HALTED}. */
     public void halt(String reason) {
         haltReason = reason;
-        receiver = null;
-        donor.release();
+        catchUp.stopSnapshotTransfers();
         stopService(new Reply.Failure(ErrorCode.SHARD_HALTED, reason));
     }
 
@@ -285,7 +267,11 @@ public final class Replica {
     }
 
     public long countMissingRecords() {
-        return history.countMissingRecords(getState().getTrimOffset(), Long.MAX_VALUE);
+        return catchUp.countMissingRecords();
+    }
+
+    CatchUp getCatchUp() {
+        return catchUp;
     }
 
     int countWaitingRequests() {
@@ -311,8 +297,7 @@ public final class Replica {
                     getAppliedIndex());
             applier.replaceState(loaded);
             snapshots.onSnapshotInstalled();
-            storedTrimOffset = loaded.state.getTrimOffset();
-            store.setTrimOffset(storedTrimOffset);
+            catchUp.onSnapshotInstalled();
             context.metrics().count(ReplicaMetrics.Event.SNAPSHOTS_INSTALLED, 1);
         }
         onRaftInput();
@@ -367,65 +352,6 @@ public final class Replica {
         service = null;
         if (stopped != null) {
             stopped.stop(failure);
-        }
-    }
-
-    private void storeTrimOffset() {
-        long trimOffset = getState().getTrimOffset();
-        if (trimOffset > storedTrimOffset) {
-            context.metrics()
-                    .count(
-                            ReplicaMetrics.Event.CATCH_UP_COMPACTED_RECORDS,
-                            history.countMissingRecords(storedTrimOffset, trimOffset));
-            storedTrimOffset = trimOffset;
-            store.setTrimOffset(trimOffset);
-        }
-    }
-
-    private final class Owner implements RaftOwner {
-        @Override
-        public boolean isDiskStalled() {
-            return context.admission().isDiskStalled();
-        }
-
-        @Override
-        public void fetchSnapshot(int donorId) {
-            if (receiver == null || receiver.isReplaceableBy(donorId)) {
-                receiver = new SnapshotReceiver(Replica.this, context, store, donorId);
-            }
-        }
-
-        @Override
-        public void readAppliedEntries(long previousIndex, Consumer<List<LogEntry>> callback) {
-            store.readLog(previousIndex, context.tuning().chunkBytes(), entries -> {
-                callback.accept(entries);
-                requestFlush();
-            });
-        }
-
-        @Override
-        public boolean isHistoryComplete() {
-            return Replica.this.isHistoryComplete();
-        }
-
-        @Override
-        public long getElectionDelayMillis() {
-            return context.host().getElectionDelayMillis(shard);
-        }
-
-        @Override
-        public List<Integer> getPlacement() {
-            return context.host().getMetadata().getPlacement(shard);
-        }
-
-        @Override
-        public void onTruncated(long entryCount) {
-            context.metrics().count(ReplicaMetrics.Event.TRUNCATED_ENTRIES, entryCount);
-        }
-
-        @Override
-        public void onRecovered(boolean rejoined) {
-            context.metrics().count(rejoined ? ReplicaMetrics.Event.REJOINS : ReplicaMetrics.Event.PEER_RECOVERIES, 1);
         }
     }
 }

@@ -1,7 +1,9 @@
 package io.fencelog.replica;
 
 import io.fencelog.api.StateMachine;
+import io.fencelog.api.internal.MachineFailures;
 import io.fencelog.raft.RaftLog;
+import io.fencelog.replica.state.ShardState;
 import io.fencelog.storage.ShardStore;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -21,6 +23,12 @@ public final class SnapshotSaver {
     /** A failing shard has the longest log, so without this delay it would take every turn of the node's scheduler. */
     private static final long RETRY_MILLIS = 5000;
 
+    /** Hash maps of boxed values take about five times their serialized size, and primitive tables twice. */
+    private static final int HEAP_BYTES_PER_SNAPSHOT_BYTE = 4;
+
+    /** The least growth of the log between two snapshots that only measure the state. */
+    private static final int MIN_MEASUREMENT_INTERVAL_BYTES = 256 << 10;
+
     private final int shard;
     private final ReplicaContext context;
     private final ShardStore store;
@@ -29,6 +37,9 @@ public final class SnapshotSaver {
     private long savingIndex = NOT_SAVING;
     /** The part of {@link Applier#getAppliedBytes} that the latest snapshot covers. */
     private long coveredBytes;
+
+    /** The end offset at the latest attempt. */
+    private long attemptEndOffset;
 
     private boolean stored;
     private long retryMillis = Long.MIN_VALUE;
@@ -51,6 +62,7 @@ public final class SnapshotSaver {
         // Waiting for as many log bytes as the last snapshot had keeps snapshots below half of the bytes written.
         return context.getNowMillis() >= retryMillis
                 && ((stored && store.getSnapshot() == null)
+                        || isMeasurementDue()
                         || getBytesSinceSnapshot()
                                 >= Math.max(intervalBytes, getLatest().fileBytes()));
     }
@@ -58,6 +70,14 @@ public final class SnapshotSaver {
     /** Returns the latest snapshot, or one of index and size 0. */
     public ShardStore.SnapshotInfo getLatest() {
         return Objects.requireNonNullElseGet(store.getSnapshot(), () -> new ShardStore.SnapshotInfo(0, 0));
+    }
+
+    /** Returns the heap size that the state machine reports or, if it reports none, an estimate from its snapshot. */
+    public long estimateMachineBytes() {
+        ShardState state = applier.getApplied().state;
+        return state.getMachineBytes() >= 0
+                ? state.getMachineBytes()
+                : HEAP_BYTES_PER_SNAPSHOT_BYTE * Math.max(0, getLatest().fileBytes() - state.getSessionBytes());
     }
 
     public long getBytesSinceSnapshot() {
@@ -73,11 +93,13 @@ public final class SnapshotSaver {
         Attempt attempt;
         try {
             attempt = new Attempt(applied.state.snapshot(), applier.getAppliedBytes());
-        } catch (RuntimeException | AssertionError | LinkageError | StackOverflowError exception) {
+        } catch (Throwable exception) {
+            MachineFailures.rethrowIfFatal(exception);
             recordFailure(applied.getIndex(), exception);
             return;
         }
         savingIndex = applied.getIndex();
+        attemptEndOffset = applied.state.getEndOffset();
         store.saveSnapshot(log.getBaseAt(savingIndex), applied.state.getEndOffset(), attempt, () -> finish(attempt));
     }
 
@@ -98,6 +120,14 @@ public final class SnapshotSaver {
     @Nullable
     String getFailure() {
         return failure;
+    }
+
+    /** Renews the estimate of {@link #estimateMachineBytes} whenever the shard has a quarter more records. */
+    private boolean isMeasurementDue() {
+        ShardState state = applier.getApplied().state;
+        return state.getMachineBytes() < 0
+                && getBytesSinceSnapshot() >= MIN_MEASUREMENT_INTERVAL_BYTES
+                && state.getEndOffset() > attemptEndOffset + attemptEndOffset / 4;
     }
 
     private void finish(Attempt attempt) {
@@ -136,7 +166,8 @@ public final class SnapshotSaver {
         public void writeTo(OutputStream output) throws IOException {
             try {
                 frozenState.writeTo(output);
-            } catch (IOException | RuntimeException | AssertionError | LinkageError | StackOverflowError exception) {
+            } catch (Throwable exception) {
+                MachineFailures.rethrowIfFatal(exception);
                 writeFailure = exception;
                 throw new IOException(exception);
             }

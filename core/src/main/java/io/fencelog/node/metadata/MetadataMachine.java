@@ -61,6 +61,11 @@ public final class MetadataMachine implements StateMachine {
     }
 
     @Override
+    public long getHeapBytes() {
+        return encodedMetadata.length;
+    }
+
+    @Override
     public Snapshot snapshot() {
         byte[] frozenMetadata = encodedMetadata;
         List<byte[]> frozenChanges = List.copyOf(appliedChanges.values());

@@ -24,6 +24,11 @@ public final class LogStateMachine implements StateMachine {
     }
 
     @Override
+    public long getHeapBytes() {
+        return 0;
+    }
+
+    @Override
     public Snapshot snapshot() {
         return output -> {};
     }

@@ -2,6 +2,7 @@ package io.fencelog.replica.state;
 
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.StateMachine;
+import io.fencelog.api.internal.MachineFailures;
 import io.fencelog.api.table.Hashing;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.Command;
@@ -145,7 +146,8 @@ public final class ShardState {
         for (int index = 0; batch.next(); index++) {
             try {
                 growing.set(index, machine.growsState(view.setRecord(-1, batch)));
-            } catch (RuntimeException | AssertionError | LinkageError | StackOverflowError exception) {
+            } catch (Throwable exception) {
+                MachineFailures.rethrowIfFatal(exception);
                 growing.set(index);
             }
         }

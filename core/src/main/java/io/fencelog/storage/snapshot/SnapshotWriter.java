@@ -1,6 +1,7 @@
 package io.fencelog.storage.snapshot;
 
 import io.fencelog.api.StateMachine;
+import io.fencelog.api.internal.MachineFailures;
 import io.fencelog.raft.InvariantViolationError;
 import io.fencelog.raft.LogBase;
 import io.fencelog.storage.ShardStore;
@@ -118,7 +119,8 @@ public final class SnapshotWriter {
         context.disk.syncDirectory();
         try {
             return Optional.of(SnapshotFile.load(context.disk, context.header, name, loader));
-        } catch (IOException | RuntimeException | AssertionError | LinkageError | StackOverflowError e) {
+        } catch (Throwable e) {
+            MachineFailures.rethrowIfFatal(e);
             // No write is at stake, so a state machine that cannot load the file must not halt the other shards.
             LOGGER.warn("shard={} rejects a snapshot from a peer: {}", replica.shard(), e.toString());
             return Optional.empty();

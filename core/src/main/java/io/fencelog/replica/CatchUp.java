@@ -1,0 +1,83 @@
+package io.fencelog.replica;
+
+import io.fencelog.protocol.CatchUpMessage;
+import io.fencelog.storage.ShardStore;
+import org.jspecify.annotations.Nullable;
+
+/** The snapshot and history transfers of one replica, in both directions. */
+final class CatchUp {
+    private final Replica replica;
+    private final ReplicaContext context;
+    private final ShardStore store;
+    private final SnapshotDonor donor;
+    private final HistoryTransfer history;
+
+    private @Nullable SnapshotReceiver receiver;
+    private long storedTrimOffset;
+
+    CatchUp(Replica replica, ReplicaContext context, ShardStore store) {
+        this.replica = replica;
+        this.context = context;
+        this.store = store;
+        donor = new SnapshotDonor(replica, context, store);
+        history = new HistoryTransfer(replica, context, store);
+    }
+
+    void onMessage(int senderId, CatchUpMessage message) {
+        if (message instanceof CatchUpMessage.HistoryFetch fetch) {
+            history.onFetch(senderId, fetch);
+        } else if (message instanceof CatchUpMessage.HistoryChunk chunk) {
+            history.onChunk(chunk);
+        } else if (message instanceof CatchUpMessage.SnapshotFetch fetch && replica.getHaltReason() == null) {
+            donor.onFetch(senderId, fetch);
+        } else if (message instanceof CatchUpMessage.SnapshotChunk chunk && receiver != null) {
+            receiver.onChunk(chunk);
+        }
+    }
+
+    void fetchSnapshot(int donorId) {
+        if (receiver == null || receiver.isReplaceableBy(donorId)) {
+            receiver = new SnapshotReceiver(replica, context, store, donorId);
+        }
+    }
+
+    void onSnapshotInstalled() {
+        storeTrimOffset();
+    }
+
+    void tick() {
+        if (receiver != null) {
+            receiver.tick();
+            receiver = receiver.isFinished() ? null : receiver;
+        }
+        long trimOffset = replica.getState().getTrimOffset();
+        if (trimOffset > storedTrimOffset) {
+            context.metrics()
+                    .count(
+                            ReplicaMetrics.Event.CATCH_UP_COMPACTED_RECORDS,
+                            history.countMissingRecords(storedTrimOffset, trimOffset));
+            storeTrimOffset();
+        }
+        donor.tick();
+        history.tick();
+    }
+
+    void stopSnapshotTransfers() {
+        receiver = null;
+        donor.release();
+    }
+
+    /** Returns the index after which the log should stay in memory. */
+    long getPinnedIndex() {
+        return donor.getPinnedIndex();
+    }
+
+    long countMissingRecords() {
+        return history.countMissingRecords(replica.getState().getTrimOffset(), Long.MAX_VALUE);
+    }
+
+    private void storeTrimOffset() {
+        storedTrimOffset = replica.getState().getTrimOffset();
+        store.setTrimOffset(storedTrimOffset);
+    }
+}

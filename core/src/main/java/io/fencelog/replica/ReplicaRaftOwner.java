@@ -1,0 +1,53 @@
+package io.fencelog.replica;
+
+import io.fencelog.protocol.LogEntry;
+import io.fencelog.raft.RaftOwner;
+import io.fencelog.storage.ShardStore;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Connects the consensus of one replica to its storage, its catch-up and its node. */
+record ReplicaRaftOwner(Replica replica, ReplicaContext context, ShardStore store) implements RaftOwner {
+    @Override
+    public boolean isDiskStalled() {
+        return context.admission().isDiskStalled();
+    }
+
+    @Override
+    public void fetchSnapshot(int donorId) {
+        replica.getCatchUp().fetchSnapshot(donorId);
+    }
+
+    @Override
+    public void readAppliedEntries(long previousIndex, Consumer<List<LogEntry>> callback) {
+        store.readLog(previousIndex, context.tuning().chunkBytes(), entries -> {
+            callback.accept(entries);
+            replica.requestFlush();
+        });
+    }
+
+    @Override
+    public boolean isHistoryComplete() {
+        return replica.isHistoryComplete();
+    }
+
+    @Override
+    public long getElectionDelayMillis() {
+        return context.host().getElectionDelayMillis(replica.getShard());
+    }
+
+    @Override
+    public List<Integer> getPlacement() {
+        return context.host().getMetadata().getPlacement(replica.getShard());
+    }
+
+    @Override
+    public void onTruncated(long entryCount) {
+        context.metrics().count(ReplicaMetrics.Event.TRUNCATED_ENTRIES, entryCount);
+    }
+
+    @Override
+    public void onRecovered(boolean rejoined) {
+        context.metrics().count(rejoined ? ReplicaMetrics.Event.REJOINS : ReplicaMetrics.Event.PEER_RECOVERIES, 1);
+    }
+}
