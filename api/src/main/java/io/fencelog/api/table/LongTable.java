@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +25,6 @@ public final class LongTable {
 
     /** Most probes end within this many slots, which span at most two cache lines. */
     private static final int PREFETCHED_SLOTS = 4;
-
-    private static final int RESTORE_PREFETCH_COUNT = 64;
 
     // A page is a header, then slots of two elements: the key's complement, which is 0 only if empty, and the value.
     private static final int GENERATION = 0;
@@ -75,15 +74,28 @@ public final class LongTable {
         Arrays.setAll(directory, index -> createPage(depth));
     }
 
-    /** Reads exactly the bytes that a {@link #snapshot} wrote. */
+    /**
+     * Reads exactly the bytes that a {@link #snapshot} wrote. It groups the entries by page and then hashes one page at
+     * a time, so that no probe misses the processor's cache.
+     */
     public static LongTable restore(DataInput input) throws IOException {
         long size = input.readLong();
         LongTable table = new LongTable(size);
         byte[] bytes = new byte[SLOT_COUNT * ENTRY_BYTES];
+        long[] words = new long[2 * SLOT_COUNT];
+        LongStream.Builder overflow = LongStream.builder();
         for (long remaining = size; remaining > 0; remaining -= SLOT_COUNT) {
-            int length = (int) Math.min(remaining, SLOT_COUNT) * ENTRY_BYTES;
-            input.readFully(bytes, 0, length);
-            table.putEntries(ByteBuffer.wrap(bytes, 0, length));
+            int entryCount = (int) Math.min(remaining, SLOT_COUNT);
+            input.readFully(bytes, 0, entryCount * ENTRY_BYTES);
+            ByteBuffer.wrap(bytes).asLongBuffer().get(words);
+            table.appendEntries(words, entryCount, overflow);
+        }
+        for (long[] page : table.directory) {
+            table.rehashPage(page, words);
+        }
+        long[] overflowWords = overflow.build().toArray();
+        for (int index = 0; index < overflowWords.length; index += 2) {
+            table.put(overflowWords[index], overflowWords[index + 1]);
         }
         return table;
     }
@@ -183,18 +195,35 @@ public final class LongTable {
         return entries.position();
     }
 
-    private void putEntries(ByteBuffer entries) {
-        long[] keys = new long[RESTORE_PREFETCH_COUNT];
-        while (entries.hasRemaining()) {
-            int count = Math.min(keys.length, entries.remaining() / ENTRY_BYTES);
-            for (int index = 0; index < count; index++) {
-                keys[index] = entries.getLong(entries.position() + index * ENTRY_BYTES);
-            }
-            prefetch(keys, count);
-            for (int index = 0; index < count; index++) {
-                put(entries.getLong(), entries.getLong());
+    /** Appends each key and value in {@code words} to its page, or to {@code overflow} if that page is full. */
+    private void appendEntries(long[] words, int entryCount, LongStream.Builder overflow) {
+        for (int index = 0; index < 2 * entryCount; index += 2) {
+            long key = words[index];
+            Limits.checkRange("key", key, 0, Long.MAX_VALUE);
+            long[] page = directory[getDirectoryIndex(hashKey(key))];
+            if (page[ENTRY_COUNT] == MAX_PAGE_ENTRIES) {
+                overflow.add(key).add(words[index + 1]);
+            } else {
+                int slot = FIRST_SLOT + 2 * (int) page[ENTRY_COUNT]++;
+                page[slot] = key;
+                page[slot + 1] = words[index + 1];
             }
         }
+    }
+
+    /** Moves the appended entries of {@code page} to the slots where a lookup finds them. */
+    private void rehashPage(long[] page, long[] scratch) {
+        int length = 2 * (int) page[ENTRY_COUNT];
+        System.arraycopy(page, FIRST_SLOT, scratch, 0, length);
+        Arrays.fill(page, FIRST_SLOT, FIRST_SLOT + length, 0);
+        for (int index = 0; index < length; index += 2) {
+            long key = scratch[index];
+            int slot = findSlot(page, key, hashKey(key));
+            page[slot] = ~key;
+            page[slot + 1] = scratch[index + 1];
+            contentHash += Hashing.hashChange(key, 0, scratch[index + 1]);
+        }
+        size += page[ENTRY_COUNT];
     }
 
     private static long hashKey(long key) {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.FutureTask;
+import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -76,6 +77,20 @@ class LongTableTest {
             assertThat(restored.get().getContentHash()).isEqualTo(expectedHash);
             assertThat(table.getContentHash()).isEqualTo(neverFrozen.getContentHash());
         }
+    }
+
+    @Test
+    void restoresEntriesBeyondTheCapacityOfTheirPage() throws IOException {
+        // The capacity of 32 pages, so about half of them overflow.
+        int keyCount = 32 * 896;
+        LongTable table = new LongTable();
+        LongStream.range(0, keyCount).forEach(key -> table.put(key, ~key));
+
+        LongTable restored = LongTable.restore(openSnapshot(table.snapshot()));
+
+        assertThat(restored.size()).isEqualTo(keyCount);
+        assertThat(restored.getContentHash()).isEqualTo(table.getContentHash());
+        assertThat(LongStream.range(0, keyCount)).allMatch(key -> restored.get(key) == ~key);
     }
 
     @Test
