@@ -107,7 +107,7 @@ record HistoryView(
             for (int block = findBlock(table, fromIndex, 0);
                     block < table.getBlockCount() && verifiedBytes < maxBytes;
                     block++) {
-                verifiedBytes += reader.readBlock(table, block).limit();
+                verifiedBytes += reader.verifyBlock(table, block);
                 nextIndex = table.getExtent(block).lastIndex() + 1;
             }
             return nextIndex;

@@ -64,6 +64,15 @@ final class SegmentReader implements Closeable {
                 : EntryBlocks.encode(shard, readEntries(table, block));
     }
 
+    /** Verifies an entry block and the data to which it refers, and returns their size. */
+    long verifyBlock(BlockTable table, int block) throws IOException {
+        return segment.archiveUsage().isEmpty()
+                ? readStoredBlock(table, block).limit()
+                : readEntries(table, block).stream()
+                        .mapToLong(EntryBlocks::getEncodedBytes)
+                        .sum();
+    }
+
     private ByteBuffer readStoredBlock(BlockTable table, int block) throws IOException {
         ByteBuffer bytes = FileBytes.readExactly(file, table.getPosition(block), table.getLength(block));
         long firstIndex = EntryBlocks.getFirstIndex(shard, Blocks.decodeBody(bytes));
