@@ -169,6 +169,8 @@
         <configuration>
           <compilerArgs>
             <arg>-Werror</arg>
+            <!-- Otherwise each concatenation generates classes on its first use: during start-up, or on the event loop. -->
+            <arg>-XDstringConcat=inline</arg>
             <arg>-XDcompilePolicy=simple</arg>
             <arg>--should-stop=ifError=FLOW</arg>
           </compilerArgs>
@@ -253,6 +255,7 @@
                 <configuration>
                   <compilerArgs combine.self="override">
                     <arg>-proc:none</arg>
+                    <arg>-XDstringConcat=inline</arg>
                   </compilerArgs>
                   <annotationProcessorPaths combine.self="override"/>
                 </configuration>

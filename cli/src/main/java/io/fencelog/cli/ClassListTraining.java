@@ -13,7 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Runs a node and the common commands in one JVM, so that {@code bin/share-classes} can list the classes they load. */
+/** Runs the common commands and restarts nodes in one JVM, so that {@code bin/share-classes} can list the classes they load. */
 public final class ClassListTraining {
     private static final List<String> COMMANDS = List.of(
             "ledger deposit 1 100",
@@ -43,6 +43,11 @@ public final class ClassListTraining {
                 Main.execute(Stream.concat(Stream.of(command.split(" ", -1)), Stream.of("--dir=" + directory))
                         .toArray(String[]::new));
             }
+            cluster.crashNode(1);
+            cluster.crashNode(2);
+            cluster.startNode(1);
+            cluster.startNode(2);
+            cluster.awaitReady();
         } finally {
             System.setErr(errorOutput);
             Files.deleteIfExists(configFile);

@@ -2,7 +2,6 @@ package io.fencelog.cli;
 
 import io.fencelog.server.ServerProcess;
 import io.fencelog.server.config.ClusterConfig;
-import io.fencelog.server.config.ConfigFile;
 import io.fencelog.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -25,9 +24,12 @@ final class ServerCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        ClusterConfig config = ConfigFile.load(configFile);
-        NodeConfig node = config.getNode(nodeId);
-        ServerProcess.run(config, dataDirectory == null ? node : node.withDataDirectory(dataDirectory));
+        ServerProcess.run(configFile, this::selectNode);
         return ExitCodes.SUCCESS;
+    }
+
+    private NodeConfig selectNode(ClusterConfig config) {
+        NodeConfig node = config.getNode(nodeId);
+        return dataDirectory == null ? node : node.withDataDirectory(dataDirectory);
     }
 }

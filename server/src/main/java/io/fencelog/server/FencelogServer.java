@@ -132,7 +132,12 @@ public final class FencelogServer implements AutoCloseable {
         ExecutorService recoveryExecutor =
                 Executors.newFixedThreadPool(threadCount, threads.createThreadFactory("recovery"));
         try {
-            runtime.startNode(BackgroundThreads.awaitResult(storage), stateMachines, metrics, recoveryExecutor);
+            DiskStorage openedStorage = BackgroundThreads.awaitResult(storage);
+            LOG.info(
+                    "node {} has read its write-ahead log, and is loading replicaCount={}",
+                    node.id(),
+                    openedStorage.getShards().size());
+            runtime.startNode(openedStorage, stateMachines, metrics, recoveryExecutor);
         } finally {
             recoveryExecutor.shutdown();
         }

@@ -3,11 +3,15 @@ package io.fencelog.server;
 import io.fencelog.server.affinity.ProcessorSet;
 import io.fencelog.server.affinity.ThreadAffinity;
 import io.fencelog.server.config.ClusterConfig;
+import io.fencelog.server.config.ConfigFile;
 import io.fencelog.server.config.NodeConfig;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.slf4j.LoggerFactory;
 
 /** Runs one node as the owner of this process. */
 public final class ServerProcess {
@@ -17,7 +21,14 @@ public final class ServerProcess {
     private ServerProcess() {}
 
     /** Starts the node and blocks. SIGTERM and SIGINT stop it gracefully; a fatal error halts the JVM with status 1. */
-    public static void run(ClusterConfig config, NodeConfig node) throws IOException {
+    public static void run(Path configFile, Function<ClusterConfig, NodeConfig> nodeSelector) throws IOException {
+        // Loading the classes of the logging backend takes as long as parsing the configuration.
+        CompletableFuture<Void> logging = CompletableFuture.runAsync(
+                LoggerFactory::getILoggerFactory, task -> new Thread(task, "start-logging").start());
+        ClusterConfig config = ConfigFile.load(configFile);
+        NodeConfig node = nodeSelector.apply(config);
+        logging.join();
+
         Thread.setDefaultUncaughtExceptionHandler((thread, cause) -> haltProcess(cause));
         ServerOptions options =
                 new ServerOptions(Runtime.getRuntime().maxMemory(), ServerProcess::haltProcess, reply -> true);
