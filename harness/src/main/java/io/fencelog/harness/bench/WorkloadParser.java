@@ -76,7 +76,9 @@ final class WorkloadParser {
         } catch (JacksonException e) {
             String position =
                     e.getLocation() == null ? "" : " at line " + e.getLocation().getLineNr();
-            throw new IllegalArgumentException("invalid JSON" + position + ": " + e.getOriginalMessage(), e);
+            // Jackson advises enabling parser features, which the author of a workload file cannot do.
+            String cause = e.getOriginalMessage().replaceFirst("(: enable `| \\(not recognized as one).*", "");
+            throw new IllegalArgumentException("invalid JSON" + position + ": " + cause, e);
         }
     }
 

@@ -93,6 +93,12 @@ class WorkloadTest {
         }
     }
 
+    @Test
+    void syntaxErrorsNameNoParserFeature() {
+        assertThatThrownBy(() -> Workload.parse("{\"seed\": NaN}")).hasMessageEndingWith("'NaN'");
+        assertThatThrownBy(() -> Workload.parse("// peak")).hasMessageEndingWith("comment?");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             "client": 4                                | unknown key "client"
