@@ -50,6 +50,7 @@ public final class Node {
     private final MembershipReconciler reconciler;
     private final HeartbeatSender heartbeats;
     private final MetadataSync metadataSync;
+    private final ConsensusIntake consensus;
     private final ShardMaintenance maintenance;
     private final SnapshotScheduler snapshots;
     private final Set<ClientConnection> clients = new LinkedHashSet<>();
@@ -81,6 +82,7 @@ public final class Node {
         int machineVersion = environment.stateMachines().get().getSupportedVersion();
         heartbeats = new HeartbeatSender(state, machineVersion);
         metadataSync = new MetadataSync(state, seedMetadata.nodes());
+        consensus = new ConsensusIntake(state, directory, forwarder, reconciler, metadataSync);
         maintenance = new ShardMaintenance(state, machineVersion);
         snapshots = new SnapshotScheduler(state);
         RaftContext raftContext = new RaftContext(
@@ -129,13 +131,13 @@ public final class Node {
             state.peers.onMessage(senderId);
         }
         if (message instanceof RaftMessage raftMessage) {
-            onRaftMessage(senderId, raftMessage);
+            consensus.onRaftMessage(senderId, raftMessage);
         } else if (message instanceof Message.Call call) {
             intake.onPeerCall(senderId, call);
         } else if (message instanceof Message.CallReply reply) {
             forwarder.onReply(reply);
         } else if (message instanceof PeerMessage.Heartbeat heartbeat) {
-            onHeartbeat(senderId, heartbeat);
+            consensus.onHeartbeat(senderId, heartbeat);
         } else if (message instanceof CatchUpMessage catchUp) {
             Replica replica = replicas.find(catchUp.shard());
             if (replica != null) {
@@ -252,55 +254,6 @@ public final class Node {
 
     public NodeStatus getStatus() {
         return StatusCollector.collect(state, heartbeats.getPeerIds());
-    }
-
-    private void onRaftMessage(int senderId, RaftMessage message) {
-        if (message instanceof RaftMessage.ProbeReply) {
-            forwarder.recordRoundTrip(senderId);
-        }
-        Replica replica = replicas.find(message.shard());
-        if (replica == null) {
-            // A removed replica stays silent, so that it cannot complete a former majority.
-            return;
-        }
-        if (message instanceof RaftMessage.ProbeReply answer) {
-            checkDiskPosition(answer.observedDiskPosition());
-            reconciler.deleteIfRemoved(replica, answer);
-        }
-        replica.onMessage(senderId, message);
-    }
-
-    private void onHeartbeat(int senderId, PeerMessage.Heartbeat heartbeat) {
-        List<ShardLeader> formerLeaders = state.peers.getAnnouncedLeaders(senderId);
-        state.peers.onHeartbeat(senderId, heartbeat);
-        checkDiskPosition(heartbeat.observedDiskPosition());
-        metadataSync.onPeerVersion(senderId, heartbeat.metadataVersion());
-        for (ShardLeader leader : heartbeat.leaders()) {
-            directory.update(leader);
-            Replica replica = replicas.find(leader.shard());
-            if (replica != null) {
-                replica.onLeaderHeartbeat(senderId, leader.term());
-            }
-        }
-        if (!formerLeaders.equals(heartbeat.leaders())) {
-            withdrawLeaders(formerLeaders, Set.copyOf(heartbeat.leaders()));
-        }
-    }
-
-    private void withdrawLeaders(List<ShardLeader> formerLeaders, Set<ShardLeader> currentLeaders) {
-        for (ShardLeader leader : formerLeaders) {
-            Replica replica = replicas.find(leader.shard());
-            if (replica != null && !currentLeaders.contains(leader)) {
-                replica.onLeaderWithdrawn(leader.term());
-            }
-        }
-    }
-
-    private void checkDiskPosition(long observedPosition) {
-        if (state.positions.detectLoss(observedPosition)) {
-            replicas.getAll().forEach(replica -> replica.recordLoss());
-            state.positions.save();
-        }
     }
 
     private boolean isDiskVerified() {

@@ -1,5 +1,6 @@
 package io.fencelog.replica;
 
+import io.fencelog.api.internal.MachineFailures;
 import io.fencelog.protocol.CommandCursor;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.NodeInfo;
@@ -41,7 +42,8 @@ final class ReplicaStatusCollector {
     private static long getStateHash(Replica replica) {
         try {
             return replica.getState().getStateHash();
-        } catch (RuntimeException | AssertionError | LinkageError | StackOverflowError exception) {
+        } catch (Throwable exception) {
+            MachineFailures.rethrowIfFatal(exception);
             return 0;
         }
     }

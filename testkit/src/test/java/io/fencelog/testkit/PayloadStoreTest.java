@@ -120,8 +120,7 @@ class PayloadStoreTest {
     }
 
     private static void restartNode(EmbeddedCluster cluster) throws IOException {
-        cluster.crashNode(1);
-        cluster.startNode(1);
+        cluster.restartNode(1);
         cluster.awaitLeader(1);
     }
 

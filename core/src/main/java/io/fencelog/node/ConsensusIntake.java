@@ -1,0 +1,81 @@
+package io.fencelog.node;
+
+import io.fencelog.protocol.PeerMessage;
+import io.fencelog.protocol.RaftMessage;
+import io.fencelog.protocol.ShardLeader;
+import io.fencelog.replica.Replica;
+import java.util.List;
+import java.util.Set;
+
+/** Passes peers' Raft messages and heartbeats to the replicas, after checking them for evidence of a disk rollback. */
+final class ConsensusIntake {
+    private final NodeState node;
+    private final ReplicaSet replicas;
+    private final LeaderDirectory directory;
+    private final Forwarder forwarder;
+    private final MembershipReconciler reconciler;
+    private final MetadataSync metadataSync;
+
+    ConsensusIntake(
+            NodeState node,
+            LeaderDirectory directory,
+            Forwarder forwarder,
+            MembershipReconciler reconciler,
+            MetadataSync metadataSync) {
+        this.node = node;
+        this.directory = directory;
+        this.forwarder = forwarder;
+        this.reconciler = reconciler;
+        this.metadataSync = metadataSync;
+        replicas = node.replicas;
+    }
+
+    void onRaftMessage(int senderId, RaftMessage message) {
+        if (message instanceof RaftMessage.ProbeReply) {
+            forwarder.recordRoundTrip(senderId);
+        }
+        Replica replica = replicas.find(message.shard());
+        if (replica == null) {
+            // A removed replica stays silent, so that it cannot complete a former majority.
+            return;
+        }
+        if (message instanceof RaftMessage.ProbeReply answer) {
+            checkDiskPosition(answer.observedDiskPosition());
+            reconciler.deleteIfRemoved(replica, answer);
+        }
+        replica.onMessage(senderId, message);
+    }
+
+    void onHeartbeat(int senderId, PeerMessage.Heartbeat heartbeat) {
+        List<ShardLeader> formerLeaders = node.peers.getAnnouncedLeaders(senderId);
+        node.peers.onHeartbeat(senderId, heartbeat);
+        checkDiskPosition(heartbeat.observedDiskPosition());
+        metadataSync.onPeerVersion(senderId, heartbeat.metadataVersion());
+        for (ShardLeader leader : heartbeat.leaders()) {
+            directory.update(leader);
+            Replica replica = replicas.find(leader.shard());
+            if (replica != null) {
+                replica.onLeaderHeartbeat(senderId, leader.term());
+            }
+        }
+        if (!formerLeaders.equals(heartbeat.leaders())) {
+            withdrawLeaders(formerLeaders, Set.copyOf(heartbeat.leaders()));
+        }
+    }
+
+    private void withdrawLeaders(List<ShardLeader> formerLeaders, Set<ShardLeader> currentLeaders) {
+        for (ShardLeader leader : formerLeaders) {
+            Replica replica = replicas.find(leader.shard());
+            if (replica != null && !currentLeaders.contains(leader)) {
+                replica.onLeaderWithdrawn(leader.term());
+            }
+        }
+    }
+
+    private void checkDiskPosition(long observedPosition) {
+        if (node.positions.detectLoss(observedPosition)) {
+            replicas.getAll().forEach(replica -> replica.recordLoss());
+            node.positions.save();
+        }
+    }
+}
