@@ -43,6 +43,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     /** Once set, further requests are ignored, and the connection closes after its last response. */
     private boolean closing;
 
+    /** Reading continues after a request with {@code Connection: close}, so that {@link Gateway} sees its caller leave. */
+    private boolean readingEnded;
+
     /** The position of one request in the order of responses. */
     private static final class Slot {
         final int requestBytes;
@@ -85,6 +88,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     @Override
     protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
         if (closing) {
+            endReading(context);
             return;
         }
         CompletableFuture<Response> response;
@@ -115,8 +119,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
             closing = true;
             slots.addLast(new Slot(0, HttpVersion.HTTP_1_1));
             completeSlot(context, slots.getLast(), refusal.toResponse());
-            updateAutoRead(context);
         }
+        endReading(context);
     }
 
     @Override
@@ -125,6 +129,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
             context.close();
         } else if (event instanceof ChannelInputShutdownEvent) {
             closing = true;
+            endReading(context);
             writeCompletedResponses(context);
         }
     }
@@ -185,11 +190,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         context.flush();
     }
 
+    private void endReading(ChannelHandlerContext context) {
+        readingEnded = true;
+        updateAutoRead(context);
+    }
+
     /** Stops reading only while a response is outstanding, because writing that response is what resumes it. */
     private void updateAutoRead(ChannelHandlerContext context) {
         boolean full = slots.size() >= MAX_PIPELINED_REQUESTS
                 || !context.channel().isWritable()
                 || (!slots.isEmpty() && budget.isConnectionLimitExceeded());
-        context.channel().config().setAutoRead(!closing && !full);
+        context.channel().config().setAutoRead(!readingEnded && !full);
     }
 }

@@ -47,13 +47,14 @@ class HttpConnectionTest {
         }
     }
 
-    @Test
-    void refusesADeletionWhoseCallerHasClosedTheConnection() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"Connection: keep-alive", "Connection: close"})
+    void refusesADeletionWhoseCallerHasClosedTheConnection(String header) throws Exception {
         try (StubNodeService node = new StubNodeService(Map.of());
                 RawHttpConnection connection = node.openConnection()) {
             sendAppend(connection, 1, "");
             sendAppend(connection, 2, "");
-            connection.sendRequest("DELETE /v1/shards/0/consumers/audit", "");
+            connection.sendRequest("DELETE /v1/shards/0/consumers/audit", "", header);
             connection.socket.shutdownOutput();
             List<Call> appends = List.of(node.takeCall(), node.takeCall());
             Call read = node.takeCall();
