@@ -38,6 +38,7 @@ public final class Replica {
     private final ReplicaContext context;
     private final ShardStore store;
     private final RaftLog log;
+    private final UncommittedRecordCounter uncommitted;
     private final Raft raft;
     private final Applier applier;
     private final SnapshotSaver snapshots;
@@ -60,6 +61,7 @@ public final class Replica {
         this.context = context;
         this.store = store;
         log = new RaftLog(store);
+        uncommitted = new UncommittedRecordCounter(log);
         applier = new Applier(shard, context, store, log);
         HardState hardState = stored ? applier.recover() : HardState.EMPTY;
         raft = new Raft(
@@ -254,7 +256,7 @@ public final class Replica {
     }
 
     public ReplicaStatus getStatus() {
-        return ReplicaStatusCollector.collectStatus(context.raft().nodeId(), this);
+        return ReplicaStatusCollector.collectStatus(context.raft().nodeId(), this, uncommitted.countRecords());
     }
 
     /** Returns the heap size of the applied entries in memory. */

@@ -1,10 +1,7 @@
 package io.fencelog.replica;
 
 import io.fencelog.api.internal.MachineFailures;
-import io.fencelog.protocol.CommandCursor;
-import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.NodeInfo;
-import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Reply;
 import io.fencelog.raft.Raft;
 import io.fencelog.raft.RaftLog;
@@ -14,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaStatusCollector {
     private ReplicaStatusCollector() {}
 
-    static ReplicaStatus collectStatus(int nodeId, Replica replica) {
+    static ReplicaStatus collectStatus(int nodeId, Replica replica, long uncommittedRecordCount) {
         Raft raft = replica.getRaft();
         RaftLog log = raft.getLog();
         Reply.ShardInfo info = replica.getState().describe();
@@ -25,7 +22,7 @@ final class ReplicaStatusCollector {
                 replica.getHaltReason() == null ? raft.getLeaderId() : NodeInfo.NO_NODE,
                 log.getCommitIndex(),
                 replica.getAppliedIndex(),
-                countUncommittedRecords(log),
+                uncommittedRecordCount,
                 replica.countWaitingRequests(),
                 info.trimOffset(),
                 info.endOffset(),
@@ -78,20 +75,5 @@ final class ReplicaStatusCollector {
             case LOST ->
                 "the replica is new or has lost data, and waits for a leader; if a majority has lost data, see `fencelog unsafe-recover`";
         };
-    }
-
-    private static long countUncommittedRecords(RaftLog log) {
-        long recordCount = 0;
-        RecordBatch batch = new RecordBatch();
-        for (long index = log.getCommitIndex() + 1; index <= log.getLastIndex(); index++) {
-            LogEntry entry = log.getEntry(index);
-            for (CommandCursor commands = new CommandCursor(entry); commands.next(); ) {
-                if (commands.getType() == CommandCursor.BATCH_TYPE) {
-                    recordCount +=
-                            batch.wrap(entry.data(), commands.getBodyIndex()).getRecordCount();
-                }
-            }
-        }
-        return recordCount;
     }
 }
