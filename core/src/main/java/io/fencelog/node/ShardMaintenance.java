@@ -7,13 +7,20 @@ import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.Setting;
 import io.fencelog.replica.Replica;
 import io.fencelog.storage.ShardStore;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 
 /** Proposes the periodic commands of the shards that this node leads: retention, hash checks and version changes. */
 final class ShardMaintenance {
     private static final int RUNS_PER_HASH_CHECK = 10;
 
+    /** An unchanged state is still compared, rarely, because a replica may have restored it differently since. */
+    private static final int RUNS_PER_IDLE_HASH_CHECK = 30 * RUNS_PER_HASH_CHECK;
+
     private final NodeState node;
     private final int machineVersion;
+    private final Map<Integer, Long> proposedHashByShard = new HashMap<>();
     private long runCount;
 
     ShardMaintenance(NodeState node, int machineVersion) {
@@ -28,9 +35,20 @@ final class ShardMaintenance {
                 enforceRetention(replica);
                 raiseVersions(replica);
                 if ((runCount + replica.getShard()) % RUNS_PER_HASH_CHECK == 0) {
-                    replica.propose(replica.getState().createHashCheck());
+                    proposeHashCheck(replica);
                 }
             }
+        }
+    }
+
+    /** Skips most checks of a state that was already compared: they would be the only writes of an idle cluster. */
+    private void proposeHashCheck(Replica replica) {
+        Command.CheckHash check = replica.getState().createHashCheck();
+        Long previousHash = proposedHashByShard.put(replica.getShard(), check.stateHash());
+        boolean compared =
+                check.index() == replica.getAppliedIndex() && Objects.equals(previousHash, check.stateHash());
+        if (!compared || (runCount + replica.getShard()) % RUNS_PER_IDLE_HASH_CHECK == 0) {
+            replica.propose(check);
         }
     }
 
