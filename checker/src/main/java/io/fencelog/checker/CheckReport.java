@@ -13,6 +13,7 @@ import java.util.Map;
  *     was trimmed unobserved, or was applied while balances were being read
  * @param unsettled the writes for which no client received a verdict
  * @param maxStatusMs the longest time for which a running node left status unanswered
+ * @param maxWriteStallMs the longest time for which a shard had a majority and pending writes, but acknowledged none
  */
 public record CheckReport(
         long operations,
@@ -21,6 +22,7 @@ public record CheckReport(
         long uncheckedBalances,
         long unsettled,
         double maxStatusMs,
+        long maxWriteStallMs,
         long violations,
         Map<Promise, Long> violationCounts,
         List<Violation> examples) {
@@ -39,6 +41,7 @@ public record CheckReport(
                 balances,
                 violations,
                 unsettled));
+        text.append(String.format(Locale.ROOT, "%nlongest write stall with a majority: %,d ms", maxWriteStallMs));
         if (uncheckedBalances > 0) {
             text.append(String.format(
                     Locale.ROOT,

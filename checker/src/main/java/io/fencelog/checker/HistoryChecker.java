@@ -31,6 +31,7 @@ public final class HistoryChecker {
     private final AtomicLong balanceCount = new AtomicLong();
     private final AtomicLong checkedBalanceCount = new AtomicLong();
     private final AtomicLong unsettledCount = new AtomicLong();
+    private final AtomicLong maxStallMillis = new AtomicLong();
 
     private HistoryChecker(HistoryFileReader history) {
         this.history = history;
@@ -71,6 +72,7 @@ public final class HistoryChecker {
                 balanceCount.get() - checkedBalanceCount.get(),
                 unsettledCount.get(),
                 maxStatusMicros / 1e3,
+                maxStallMillis.get(),
                 counts.values().stream().mapToLong(Long::longValue).sum(),
                 counts,
                 violations.getExamples());
@@ -101,7 +103,7 @@ public final class HistoryChecker {
         operationCount.addAndGet(history.readEach(shard, Event.NodeRead.class, quorumCheck::checkNodeRead));
         operationCount.addAndGet(reads.size());
         unsettledCount.addAndGet(table.countUnsettled());
-        quorumCheck.checkStalls();
+        maxStallMillis.accumulateAndGet(quorumCheck.checkStalls(), Math::max);
         table.checkLoggedWereSent();
         table.checkTransfersCommitOnce();
 

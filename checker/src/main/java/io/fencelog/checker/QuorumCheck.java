@@ -53,8 +53,9 @@ final class QuorumCheck {
         }
     }
 
-    /** Reports each interval of over 5 s with a majority, pending writes and no commit. Runs after every write is added. */
-    void checkStalls() {
+    /** Reports each interval of over 5 s with a majority, pending writes and no commit, and returns the milliseconds of the longest of any length. Runs after every write is added. */
+    int checkStalls() {
+        int maxDurationMillis = 0;
         BitSet stalledMillis = (BitSet) pendingMillis.clone();
         stalledMillis.andNot(commitMillis);
         stalledMillis.andNot(faults.getPossibleOutage(start.nodeIds()));
@@ -62,6 +63,7 @@ final class QuorumCheck {
         while (fromMillis >= 0) {
             int endMillis = stalledMillis.nextClearBit(fromMillis);
             int durationMillis = endMillis - fromMillis - (pendingMillis.get(endMillis) ? 0 : RESEND_MILLIS);
+            maxDurationMillis = Math.max(maxDurationMillis, durationMillis);
             if (durationMillis > MAX_STALL_MILLIS) {
                 violations.add(
                         Promise.WRITE_AVAILABILITY,
@@ -70,6 +72,7 @@ final class QuorumCheck {
             }
             fromMillis = stalledMillis.nextSetBit(endMillis);
         }
+        return maxDurationMillis;
     }
 
     private void checkMajority(BitSet outage, long invokeMicros, long completeMicros, Event event) {

@@ -70,6 +70,12 @@ class AvailabilityChecksTest {
     }
 
     @Test
+    void measuresAStallWithinTheLimit() throws IOException {
+        history.commitTransfer(createKey("a", 1), 5, SECOND, 4 * SECOND);
+        assertThat(history.checkHistory().maxWriteStallMs()).isEqualTo(3000);
+    }
+
+    @Test
     void reportsStallAcrossNeverVerdicts() throws IOException {
         for (long sequence = 1; sequence <= 3; sequence++) {
             history.addWrite(

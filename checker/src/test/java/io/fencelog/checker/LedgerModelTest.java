@@ -62,7 +62,7 @@ class LedgerModelTest {
                 new Event.FinalBalance(0, PAYER, 95),
                 new Event.InitialBalance(0, 6, 3),
                 new Event.FinalBalance(0, 6, 3));
-        assertThat(history.checkHistory()).isEqualTo(new CheckReport(1, 0, 1, 1, 0, 0, 0, Map.of(), List.of()));
+        assertThat(history.checkHistory()).isEqualTo(new CheckReport(1, 0, 1, 1, 0, 0, 0, 0, Map.of(), List.of()));
     }
 
     @Test
