@@ -53,7 +53,11 @@ public final class StartupMonitor {
     public void tick() {
         clock.advance();
         if (pollInterval.tryRestart(clock.getAsLong())) {
-            messageMillisByPeer.keySet().forEach(peerId -> network.send(peerId, TrafficClass.CONTROL, STARTUP_POLL));
+            for (int peerId : messageMillisByPeer.keySet()) {
+                network.send(peerId, TrafficClass.CONTROL, STARTUP_POLL);
+                // Opens this connection too, so that the copy of a peer's log does not wait for a handshake.
+                network.send(peerId, TrafficClass.REPLICATION, STARTUP_POLL);
+            }
         }
     }
 

@@ -14,8 +14,10 @@ final class Candidate implements Role {
     /** The least wait before a new election once a rival is known. */
     static final long SPLIT_VOTE_MILLIS = 20;
 
-    private static final long PRE_VOTE_EXPIRY_MILLIS = 1000;
-    private static final long MAX_RESEND_MILLIS = 100;
+    static final long PRE_VOTE_EXPIRY_MILLIS = 1000;
+    static final long MAX_RESEND_MILLIS = 100;
+    private static final long MAX_RIVAL_WAIT_MILLIS = 250;
+    private static final long NO_MAJORITY = Long.MAX_VALUE;
 
     private final Raft raft;
     private final boolean preVote;
@@ -27,6 +29,7 @@ final class Candidate implements Role {
     private final List<Integer> missingVoters;
     private long deadlineMillis;
     private long resendMillis;
+    private long majorityMillis = NO_MAJORITY;
 
     Candidate(Raft raft, boolean preVote, boolean transfer) {
         this.raft = raft;
@@ -80,7 +83,9 @@ final class Candidate implements Role {
         if (raft.isAwaitingHardState()) {
             // The requests have not left yet, so a slow disk must not use up the timeout.
             deadlineMillis = Math.max(deadlineMillis, 3 * raft.context.getNowMillis() - 2 * startMillis);
-        } else if (raft.context.getNowMillis() >= deadlineMillis) {
+        } else if (majorityMillis != NO_MAJORITY && isRivalWaitOver()) {
+            raft.startElection(false);
+        } else if (majorityMillis == NO_MAJORITY && raft.context.getNowMillis() >= deadlineMillis) {
             raft.startPreVote(!preVote);
         } else if (raft.context.getNowMillis() >= resendMillis) {
             requestVotes();
@@ -98,10 +103,19 @@ final class Candidate implements Role {
         if (membership.voters().size() - missingVoters.size() < membership.getMajority()) {
             return;
         }
-        if (preVote) {
-            raft.startElection(false);
-        } else {
+        if (!preVote) {
             raft.becomeLeader(transfer);
+            return;
         }
+        majorityMillis = Math.min(majorityMillis, raft.context.getNowMillis());
+        if (isRivalWaitOver()) {
+            raft.startElection(false);
+        }
+    }
+
+    /** Leaves each preferred rival about two round trips, which the duration of this PreVote bounds, to ask for votes. */
+    private boolean isRivalWaitOver() {
+        long waitMillis = Math.min(2 * (majorityMillis - startMillis) + SPLIT_VOTE_MILLIS, MAX_RIVAL_WAIT_MILLIS);
+        return raft.context.getNowMillis() >= majorityMillis + waitMillis * raft.rivals.countPreferred(majorityMillis);
     }
 }

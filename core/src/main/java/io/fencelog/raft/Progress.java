@@ -8,6 +8,10 @@ import org.jspecify.annotations.Nullable;
 /** A leader's replication to one follower: what it has acknowledged, and what to send next. */
 final class Progress {
     private static final long RETRY_MILLIS = 100;
+
+    /** Repairing a lost entry takes two exchanges of empty messages, each of which a lossy link may lose too. */
+    private static final long UNANSWERED_RETRY_MILLIS = 20;
+
     private static final long COMMIT_NOTICE_MILLIS = 20;
     private static final long IDLE_CHECK_MILLIS = 2000;
     /** After this much silence, a new snapshot replaces the backlog of evicted entries. */
@@ -93,9 +97,7 @@ final class Progress {
     /** Schedules an empty message that reveals lost entries or replies, or that carries the commit index. */
     void tick() {
         long nowMillis = raft.context.getNowMillis();
-        boolean idle = isActive() && matchIndex == log.getLastIndex() && confirmedReadRound == sentReadRound;
-        replyRequired |= nowMillis - exchangeMillis
-                >= (idle && awaitingSinceMillis == NOT_AWAITING ? IDLE_CHECK_MILLIS : RETRY_MILLIS);
+        replyRequired |= nowMillis - exchangeMillis >= getCheckIntervalMillis();
         commitNoticeDue = sentCommitIndex < log.getCommitIndex()
                 && nowMillis - sendMillis >= COMMIT_NOTICE_MILLIS
                 && matchIndex == log.getLastIndex();
@@ -104,6 +106,14 @@ final class Progress {
                         || raft.context.peers().getSilenceMillis(nodeId) >= BACKLOG_EXPIRY_MILLIS)) {
             evictedLog = null;
         }
+    }
+
+    private long getCheckIntervalMillis() {
+        if (awaitingSinceMillis != NOT_AWAITING) {
+            return evictedLog == null && raft.context.peers().isAlive(nodeId) ? UNANSWERED_RETRY_MILLIS : RETRY_MILLIS;
+        }
+        boolean idle = isActive() && matchIndex == log.getLastIndex() && confirmedReadRound == sentReadRound;
+        return idle ? IDLE_CHECK_MILLIS : RETRY_MILLIS;
     }
 
     /** Sends up to about {@code budgetBytes} of entries, or an empty message if one is due. */

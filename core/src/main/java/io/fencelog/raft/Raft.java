@@ -22,6 +22,7 @@ public final class Raft {
     final RaftContext context;
     final RaftOwner owner;
     final RaftLog log;
+    final RivalCandidates rivals = new RivalCandidates(this);
     /** Random per instance, not per process: a replica can be deleted and created again without a restart. */
     final long bootId;
 
@@ -38,7 +39,6 @@ public final class Raft {
     private long abstainThroughTerm;
 
     private int failedElectionCount;
-    private final PreVoteReservation reservation = new PreVoteReservation();
 
     /** Until {@code withdrawalEndMillis}, only a heartbeat restores the leader of this term. */
     private long withdrawnTerm;
@@ -130,7 +130,7 @@ public final class Raft {
     public void onLeaderWithdrawn(long term) {
         if (term == getTerm() && role instanceof Follower follower && follower.getLeaderId() != NodeInfo.NO_NODE) {
             withdrawnTerm = term;
-            withdrawalEndMillis = context.getNowMillis() + context.electionTimeoutMillis();
+            withdrawalEndMillis = context.getNowMillis() + context.quorumTimeoutMillis();
             follower.dropLeader("its heartbeat no longer lists this shard");
         }
     }
@@ -265,9 +265,6 @@ public final class Raft {
     }
 
     void startPreVote(boolean afterFailedElection) {
-        if (!tryReservePreVote(context.nodeId())) {
-            return;
-        }
         if (afterFailedElection) {
             failedElectionCount++;
         }
@@ -287,7 +284,10 @@ public final class Raft {
 
     void stepDown(String reason) {
         LOG.info("shard={} term={}: no longer leading because {}", shard, getTerm(), reason);
-        role = new Follower(this);
+        Follower follower = new Follower(this);
+        // Its log is the longest, so it would win again although its own links may be the cause.
+        follower.deferElection(2L * context.electionTimeoutMillis());
+        role = follower;
     }
 
     /** Moves to the next term and uses up this replica's vote in it. */
@@ -305,9 +305,6 @@ public final class Raft {
                 log.getLastIndex());
         this.abstainThroughTerm = abstainThroughTerm;
         recovery = null;
-        if (!rejoined) {
-            reservation.enable(getTerm());
-        }
         // Writes are ordered, so this one also holds back votes until the copied entries are durable.
         saveHardState(getTerm(), hardState.votedFor(), DiskTrust.INTACT);
         if (role instanceof Follower follower) {
@@ -361,9 +358,10 @@ public final class Raft {
             return false;
         }
         if (request.preVote()) {
-            if (getLeaderId() != NodeInfo.NO_NODE || !tryReservePreVote(candidateId)) {
+            if (getLeaderId() != NodeInfo.NO_NODE) {
                 return false;
             }
+            rivals.onPreVoteGranted(candidateId, request);
         } else if (canVoteIn(getTerm()) && hardState.votedFor() == NodeInfo.NO_NODE) {
             saveHardState(getTerm(), candidateId, hardState.trust());
         } else {
@@ -373,10 +371,6 @@ public final class Raft {
             follower.onVoteGranted(request.preVote());
         }
         return true;
-    }
-
-    private boolean tryReservePreVote(int candidateId) {
-        return reservation.tryReserve(getTerm(), candidateId, context.getNowMillis());
     }
 
     private void saveHardState(long term, int votedFor, DiskTrust trust) {

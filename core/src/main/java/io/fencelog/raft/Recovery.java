@@ -34,7 +34,11 @@ final class Recovery {
     /** Nodes that start together load at different speeds, so the faster ones wait for the others even after that. */
     private static final long STARTING_PEER_WAIT_MILLIS = 1000;
 
+    /** A chunk is overdue once its donor answers a probe that was sent this long after the fetch, however slow the link. */
     private static final long DONOR_TIMEOUT_MILLIS = 1000;
+
+    /** Round trips are compared in these units, so that jitter does not select the donor. */
+    private static final long ROUND_TRIP_UNIT_MILLIS = 50;
 
     private static final Comparator<RaftMessage.ProbeReply> LOG_END_ORDER = Comparator.comparingLong(
                     RaftMessage.ProbeReply::lastTerm)
@@ -44,6 +48,7 @@ final class Recovery {
     private final RaftLog log;
     private final SortedMap<Integer, RaftMessage.ProbeReply> answers = new TreeMap<>();
     private final Map<Integer, Long> answerMillisByPeer = new HashMap<>();
+    private final Map<Integer, Long> roundTripMillisByPeer = new HashMap<>();
     private final long startMillis;
     private long leaderContactMillis;
     private long nextProbeMillis;
@@ -56,7 +61,7 @@ final class Recovery {
     private long leaderContactTerm;
     private @Nullable Copy copy;
 
-    private record Copy(int donorId, RaftMessage.LogFetch fetch, long deadlineMillis) {}
+    private record Copy(int donorId, RaftMessage.LogFetch fetch, long sendMillis) {}
 
     Recovery(Raft raft) {
         this.raft = raft;
@@ -103,14 +108,15 @@ final class Recovery {
         if (nowMillis >= nextProbeMillis) {
             nextProbeMillis = nowMillis + PROBE_INTERVAL_MILLIS;
             sendProbes(membership);
-            if (copy != null) {
+            if (copy != null && nowMillis - copy.sendMillis() > 2 * getRoundTripMillis(copy.donorId())) {
                 raft.send(copy.donorId(), copy.fetch());
             }
         }
         if (copy != null) {
-            if (nowMillis >= Math.min(copy.deadlineMillis(), getSilenceDeadlineMillis(copy.donorId()))) {
+            if (getAnswerMillis(copy.donorId()) >= copy.sendMillis() + DONOR_TIMEOUT_MILLIS
+                    || nowMillis >= getSilenceDeadlineMillis(copy.donorId())) {
                 abandonDonor(copy.donorId());
-            } else if (isDonorSuperseded(copy.donorId())) {
+            } else if (isDonorSuperseded(copy)) {
                 copy = null;
             }
         } else if (canRecoverFromPeers(membership)) {
@@ -127,6 +133,7 @@ final class Recovery {
                 && probeMillis <= raft.context.getNowMillis()) {
             answers.put(senderId, answer);
             answerMillisByPeer.put(senderId, probeMillis);
+            roundTripMillisByPeer.put(senderId, raft.context.getNowMillis() - probeMillis);
         }
     }
 
@@ -204,26 +211,48 @@ final class Recovery {
 
     /** Compares with the other peers, so that a delay of all answers does not count. */
     private boolean hasStoppedAnswering(int peerId) {
-        return Collections.max(answerMillisByPeer.values()) - answerMillisByPeer.getOrDefault(peerId, startMillis)
-                >= 3 * PROBE_INTERVAL_MILLIS;
+        return Collections.max(answerMillisByPeer.values()) - getAnswerMillis(peerId) >= 3 * PROBE_INTERVAL_MILLIS;
     }
 
-    /** Returns the latest answer with the most up-to-date log, if that log is ahead of this one. */
+    /**
+     * Returns the fastest peer whose log is ahead of this one. Recovery ends only when there is none, so a slow peer
+     * supplies just the entries that no faster one holds.
+     */
     private Optional<Map.Entry<Integer, RaftMessage.ProbeReply>> findDonor() {
         return answers.entrySet().stream()
                 .filter(answer -> log.compareEnd(
                                 answer.getValue().lastIndex(), answer.getValue().lastTerm())
                         < 0)
-                .max(Map.Entry.<Integer, RaftMessage.ProbeReply>comparingByValue(LOG_END_ORDER)
+                .max(Map.Entry.<Integer, RaftMessage.ProbeReply>comparingByKey(
+                                Comparator.comparingLong(this::getLatencyRank).reversed())
+                        .thenComparing(Map.Entry.comparingByValue(LOG_END_ORDER))
                         .thenComparingLong(answer -> getSilenceDeadlineMillis(answer.getKey())));
     }
 
-    /** A donor that has stopped answering need not be awaited if another peer's log is as up-to-date. */
-    private boolean isDonorSuperseded(int donorId) {
-        return hasStoppedAnswering(donorId)
-                && findDonor()
-                        .filter(best -> !hasStoppedAnswering(best.getKey()))
-                        .isPresent();
+    private long getLatencyRank(int peerId) {
+        return hasStoppedAnswering(peerId) ? Long.MAX_VALUE : getRoundTripMillis(peerId) / ROUND_TRIP_UNIT_MILLIS;
+    }
+
+    /** Returns the send time of the latest probe that {@code peerId} answered. */
+    private long getAnswerMillis(int peerId) {
+        return answerMillisByPeer.getOrDefault(peerId, startMillis);
+    }
+
+    private long getRoundTripMillis(int peerId) {
+        return roundTripMillisByPeer.getOrDefault(peerId, 0L);
+    }
+
+    /**
+     * An overdue chunk need not be awaited if a faster peer is ahead too. One with an earlier last term does not
+     * qualify, because the two copies could truncate each other forever.
+     */
+    private boolean isDonorSuperseded(Copy current) {
+        long waitedMillis = raft.context.getNowMillis() - current.sendMillis();
+        return findDonor()
+                .filter(best -> getLatencyRank(best.getKey()) < getLatencyRank(current.donorId())
+                        && best.getValue().lastTerm() >= current.fetch().lastTerm()
+                        && waitedMillis >= 2 * getRoundTripMillis(best.getKey()) + PROBE_INTERVAL_MILLIS)
+                .isPresent();
     }
 
     private void startCopy(Map.Entry<Integer, RaftMessage.ProbeReply> donor) {
@@ -266,13 +295,13 @@ final class Recovery {
     private void fetchAfter(int donorId, long previousIndex, long lastIndex, long lastTerm) {
         RaftMessage.LogFetch fetch = new RaftMessage.LogFetch(
                 raft.shard, raft.getTerm(), raft.context.random().nextLong(), previousIndex, lastIndex, lastTerm);
-        copy = new Copy(donorId, fetch, raft.context.getNowMillis() + DONOR_TIMEOUT_MILLIS);
+        copy = new Copy(donorId, fetch, raft.context.getNowMillis());
         raft.send(donorId, fetch);
     }
 
     /** Returns when {@code peerId} counts as a fault unless it answers again. */
     private long getSilenceDeadlineMillis(int peerId) {
-        return answerMillisByPeer.getOrDefault(peerId, startMillis) + ALL_PEERS_WAIT_MILLIS;
+        return getAnswerMillis(peerId) + ALL_PEERS_WAIT_MILLIS;
     }
 
     /** The donor gets time to answer again: the remaining answers may lack what an old disk has lost. */

@@ -33,7 +33,8 @@ final class RecoveryDonor {
                 && previousIndex < fetch.lastIndex()
                 && log.contains(fetch.lastIndex(), fetch.lastTerm())) {
             previousTerm = log.getTerm(previousIndex);
-            entries = log.getEntries(previousIndex, fetch.lastIndex(), raft.context.chunkBytes());
+            // Entries that were appended since the probe would otherwise cost another round trip.
+            entries = log.getEntries(previousIndex, log.getLastIndex(), raft.context.chunkBytes());
         }
         return new RaftMessage.LogChunk(
                 raft.shard, raft.getTerm(), fetch.nonce(), previousIndex, previousTerm, snapshotRequired, entries);

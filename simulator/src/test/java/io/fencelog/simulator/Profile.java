@@ -65,6 +65,19 @@ record Profile(
                 random.nextInt(10) == 0);
     }
 
+    /** Returns five nodes whose chunks and log caches hold about as many seconds of load as those of a real cluster. */
+    static Profile drawForChaos(RandomGenerator random) {
+        Tuning tuning = createTuning(
+                DEFAULT_TUNING.warmUpMillis(),
+                0,
+                DEFAULT_TUNING.maxUncommittedBytes(),
+                DEFAULT_TUNING.maxWaitingCalls(),
+                256 << 10,
+                drawSize(random, 2048, 32 << 10),
+                drawSize(random, 32 << 10, 256 << 10));
+        return new Profile(5, 5, 2, tuning, SMALL_FILES, 32 << 10, 200, 500, 0, 1, 100, 20, false);
+    }
+
     /** Returns five nodes with five replicas per shard, small files and a small log cache. */
     static Profile createFixed(int shardCount) {
         return createFixed(shardCount, 16 << 20, 100_000, 0);

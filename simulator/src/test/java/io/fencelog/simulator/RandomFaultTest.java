@@ -13,23 +13,38 @@ class RandomFaultTest {
     /** A snapshot pin expires only a few times per 1,000 seeds. */
     private static final int FIXED_SEED_COUNT = 2000;
 
+    private static final int CHAOS_SEED_COUNT = 50;
+
     @Test
     void fixedSeedsPassAndReachTheRareStates() {
         Coverage coverage = new Coverage();
 
         LongStream.rangeClosed(1, FIXED_SEED_COUNT)
                 .parallel()
-                .mapToObj(SeedRunner::runSeed)
+                .mapToObj(seed -> SeedRunner.runSeed(SeedRunner.Mix.DEFAULT, seed))
                 .toList()
                 .forEach(result -> coverage.addAll(result.coverage()));
 
         assertThat(coverage.findUnreachedStates()).isEmpty();
     }
 
+    @Test
+    void writesResumeInTimeUnderLongOverlappingFaults() {
+        assertThat(LongStream.rangeClosed(1, CHAOS_SEED_COUNT)
+                        .parallel()
+                        .map(seed -> SeedRunner.runSeed(SeedRunner.Mix.CHAOS, seed)
+                                .coverage()
+                                .getCount(ReplicaMetrics.Event.PEER_RECOVERIES))
+                        .sum())
+                .isPositive();
+    }
+
     @ParameterizedTest(name = "seed {0}")
     @CsvFileSource(resources = "/failed-seeds.csv")
     void seedThatOnceFailedPasses(long seed) {
-        assertThat(SeedRunner.runSeed(seed).coverage().getCount(ReplicaMetrics.Event.COMMITTED_RECORDS))
+        assertThat(SeedRunner.runSeed(SeedRunner.Mix.DEFAULT, seed)
+                        .coverage()
+                        .getCount(ReplicaMetrics.Event.COMMITTED_RECORDS))
                 .isPositive();
     }
 
@@ -43,7 +58,8 @@ class RandomFaultTest {
     private static List<Long> computeDigests() {
         return LongStream.rangeClosed(1, 30)
                 .parallel()
-                .mapToObj(seed -> SeedRunner.runSeed(seed).digest())
+                .mapToObj(
+                        seed -> SeedRunner.runSeed(SeedRunner.Mix.DEFAULT, seed).digest())
                 .toList();
     }
 }

@@ -1,6 +1,8 @@
 package io.fencelog.simulator;
 
 import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -9,14 +11,27 @@ import java.util.concurrent.Future;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/** Runs random simulations: {@code SeedRunner FIRST_SEED SEED_COUNT THREAD_COUNT}. */
+/** Runs random simulations: {@code SeedRunner FIRST_SEED SEED_COUNT THREAD_COUNT}, with the {@link Mix} in {@code simulator.mix}. */
 public final class SeedRunner {
-    /** A range of at least this many seeds must reach every rare state. */
+    /** A range of at least this many seeds of the default mix must reach every rare state. */
     private static final int FULL_COVERAGE_SEED_COUNT = 10_000;
 
     private static final int SEEDS_PER_REPORT = 1000;
+    private static final long CHAOS_MILLIS = 60_000;
 
     private SeedRunner() {}
+
+    /** What a seed simulates. */
+    enum Mix {
+        /** Short faults of every kind on a cluster of random sizes. */
+        DEFAULT,
+        /** A {@link ChaosSchedule} under a {@link StallChecker}. */
+        CHAOS;
+
+        String getName() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
 
     /** What one seed did. Two runs of a seed have the same {@code digest}. */
     record Result(long seed, long digest, long simulatedMillis, long maxResumeMillis, Coverage coverage) {}
@@ -28,22 +43,55 @@ public final class SeedRunner {
                     "expected FIRST_SEED SEED_COUNT THREAD_COUNT, each from 1 to 999999999; got " + List.of(arguments));
             System.exit(2);
         }
+        String mixName = System.getProperty("simulator.mix", Mix.DEFAULT.getName());
+        Optional<Mix> mix = Stream.of(Mix.values())
+                .filter(value -> value.getName().equals(mixName))
+                .findFirst();
+        if (mix.isEmpty()) {
+            System.err.println("MIX=" + mixName + " is invalid; expected default or chaos");
+            System.exit(2);
+        }
         ExecutorService executor = Executors.newFixedThreadPool(Integer.parseInt(arguments[2]));
-        System.exit(runRange(Long.parseLong(arguments[0]), Long.parseLong(arguments[1]), executor) ? 0 : 1);
+        System.exit(
+                runRange(mix.orElseThrow(), Long.parseLong(arguments[0]), Long.parseLong(arguments[1]), executor)
+                        ? 0
+                        : 1);
     }
 
     /** Runs one seed, or throws an {@link AssertionError} with the command that replays it. */
-    static Result runSeed(long seed) {
+    static Result runSeed(Mix mix, long seed) {
         try {
-            return simulate(seed);
+            SplittableRandom random = new SplittableRandom(seed);
+            Simulation simulation = mix == Mix.CHAOS ? simulateChaos(random) : simulateDefault(random);
+            simulation.checkConvergence();
+            EventQueue events = simulation.context.events();
+            return new Result(
+                    seed,
+                    events.getDigest(),
+                    events.getNowMillis(),
+                    simulation.getMaxResumeMillis(),
+                    simulation.context.coverage());
         } catch (RuntimeException | Error e) {
             throw new AssertionError(
-                    "seed=" + seed + " failed (replay: TRACE=info simulator/run " + seed + "): " + e, e);
+                    "seed=%d failed (replay: MIX=%s TRACE=info simulator/run %d): %s"
+                            .formatted(seed, mix.getName(), seed, e),
+                    e);
         }
     }
 
-    private static Result simulate(long seed) {
-        SplittableRandom random = new SplittableRandom(seed);
+    private static Simulation simulateChaos(SplittableRandom random) {
+        Simulation simulation = new Simulation(Profile.drawForChaos(random), random);
+        Workload workload = new Workload(simulation.context, simulation.cluster, false);
+        ChaosSchedule faults = new ChaosSchedule(simulation);
+        StallChecker stalls = new StallChecker(simulation, faults::isMajorityHealthy);
+        faults.injectFaults(CHAOS_MILLIS);
+        simulation.checkWritesResume();
+        stalls.finish();
+        simulation.checkPaymentsSettle(workload);
+        return simulation;
+    }
+
+    private static Simulation simulateDefault(SplittableRandom random) {
         Simulation simulation = new Simulation(Profile.draw(random), random);
         EventQueue events = simulation.context.events();
         Workload workload = new Workload(simulation.context, simulation.cluster, random.nextBoolean());
@@ -63,16 +111,10 @@ public final class SeedRunner {
             simulation.healAll();
             simulation.checkWritesResume();
         }
-        simulation.checkConvergence();
-        return new Result(
-                seed,
-                events.getDigest(),
-                events.getNowMillis(),
-                simulation.getMaxResumeMillis(),
-                simulation.context.coverage());
+        return simulation;
     }
 
-    private static boolean runRange(long firstSeed, long seedCount, ExecutorService executor)
+    private static boolean runRange(Mix mix, long firstSeed, long seedCount, ExecutorService executor)
             throws InterruptedException {
         Coverage coverage = new Coverage();
         ResumeTimes resumeTimes = new ResumeTimes();
@@ -81,7 +123,7 @@ public final class SeedRunner {
         for (long finishedCount = 0; finishedCount < seedCount; ) {
             List<Future<Result>> results = LongStream.range(
                             finishedCount, Math.min(seedCount, finishedCount + SEEDS_PER_REPORT))
-                    .mapToObj(index -> executor.submit(() -> runSeed(firstSeed + index)))
+                    .mapToObj(index -> executor.submit(() -> runSeed(mix, firstSeed + index)))
                     .toList();
             for (Future<Result> result : results) {
                 try {
@@ -99,7 +141,8 @@ public final class SeedRunner {
         }
         System.out.printf("%s%n%s%nunreached=%s%n", coverage, resumeTimes, coverage.findUnreachedStates());
         return failureCount == 0
-                && (seedCount < FULL_COVERAGE_SEED_COUNT
+                && (mix == Mix.CHAOS
+                        || seedCount < FULL_COVERAGE_SEED_COUNT
                         || coverage.findUnreachedStates().isEmpty());
     }
 

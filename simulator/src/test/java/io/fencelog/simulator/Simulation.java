@@ -50,7 +50,15 @@ final class Simulation {
         maxResumeMillis = Math.max(maxResumeMillis, resumeMillis);
     }
 
-    /** Returns the longest duration of {@link #checkWritesResume}. */
+    /** Requires that {@code stallMillis}, for which {@code shard} has had a majority and no commit, is within 5 seconds. */
+    void checkStall(int shard, long stallMillis) {
+        if (stallMillis > WRITE_RESUME_MILLIS) {
+            throw createTimeout("writes-resume", "shard=" + shard);
+        }
+        maxResumeMillis = Math.max(maxResumeMillis, stallMillis);
+    }
+
+    /** Returns the longest duration of {@link #checkWritesResume} or of a stall. */
     long getMaxResumeMillis() {
         return maxResumeMillis;
     }

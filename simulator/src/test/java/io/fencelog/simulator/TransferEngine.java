@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,7 @@ final class TransferEngine {
 
     private ClientProcess process;
     private @Nullable ClientEpoch epoch;
+    private IntConsumer commitListener = shard -> {};
 
     TransferEngine(SimulationContext context, SimulatedCluster cluster, String clientId, ClientOptions options) {
         this.context = context;
@@ -46,6 +48,11 @@ final class TransferEngine {
         this.clientId = clientId;
         this.options = options;
         startProcess();
+    }
+
+    /** Passes the shard of each committed payment to {@code listener}. */
+    void setCommitListener(IntConsumer listener) {
+        commitListener = listener;
     }
 
     boolean isConnected() {
@@ -156,6 +163,7 @@ final class TransferEngine {
         RequestId id = outcome.requestId();
         if (outcome instanceof Committed committed) {
             checkCommitted(committed, pendingPayments.remove(id));
+            commitListener.accept(id.shard());
         } else if (outcome instanceof Never) {
             cluster.getHistory(id.shard()).checkNever(id);
             Payment payment = pendingPayments.remove(id);
