@@ -83,7 +83,7 @@ With that fix (`860fb59`), three of 100,000 seeds missed the 5 s for writes. The
 | Seed | Cause | Fix |
 | --- | --- | --- |
 | 47892 | A grant check that reached a follower failed at once, before its relay was due. The client then avoided the leader and chose a node that heard the leader but could not send to it, whose forwarded call took 1.5 s to fail | A check retries for 600 ms. `Forwarder` probes a target that owes a reply, and fails after 600 ms without a round trip |
-| 32876 | The same 1.5 s. Also, during a membership change the home shard's leader reached only voters that the placement no longer listed | With up to 12 nodes, the second hop asks every node, and relays start after 350 ms. A larger cluster still has this gap |
+| 32876 | The same 1.5 s. Also, during a membership change the home shard's leader reached only voters that the placement no longer listed | With up to 12 nodes, the second hop asks every node, and relays start after 350 ms. Larger clusters [followed in 0.3.0](design-review.md#review-for-030) |
 | 46794 | A deadlock. A recovering replica knew four voters, one of them down. The removal of another was committed, but looked uncommitted in the only reachable log, and that node had deleted its replica | A replica copies the best log before it has a quorum of answers, and so learns the membership |
 
 `SeedRunner` now prints the distribution of resume times, because a pass says nothing about the margin. Its tail showed two more

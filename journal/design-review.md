@@ -60,9 +60,17 @@ and most of what had changed after 79ca5bd. It also read the archives and the la
 | The checker accepted a committed verdict for a request that was neither sent nor logged | It is a violation |
 | Queues without a bound | [state-limit.md](state-limit.md#queues) |
 
+## Review for 0.3.0
+
+| Finding | Change |
+| --- | --- |
+| A checkpoint deletion was retried like an idempotent call | [delayed-changes.md](delayed-changes.md) |
+| An exception from `restore()` of a node's own snapshot failed the node's start | The replica starts halted. Its log is still recovered whole, so storage discards nothing |
+| Seven `catch` clauses listed the failures of a state machine | `MachineFailures.rethrowIfFatal` lists them. A wrapper that takes a lambda could allocate for each entry |
+| `ShardHistory` buffered writes, ran reads and quarantined files | `HistoryAppender`, `HistoryReader`, `Quarantine` and `SegmentTasks` |
+| `Replica` also ran transfers; `Node` also interpreted heartbeats | `CatchUp`, `ReplicaRaftOwner` and `ConsensusIntake` |
+| Grant relays and metadata polls had special cases for up to 12 nodes, and larger clusters missed replaced voters | A node asks 144 / nodeCount arbitrary nodes, at least one. A replica with an empty log, which is evidence of a membership change, asks all. If no such replica is reachable, a large cluster can still miss those voters |
+
 ## Weaknesses
 
-- Deleting a checkpoint is retried like an idempotent call. A delayed duplicate can delete the checkpoint of a consumer that
-  registered again under the same name, until its next update.
-- An exception from `restore()` of a node's own snapshot fails the node's start, not only that shard.
 - The server archive ships the fault injection, because `chaos` and `bench` are commands.

@@ -66,7 +66,8 @@ client IDs and 22 s of hash checks.
 
 ## What still escapes
 
-- A custom state machine that does not implement `getHeapBytes`.
+- A custom state machine without `getHeapBytes` that takes much more than four times its snapshot. The factor comes from object layouts,
+  not from a measurement. Extrapolating between snapshots was rejected: an overestimate refuses records, and so prevents the snapshot that corrects it.
 - `Open` and Resolve are never refused, so epochs that were granted below the limit can still add a row on each shard.
 - A node that is down sends no heartbeat. If its heap is smaller than its peers', the state can outgrow it meanwhile.
 
@@ -94,3 +95,21 @@ With 18 million accounts at peak load, one node's disk hung for 60 s while anoth
 The highest of three samples of the live heap was 698 MiB and 818 MiB of 1,200, against 606 on a healthy node. The second
 was still growing: a backlog is counted in encoded bytes, and small entries take nearly twice that.
 The run had five violations, whose kind I did not record. Each sample stops its node, and the slowest status reply took 2.5 s.
+
+## The backlog of a slow disk
+
+I expected an unbounded queue behind the 818 MiB, which was wrong: in a longer run, 0.2.0 levels off too. A class histogram showed 1.07
+million applied entries, at about 370 bytes each with their wrappers. Followers drop entries at a backlog of 225 MiB, counted in encoded
+bytes, so that limit admitted nearly twice as much heap. The WAL and segment backlogs now add 144 bytes per entry.
+
+Five local nodes with 1,200 MiB each ran 25,000 writes/s, while each write and fsync of one node took 100 ms. `jcmd GC.class_histogram`
+sampled that node and a healthy one every 14 s. Each row is one run, in this order.
+
+| Accounts | Version | Live heap of the slow node, MiB | Healthy node, last sample | Violations | Slowest status |
+| --- | --- | --- | --- | --- | --- |
+| 1 million | 0.2.0 | 137, 253, 341, 433, 467, 469, 451, 443, 437, 450 | 227 | 5 | 1.5 s |
+| 1 million | c3fd2d9 | 144, 255, 337, 330, 331, 316, 291, 288, 298, 302 | 229 | 0 | 0.9 s |
+| 18 million | 0.2.0 | 516, 606, 624, 722, 828, 863, 870, 870 | 610 | 10 | 2.1 s |
+| 18 million | c3fd2d9 | 537, 607, 630, 717, 722, 740, 741, 742, 732 | 615 | 1 | 1.1 s |
+
+Each sample stops its node for a full collection, which is the probable cause of the slow status replies.

@@ -1,0 +1,45 @@
+# Delayed changes without a request ID
+
+## Problem
+
+Checkpoint changes were retried as if they were idempotent. They are only while nothing comes between two attempts. Found by reading:
+
+- Delete, register again, delayed duplicate of the deletion: the checkpoint is gone, and a trim passes it.
+- Save offset 100, delete, register again at 0, delayed duplicate of the save: the checkpoint jumps to 100.
+
+## Options
+
+| Option | Assessment |
+| --- | --- |
+| Sequence numbers, as for records | A transport and the HTTP calls have no session. Not built |
+| A replicated version per checkpoint, checked at apply | Changes the log, the snapshot and the state hash, so it needs a format version, and tombstones. Not built |
+| Compare the expected offset | A new registration can have the same offset. Not built |
+| **The leader checks a read index before it proposes** | Chosen. The log is unchanged, so replicas of 0.2.0 cannot diverge |
+
+If a leader's entry commits, so does the prefix that it checked. It holds a change back while one of the other kind is uncommitted.
+The indexes of past changes live in memory only; after a snapshot load, the snapshot's index stands in for them.
+
+The costs are one linearizable read before each change, and a deletion that fails with `FENCED` when it races a save.
+
+## HTTP
+
+A plain `DELETE` that waited in the socket of a paused node has the same bytes as a new one, so the node's own read does not help.
+The node therefore drops a change whose caller has closed the connection. Only a condition from the caller covers a proxy that delivers late.
+
+Wrong guess: I took that check for complete after one trial with SIGSTOP and `curl`. With `Connection: close` the same trial lost the
+checkpoint, because the node stopped reading after such a request and never saw the end of the input.
+
+## The other commands
+
+| Command | A delayed duplicate |
+| --- | --- |
+| Settings, nodes, preferred leader | Has no effect: it names a metadata version. HTTP had the gap above, and has the same two remedies. A call whose retry follows 64 other changes applies again before it returns |
+| `GrantEpoch`, `Open`, `Close`, Resolve | Has no effect: epochs and sequences only rise |
+| Trim | Deletes at most what its caller named, and passes no checkpoint. It can go further than the first attempt did, if a checkpoint or the end offset has moved. Unchanged |
+| `TransferLeader` | Can cause one more transfer. Unchanged |
+| Checkpoint change of a 0.2.0 Java client | Still applies: it cannot be told from a new call, and refusing it would break those clients |
+
+## Rolling upgrade
+
+Three nodes of 0.2.0 were upgraded one at a time, without write load. After each step, checkpoints of three shards were saved over HTTP and deleted
+through every node by both releases' command lines and by HTTP. No call failed, and all replicas had equal state hashes.
