@@ -25,6 +25,10 @@ final class DiskPositions {
     private long savedPosition;
     private long durablePosition;
     private long lastWriteId;
+
+    /** The replica write that {@link #position} covers. Counting the marker after each save would never let the WAL idle. */
+    private long coveredWriteId;
+
     private boolean changed;
 
     DiskPositions(Storage storage, TimeSource time) {
@@ -69,15 +73,15 @@ final class DiskPositions {
 
     /** The position does not advance until {@code verified}: advancing it earlier would hide a rollback from the peers. */
     void tick(long nowMillis, BooleanSupplier verified) {
-        long durableWriteId = storage.getDurableWriteId();
-        if (durableWriteId < lastWriteId) {
+        if (storage.getDurableWriteId() < lastWriteId) {
             return;
         }
         durablePosition = savedPosition;
         if (!saveInterval.tryRestart(nowMillis)) {
             return;
         }
-        if (durableWriteId > lastWriteId && verified.getAsBoolean()) {
+        if (storage.getLastReplicaWriteId() > coveredWriteId && verified.getAsBoolean()) {
+            coveredWriteId = storage.getLastReplicaWriteId();
             // Wall-clock time lifts a replaced disk above positions that only an absent peer remembers.
             position = Math.max(position + 1, time.getWallMillis());
             changed = true;

@@ -202,6 +202,11 @@ public final class DiskStorage implements Storage, AutoCloseable {
     }
 
     @Override
+    public long getLastReplicaWriteId() {
+        return wal.getLastReplicaWriteId();
+    }
+
+    @Override
     public long getBacklogBytes() {
         return wal.getBacklogBytes() + segmentResources.getBacklogBytes();
     }

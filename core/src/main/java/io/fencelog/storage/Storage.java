@@ -25,6 +25,9 @@ public interface Storage {
     /** Returns the highest write ID that is fsynced. It advances in a task on the event loop. */
     long getDurableWriteId();
 
+    /** Returns the ID of the latest write that changed a replica, durable or not, or 0. */
+    long getLastReplicaWriteId();
+
     /** Returns the bytes that wait in memory for the write-ahead log or for segments. */
     long getBacklogBytes();
 

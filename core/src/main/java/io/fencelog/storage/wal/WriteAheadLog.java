@@ -38,6 +38,7 @@ public final class WriteAheadLog {
     private long groupBytes;
     private long submittedBytes;
     private long lastWriteId;
+    private long lastReplicaWriteId;
     private long markerWriteId;
     private long lastFlushMillis;
     private WalProgress progress;
@@ -61,7 +62,16 @@ public final class WriteAheadLog {
     public long append(WalRecord record) {
         group.add(record);
         groupBytes += record.getEncodedBytes() + RECORD_OVERHEAD_BYTES;
-        return ++lastWriteId;
+        lastWriteId++;
+        lastReplicaWriteId = switch (record.type()) {
+            case ENTRY, REWRITTEN_ENTRY, MANIFEST, RESET, DELETE_SHARD -> lastWriteId;
+            case MARKER, NODE_VALUE, BOOT, RELEASE -> lastReplicaWriteId;
+        };
+        return lastWriteId;
+    }
+
+    public long getLastReplicaWriteId() {
+        return lastReplicaWriteId;
     }
 
     /** Runs {@code callback} once the write that was just appended, and so every earlier one, is durable. */

@@ -2,10 +2,11 @@ package io.fencelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.storage.Storage;
 import org.junit.jupiter.api.Test;
 
-/** How often a leader appends hash checks to a shard without writes. */
-class HashCheckScenarioTest extends Scenario {
+/** What a cluster writes while it has no requests. */
+class IdleScenarioTest extends Scenario {
     @Test
     void stateIsRecordedAndComparedSoonAfterTheLastWrite() {
         events.runFor(40_000);
@@ -19,6 +20,16 @@ class HashCheckScenarioTest extends Scenario {
         events.runFor(40_000);
 
         assertThat(countEntriesDuring(300_000)).isEqualTo(1);
+    }
+
+    @Test
+    void nodeWritesNothingBetweenHashChecks() {
+        events.runFor(40_000);
+        Storage storage = cluster.getNode(1).getProcess().getStorage();
+        long writeId = storage.getDurableWriteId();
+        events.runFor(5000);
+
+        assertThat(storage.getDurableWriteId()).isEqualTo(writeId);
     }
 
     private long countEntriesDuring(int durationMillis) {
