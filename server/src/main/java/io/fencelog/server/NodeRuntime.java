@@ -45,6 +45,9 @@ final class NodeRuntime implements NodeService {
     private static final long MIN_PEER_BUFFER_BYTES = 8 << 20;
     private static final long MAX_PEER_BUFFER_BYTES = 64 << 20;
 
+    /** Twice the interval at which a node polls each replica of the metadata shard. */
+    private static final int PEER_IDLE_TIMEOUT_MILLIS = 10_000;
+
     /** Ends the wait when no other node can take over, as when the whole cluster stops. */
     private static final int LEADER_TRANSFER_TIMEOUT_MILLIS = 1000;
 
@@ -84,7 +87,10 @@ final class NodeRuntime implements NodeService {
                 sockets,
                 driver,
                 new PeerTransport.Options(
-                        config.getLimit(Limit.MAX_CONNECTIONS), peerBufferBytes, 4 * tuning.quorumTimeoutMillis()));
+                        config.getLimit(Limit.MAX_CONNECTIONS),
+                        peerBufferBytes,
+                        4 * tuning.quorumTimeoutMillis(),
+                        PEER_IDLE_TIMEOUT_MILLIS + tuning.heartbeatMillis()));
         CallAdmission admission = new CallAdmission(config, TimeSource.SYSTEM);
         clients = new ClientTransport(sockets, driver, admission, config, options.replyFilter());
         inProcessCalls = new InProcessCalls(loop, driver, admission, config);

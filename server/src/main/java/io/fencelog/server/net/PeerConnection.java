@@ -107,7 +107,8 @@ final class PeerConnection extends Connection {
     public void onMessage(Message message) {
         if (message instanceof PeerMessage peerMessage) {
             acknowledgementDue = true;
-            transport.getInput().onPeerMessage(Objects.requireNonNull(link).getPeerId(), peerMessage);
+            Objects.requireNonNull(link).recordUse();
+            transport.getInput().onPeerMessage(link.getPeerId(), peerMessage);
         }
     }
 

@@ -16,6 +16,7 @@ final class PeerLink {
     private static final Logger LOG = LoggerFactory.getLogger(PeerLink.class);
     private static final int MIN_BACKOFF_MILLIS = 10;
     private static final int MAX_BACKOFF_MILLIS = 250;
+    private static final String IDLE_REASON = "the connection was idle";
 
     private final PeerTransport transport;
     private final Sockets sockets;
@@ -25,6 +26,7 @@ final class PeerLink {
     private @Nullable PeerConnection accepted;
     private int backoffMillis;
     private long nextDialMillis;
+    private long idleMillis;
     private String lastLoggedFailure = "";
 
     PeerLink(PeerTransport transport, Sockets sockets, int peerId, TrafficClass trafficClass) {
@@ -39,6 +41,7 @@ final class PeerLink {
     }
 
     void send(PeerMessage message) {
+        recordUse();
         PeerConnection connection = selectConnection();
         if (connection == null) {
             dialPeer();
@@ -59,6 +62,28 @@ final class PeerLink {
             accepted.close("the peer dialed again");
         }
         accepted = connection;
+        recordUse();
+    }
+
+    void recordUse() {
+        idleMillis = 0;
+    }
+
+    void addIdleTime(int elapsedMillis) {
+        idleMillis += elapsedMillis;
+    }
+
+    long getIdleMillis() {
+        return idleMillis;
+    }
+
+    void closeConnections() {
+        if (dialed != null) {
+            dialed.close(IDLE_REASON);
+        }
+        if (accepted != null) {
+            accepted.close(IDLE_REASON);
+        }
     }
 
     void resetBackoff() {
@@ -78,7 +103,9 @@ final class PeerLink {
         } else if (!isUsable(dialed)
                 && !isUsable(accepted)
                 && !sockets.getLoop().isShuttingDown()) {
-            LOG.info("lost the {} connection with node {}: {}", trafficClass, peerId, reason);
+            if (!transport.isIdleCloseExpected(peerId)) {
+                LOG.info("lost the {} connection with node {}: {}", trafficClass, peerId, reason);
+            }
             if (trafficClass != TrafficClass.BULK) {
                 transport.getInput().onPeerDisconnected(peerId);
             }

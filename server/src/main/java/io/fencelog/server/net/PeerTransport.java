@@ -17,10 +17,11 @@ import java.util.Optional;
 import java.util.Set;
 import org.agrona.collections.Int2ObjectHashMap;
 
-/** The sockets between one node and its peers, opened on demand. */
+/** The sockets between one node and its peers, opened on demand and closed once a peer is no longer used. */
 public final class PeerTransport implements PeerNetwork {
     private static final String PORT_NAME = "peerPort";
     private static final int CHECK_INTERVAL_MILLIS = 100;
+    private static final int IDLE_CHECK_INTERVAL_MILLIS = 1000;
 
     private final Sockets sockets;
     private final NodeInput input;
@@ -42,6 +43,7 @@ public final class PeerTransport implements PeerNetwork {
         loop.scheduleGuarded(
                 () -> connections.forEach(connection -> connection.checkLiveness(CHECK_INTERVAL_MILLIS)),
                 CHECK_INTERVAL_MILLIS);
+        loop.scheduleGuarded(this::closeIdleConnections, IDLE_CHECK_INTERVAL_MILLIS);
         return sockets.listen(
                 PORT_NAME, address, MessageChannel.MAX_FRAME_BYTES, () -> new PeerConnection(this, loop, null));
     }
@@ -97,6 +99,28 @@ public final class PeerTransport implements PeerNetwork {
         connections.remove(connection);
     }
 
+    /** Returns whether either side may have closed the connections with {@code nodeId} because they were unused. */
+    boolean isIdleCloseExpected(int nodeId) {
+        return getIdleMillis(getLinks(nodeId)) >= options.idleTimeoutMillis() - 2L * IDLE_CHECK_INTERVAL_MILLIS;
+    }
+
+    /** Heartbeats keep every connection between the replicas of a shard open, so a failover waits for no handshake. */
+    private void closeIdleConnections() {
+        for (Map<TrafficClass, PeerLink> peerLinks : List.copyOf(links.values())) {
+            peerLinks.values().forEach(link -> link.addIdleTime(IDLE_CHECK_INTERVAL_MILLIS));
+            if (getIdleMillis(peerLinks) >= options.idleTimeoutMillis()) {
+                peerLinks.values().forEach(PeerLink::closeConnections);
+            }
+        }
+    }
+
+    private static long getIdleMillis(Map<TrafficClass, PeerLink> peerLinks) {
+        return peerLinks.values().stream()
+                .mapToLong(PeerLink::getIdleMillis)
+                .min()
+                .orElseThrow();
+    }
+
     private Map<TrafficClass, PeerLink> getLinks(int nodeId) {
         Map<TrafficClass, PeerLink> peerLinks = links.get(nodeId);
         if (peerLinks == null) {
@@ -114,8 +138,9 @@ public final class PeerTransport implements PeerNetwork {
      *
      * @param maxBufferBytes the unsent bytes of one connection above which messages are dropped
      * @param resetTimeoutMillis how long a connection may stay silent, full or without a Hello
+     * @param idleTimeoutMillis the time without a message to or from a peer after which its connections are closed
      */
-    public record Options(int maxConnections, long maxBufferBytes, int resetTimeoutMillis) {
+    public record Options(int maxConnections, long maxBufferBytes, int resetTimeoutMillis, int idleTimeoutMillis) {
         /** Senders stop well below the limit, so that the messages which ignore congestion are not dropped. */
         long getCongestionBytes() {
             return maxBufferBytes / 4;

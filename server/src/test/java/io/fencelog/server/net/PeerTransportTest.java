@@ -53,6 +53,18 @@ class PeerTransportTest {
     }
 
     @Test
+    void closesConnectionOfUnusedPeer() throws Exception {
+        try (TestNode node = new TestNode(1, null, 1500, UnaryOperator.identity());
+                BlockingConnection peer = BlockingConnection.open(node.peerAddress)) {
+            peer.exchangeHello(2);
+            peer.send(new TopologyPoll(1));
+            assertThat(peer.receive()).isEqualTo(new Message.Ping());
+
+            assertThatThrownBy(peer::receive).isInstanceOf(EOFException.class);
+        }
+    }
+
+    @Test
     void acknowledgesOneWayTraffic() throws Exception {
         try (TestNode node = new TestNode(1, null);
                 BlockingConnection peer = BlockingConnection.open(node.peerAddress)) {

@@ -48,7 +48,10 @@ final class TestNode implements NodeInput, AutoCloseable {
         NodeConfig unusedNode = NodeConfig.of(nodeId, new Endpoints("localhost", 1, 2, 3), Path.of("unused"));
         ClusterConfig config = customizer.apply(ClusterConfig.of(CLUSTER_ID, 1, 1, "log", List.of(unusedNode)));
         Sockets sockets = new Sockets(loop, CLUSTER_ID, nodeId, tls);
-        peers = new PeerTransport(sockets, this, new PeerTransport.Options(100, PEER_BUFFER_BYTES, resetTimeoutMillis));
+        peers = new PeerTransport(
+                sockets,
+                this,
+                new PeerTransport.Options(100, PEER_BUFFER_BYTES, resetTimeoutMillis, 2 * resetTimeoutMillis));
         peerAddress = peers.listen(ANY_PORT);
         clientAddress = new ClientTransport(
                         sockets, this, new CallAdmission(config, new StoppedClock()), config, reply -> true)
