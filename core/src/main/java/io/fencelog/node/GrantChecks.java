@@ -37,7 +37,8 @@ final class GrantChecks {
      */
     private static final long OUTAGE_MILLIS_PER_NODE = 25;
 
-    private static final long MAX_OUTAGE_MILLIS = 1000;
+    /** Leaves time for the relays within the 5 s in which writes must resume. */
+    private static final long MAX_OUTAGE_MILLIS = 3000;
 
     private static final long NEVER = Long.MAX_VALUE;
 
