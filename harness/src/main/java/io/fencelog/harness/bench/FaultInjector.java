@@ -136,7 +136,7 @@ final class FaultInjector {
                                     return isHealed.getAsBoolean();
                                 },
                                 UNLIMITED)));
-            case RECONFIGURE -> startLoop(new Reconfigurer(context, nodeIds)::runUntil);
+            case RECONFIGURE -> startLoop(new Reconfigurer(context, nodeIds, this::getNodeFaults)::runUntil);
         };
     }
 
@@ -144,13 +144,16 @@ final class FaultInjector {
     private Runnable injectOnNodes(List<Integer> nodeIds, Function<NodeFaults, Runnable> injection) {
         Queue<Runnable> undoActions = new ConcurrentLinkedQueue<>();
         RunContext.awaitAll(nodeIds.stream()
-                .map(nodeId ->
-                        nodes.computeIfAbsent(nodeId, id -> new NodeFaults(context.target.requireLocalCluster(), id)))
+                .map(this::getNodeFaults)
                 .map(node -> RunContext.startThread("fault", () -> undoActions.add(injection.apply(node))))
                 .toList());
         return () -> RunContext.awaitAll(undoActions.stream()
                 .map(action -> RunContext.startThread("fault", action))
                 .toList());
+    }
+
+    private NodeFaults getNodeFaults(int nodeId) {
+        return nodes.computeIfAbsent(nodeId, id -> new NodeFaults(context.target.requireLocalCluster(), id));
     }
 
     /** Runs {@code loop} on its own thread, and returns the action that tells it to end and waits for it. */

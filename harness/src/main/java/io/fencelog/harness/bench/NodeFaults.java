@@ -57,6 +57,12 @@ final class NodeFaults {
         return () -> endDiskDelay(delayMillis);
     }
 
+    /** Stops and wipes the node for good, as by a fault that never ends. Its other faults then have no effect. */
+    synchronized void removeNode() {
+        injectProcessFault(Fault.Action.STOP);
+        injectProcessFault(Fault.Action.WIPE);
+    }
+
     private synchronized void endProcessFault() {
         if (--processFaultCount > 0) {
             return;

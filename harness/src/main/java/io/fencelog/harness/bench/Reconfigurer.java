@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -33,12 +34,14 @@ final class Reconfigurer {
 
     private final RunContext context;
 
+    private final IntFunction<NodeFaults> nodeFaults;
     private final ClusterAdmin admin;
     private final Optional<NodeInfo> replacedNode;
     private final long settingValue;
 
-    Reconfigurer(RunContext context, List<Integer> nodeIds) {
+    Reconfigurer(RunContext context, List<Integer> nodeIds, IntFunction<NodeFaults> nodeFaults) {
         this.context = context;
+        this.nodeFaults = nodeFaults;
 
         admin = new ClusterAdmin(context.controlTransport);
         ClusterMetadata metadata = context.controlTransport.getMetadata();
@@ -53,8 +56,7 @@ final class Reconfigurer {
             NodeInfo spare = configureSpareNode(cluster);
             cluster.startNode(spare.id());
             moveReplicas(spare, isHealed);
-            cluster.getProcess(spare.id()).stop();
-            cluster.wipeNode(spare.id());
+            nodeFaults.apply(spare.id()).removeNode();
             synchronized (CONFIG_FILE_LOCK) {
                 cluster.unconfigureNode(spare.id());
             }
