@@ -12,17 +12,23 @@ final class LeaderPolicy {
 
     private final NodeState node;
     private long impairedMillis;
+    private long stopMillis = Long.MAX_VALUE;
 
     LeaderPolicy(NodeState node) {
         this.node = node;
     }
 
     void tick() {
+        if (node.isStopping()) {
+            stopMillis = Math.min(stopMillis, node.getNowMillis());
+        }
         if (node.findImpairment() != null) {
             impairedMillis = node.getNowMillis();
             // Peers that are impaired too, as on a shared slow disk, do not qualify, so leaders do not circulate.
             for (Replica replica : node.replicas.getAll()) {
-                transferAway(replica, node.isStopping());
+                // A shard that arrives during the shutdown may come from a peer that is stopping too.
+                Leadership leader = replica.findLeadership();
+                transferAway(replica, node.isStopping() && leader != null && leader.getStartMillis() < stopMillis);
             }
         }
     }
