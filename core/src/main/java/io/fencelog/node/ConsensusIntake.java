@@ -46,6 +46,14 @@ final class ConsensusIntake {
         replica.onMessage(senderId, message);
     }
 
+    void onStartupAnswer(int senderId, RaftMessage.ProbeReply answer, long ageMillis) {
+        checkDiskPosition(answer.observedDiskPosition());
+        Replica replica = replicas.find(answer.shard());
+        if (replica != null) {
+            replica.onStartupAnswer(senderId, answer, ageMillis);
+        }
+    }
+
     void onHeartbeat(int senderId, PeerMessage.Heartbeat heartbeat) {
         List<ShardLeader> formerLeaders = node.peers.getAnnouncedLeaders(senderId);
         node.peers.onHeartbeat(senderId, heartbeat);

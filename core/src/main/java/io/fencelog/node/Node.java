@@ -121,13 +121,13 @@ public final class Node {
     /** Takes over from the {@code monitor} that ran during the construction. Precedes every other input. */
     public void finishStartup(StartupMonitor monitor) {
         state.clock.skipElapsedTime();
-        monitor.copyObservationsTo(state.peers);
+        monitor.copyObservationsTo(state.peers, consensus);
     }
 
     public void onPeerMessage(int senderId, PeerMessage message) {
         if (StartupMonitor.STARTUP_POLL.equals(message)) {
             state.peers.onStartupPoll(senderId);
-        } else {
+        } else if (StartupMonitor.isFromRunningNode(message)) {
             state.peers.onMessage(senderId);
         }
         if (message instanceof RaftMessage raftMessage) {

@@ -114,6 +114,14 @@ public final class Raft {
         }
     }
 
+    /** Handles the answer to a probe that this process sent {@code ageMillis} ago, while it loaded this replica. */
+    public void onStartupAnswer(int senderId, RaftMessage.ProbeReply answer, long ageMillis) {
+        observeTerm(answer.term());
+        if (recovery != null) {
+            recovery.addAnswer(senderId, answer, context.getNowMillis() - ageMillis);
+        }
+    }
+
     /** Handles a node heartbeat in which {@code leaderId} lists this shard. */
     public void onLeaderHeartbeat(int leaderId, long term) {
         observeTerm(term);

@@ -108,7 +108,7 @@ final class Recovery {
         if (nowMillis >= nextProbeMillis) {
             nextProbeMillis = nowMillis + PROBE_INTERVAL_MILLIS;
             sendProbes(membership);
-            if (copy != null && nowMillis - copy.sendMillis() > 2 * getRoundTripMillis(copy.donorId())) {
+            if (copy != null) {
                 raft.send(copy.donorId(), copy.fetch());
             }
         }
@@ -121,7 +121,7 @@ final class Recovery {
             }
         } else if (canRecoverFromPeers(membership)) {
             recoverFromPeers(membership);
-        } else if (canCopyWithoutQuorum()) {
+        } else if (canCopyWithoutQuorum(membership)) {
             findDonor().ifPresent(this::copyWithoutQuorum);
         }
     }
@@ -131,10 +131,15 @@ final class Recovery {
         long probeMillis = answer.nonce() - raft.bootId;
         if (probeMillis > answerMillisByPeer.getOrDefault(senderId, -1L)
                 && probeMillis <= raft.context.getNowMillis()) {
-            answers.put(senderId, answer);
-            answerMillisByPeer.put(senderId, probeMillis);
-            roundTripMillisByPeer.put(senderId, raft.context.getNowMillis() - probeMillis);
+            addAnswer(senderId, answer, probeMillis);
         }
+    }
+
+    /** Requires that the probe was sent by this boot, at {@code probeMillis}. */
+    void addAnswer(int senderId, RaftMessage.ProbeReply answer, long probeMillis) {
+        answers.put(senderId, answer);
+        answerMillisByPeer.put(senderId, probeMillis);
+        roundTripMillisByPeer.put(senderId, raft.context.getNowMillis() - probeMillis);
     }
 
     private void sendProbes(Membership membership) {
@@ -185,10 +190,12 @@ final class Recovery {
         findDonor().ifPresentOrElse(this::startCopy, () -> raft.finishRecovery(false, 0));
     }
 
-    private boolean canCopyWithoutQuorum() {
+    /** Unless this boot has had a leader, the copy overlaps the wait for silent peers. */
+    private boolean canCopyWithoutQuorum(Membership membership) {
         return raft.getDiskTrust() != DiskTrust.LOST
                 && raft.getLeaderId() == NodeInfo.NO_NODE
-                && isLeaderWaitOver()
+                && (isLeaderWaitOver()
+                        || (leaderContactTerm == 0 && countAnswers(membership) >= membership.getMajority()))
                 && !isLeaderReported();
     }
 

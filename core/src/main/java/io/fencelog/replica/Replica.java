@@ -92,6 +92,13 @@ public final class Replica {
         catchUp.onMessage(senderId, message);
     }
 
+    public void onStartupAnswer(int senderId, RaftMessage.ProbeReply answer, long ageMillis) {
+        if (haltReason == null) {
+            raft.onStartupAnswer(senderId, answer, ageMillis);
+            onRaftInput();
+        }
+    }
+
     public void onLeaderHeartbeat(int leaderId, long term) {
         if (haltReason == null) {
             raft.onLeaderHeartbeat(leaderId, term);

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One boot of a node: the production {@link Node} and {@link DiskStorage}, on simulated threads and sockets. */
 final class NodeProcess {
@@ -30,8 +31,10 @@ final class NodeProcess {
     private final NodeSockets sockets;
     private final Storage storage;
     private final Node node;
-    private final StartupMonitor startupMonitor;
-    private boolean loading;
+
+    /** Set while the process loads its replicas. */
+    private @Nullable StartupMonitor startupMonitor;
+
     private int pauseCount;
     private int diskHangCount;
     private boolean tickQueued;
@@ -58,10 +61,9 @@ final class NodeProcess {
                 sockets::addAddresses);
         ClusterMetadata seedMetadata = cluster.createSeedMetadata();
         sockets.addAddresses(seedMetadata);
-        startupMonitor = new StartupMonitor(machine.id, seedMetadata, environment);
+        startupMonitor = loadMillis == 0 ? null : new StartupMonitor(machine.id, seedMetadata, environment);
         node = new Node(machine.id, seedMetadata, context.profile().tuning(), environment, Runnable::run);
         if (loadMillis > 0) {
-            loading = true;
             context.events().scheduleMillis(loadMillis, this::finishLoading);
         }
         context.events().scheduleMicros(context.drawDelay(LOOP_DELAY_MICROS), this::resumeThreads);
@@ -96,7 +98,7 @@ final class NodeProcess {
     }
 
     void deliverPeerMessage(int senderId, PeerMessage message) {
-        if (loading) {
+        if (startupMonitor != null) {
             startupMonitor.onPeerMessage(senderId, message);
         } else {
             eventLoop.execute(() -> node.onPeerMessage(senderId, message));
@@ -122,13 +124,13 @@ final class NodeProcess {
     }
 
     private void finishLoading() {
-        loading = false;
         node.finishStartup(startupMonitor);
+        startupMonitor = null;
         resumeThreads();
     }
 
     private boolean isScheduled() {
-        return isAlive() && pauseCount == 0 && !loading;
+        return isAlive() && pauseCount == 0 && startupMonitor == null;
     }
 
     private void resumeThreads() {
@@ -136,7 +138,7 @@ final class NodeProcess {
     }
 
     private void queueTick() {
-        if (loading && pauseCount == 0) {
+        if (startupMonitor != null && pauseCount == 0) {
             startupMonitor.tick();
         } else if (!tickQueued) {
             tickQueued = true;

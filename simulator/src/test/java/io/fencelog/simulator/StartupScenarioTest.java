@@ -3,9 +3,12 @@ package io.fencelog.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.protocol.PeerMessage;
+import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Setting;
+import io.fencelog.raft.DiskTrust;
 import io.fencelog.storage.disk.MemoryDisk;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -30,13 +33,98 @@ class StartupScenarioTest extends Scenario {
     }
 
     @Test
-    void peerThatAnsweredDuringTheLoadGetsTheWholeWait() {
+    void peerThatWasHeardDuringTheLoadButReportedNoLogGetsTheWholeWait() {
+        network.dropPackets(packet -> packet.message() instanceof RaftMessage.ProbeReply && packet.senderId() == 2);
         crashNodes(List.of(1, 3));
         cluster.getNode(3).startWithLoadTime(LOAD_MILLIS);
         events.runFor(2500);
         crashNodes(List.of(2));
 
         assertThat(measureRecoveryMillis()).isBetween(1950L, 2200L);
+    }
+
+    @Test
+    void peerThatReportedItsLogDuringTheLoadIsNotAwaited() {
+        crashNodes(List.of(1, 3));
+        cluster.getNode(3).startWithLoadTime(LOAD_MILLIS);
+        events.runFor(2500);
+        crashNodes(List.of(2));
+
+        assertThat(measureRecoveryMillis()).isBetween(500L, 700L);
+    }
+
+    @Test
+    void answersToAnEarlierBootDoNotCountDuringTheLoad() {
+        crashNodes(List.of(1, 3));
+        List<PeerMessage> oldAnswers = new ArrayList<>();
+        ActiveFault recording = network.observePackets((packet, delivery) -> {
+            if (packet.message() instanceof RaftMessage.ProbeReply answer && packet.senderId() == 2) {
+                oldAnswers.add(answer);
+            }
+        });
+        cluster.getNode(3).startWithLoadTime(LOAD_MILLIS);
+        events.runFor(500);
+        recording.heal();
+        assertThat(oldAnswers).isNotEmpty();
+        crashNodes(List.of(2, 3));
+        cluster.getNode(3).startWithLoadTime(LOAD_MILLIS);
+        events.runFor(2500);
+
+        oldAnswers.forEach(answer -> cluster.getNode(3).getProcess().deliverPeerMessage(2, answer));
+
+        assertThat(measureRecoveryMillis()).isBetween(1950L, 2200L);
+    }
+
+    @Test
+    void rollbackWithoutEvidenceWaitsForTheLogThatAPeerReportedDuringTheLoad() {
+        crashAndRollBackNode3WithoutEvidence();
+        restrictCandidates(List.of(3));
+        network.dropPackets(packet ->
+                packet.message() instanceof RaftMessage && packet.senderId() == 2 && packet.receiverId() != 3);
+        startNodes(List.of(2, 4, 5));
+        cluster.getNode(3).startWithLoadTime(LOAD_MILLIS);
+        events.runFor(2500);
+
+        events.scheduleMillis(1700, cluster.getNode(2).getProcess().pause()::heal);
+
+        assertThat(resolveSequences(1)).containsExactly(RecordVerdict.Status.DUPLICATE);
+    }
+
+    @Test
+    void evidenceOfARollbackCountsAlthoughItsSenderFailsDuringTheLoad() {
+        MemoryDisk oldDisk = cluster.getNode(3).disk.getFiles().copy(true);
+        commitPayments(1);
+        events.runFor(400);
+        cluster.getNode(3).replaceDirectory(oldDisk);
+        cluster.getNode(3).startWithLoadTime(LOAD_MILLIS);
+        events.runFor(2500);
+
+        crashNodes(List.of(1, 2, 4, 5));
+        events.runFor(1000);
+
+        assertThat(getReplica(3).getRaft().getDiskTrust()).isEqualTo(DiskTrust.LOST);
+    }
+
+    @Test
+    void probesOfALoadingPeerDoNotExtendTheWait() {
+        crashNodes(List.of(1, 2, 3));
+        cluster.getNode(2).startWithLoadTime(2 * LOAD_MILLIS);
+        cluster.getNode(3).startWithLoadTime(LOAD_MILLIS);
+
+        assertThat(measureRecoveryMillis()).isBetween(4000L, 4200L);
+    }
+
+    @Test
+    void logIsCopiedDuringTheWaitForSilentPeers() {
+        crashNodes(List.of(3));
+        commitPayments(5);
+        crashNodes(List.of(1, 2));
+        cluster.getNode(3).startWithLoadTime(500);
+
+        events.runFor(800);
+
+        assertThat(getLog(3).getLastIndex()).isGreaterThanOrEqualTo(getLog(4).getLastIndex());
+        assertThat(getReplica(3).getRaft().isRecovering()).isTrue();
     }
 
     @Test
@@ -52,12 +140,7 @@ class StartupScenarioTest extends Scenario {
 
     @Test
     void rollbackWithoutEvidenceWaitsForHoldersThatLoadMoreSlowly() {
-        network.dropPackets(packet -> packet.message() instanceof PeerMessage.Heartbeat && packet.senderId() == 3);
-        MemoryDisk oldDisk = cluster.getNode(3).disk.getFiles().copy(true);
-        ActiveFault lag = commitOnBareMajority();
-        crashNodes(ALL_NODE_IDS);
-        lag.heal();
-        cluster.getNode(3).replaceDirectory(oldDisk);
+        crashAndRollBackNode3WithoutEvidence();
         ALL_NODE_IDS.forEach(nodeId -> cluster.getNode(nodeId).startWithLoadTime(LOAD_MILLIS + (nodeId < 3 ? 800 : 0)));
 
         assertThat(resolveSequences(1)).containsExactly(RecordVerdict.Status.DUPLICATE);
@@ -75,6 +158,15 @@ class StartupScenarioTest extends Scenario {
                         .mapToLong(replica -> replica.getSnapshots().getBytesSinceSnapshot())
                         .sum())
                 .isBetween(3 * intervalBytes, 4 * intervalBytes);
+    }
+
+    private void crashAndRollBackNode3WithoutEvidence() {
+        network.dropPackets(packet -> packet.message() instanceof PeerMessage.Heartbeat && packet.senderId() == 3);
+        MemoryDisk oldDisk = cluster.getNode(3).disk.getFiles().copy(true);
+        ActiveFault lag = commitOnBareMajority();
+        crashNodes(ALL_NODE_IDS);
+        lag.heal();
+        cluster.getNode(3).replaceDirectory(oldDisk);
     }
 
     private long measureRecoveryMillis() {
