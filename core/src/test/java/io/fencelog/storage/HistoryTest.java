@@ -81,6 +81,25 @@ class HistoryTest {
     }
 
     @Test
+    void readThatCompletesWithoutAGapOmitsNoRecord() {
+        ShardStore store = receiver.getStore();
+        List<Integer> entryCounts = new ArrayList<>();
+        do {
+            // The queue of the reader outlasts the import.
+            for (int readIndex = 0; readIndex < 50; readIndex++) {
+                store.readByOffset(0, Integer.MAX_VALUE, Integer.MAX_VALUE, entries -> {
+                    if (store.getGaps().isEmpty()) {
+                        entryCounts.add(entries.size());
+                    }
+                });
+            }
+        } while (receiver.importChunkFrom(donor));
+
+        int expectedCount = receiver.readFrom(store, 0).size();
+        assertThat(entryCounts).containsOnly(expectedCount);
+    }
+
+    @Test
     void importProgressSurvivesCrash() throws IOException {
         while (receiver.getStore().getGaps().get(0).fromIndex() < 350) {
             assertThat(receiver.importChunkFrom(donor)).isTrue();

@@ -88,13 +88,23 @@ public final class HistoryReader {
                 catalog.appliedIndex);
     }
 
-    /** Runs {@code read} on the reader. If it meets damage, the segment becomes a gap and the read starts again. */
+    /**
+     * Runs {@code read} on the reader. If it meets damage, the segment becomes a gap and the read starts again. It also
+     * starts again if the last gap was filled meanwhile, because the caller would take a missing record for a trimmed one.
+     */
     private <T> void read(HistoryRead<T> read, Consumer<T> callback) {
         HistoryView view = createView();
+        boolean hadGap = !catalog.getGaps().isEmpty();
         context.reader.execute(() -> {
             try {
                 T result = read.run(view);
-                context.reader.postCompletion(() -> callback.accept(result));
+                context.reader.postCompletion(() -> {
+                    if (hadGap && catalog.getGaps().isEmpty()) {
+                        read(read, callback);
+                    } else {
+                        callback.accept(result);
+                    }
+                });
             } catch (DamagedSegmentException e) {
                 Quarantine.logDamage(e.segment.getFileName(replica), e.description);
                 context.reader.postCompletion(
