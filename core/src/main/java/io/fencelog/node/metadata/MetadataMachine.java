@@ -27,8 +27,6 @@ import org.jspecify.annotations.Nullable;
  * refused and never throws, because an exception would halt the metadata shard on every replica.
  */
 public final class MetadataMachine implements StateMachine {
-    /** A retry that follows more changes than this gets {@link Status#CONFLICT} instead of its original result. */
-    static final int RETAINED_CHANGE_COUNT = 64;
 
     /** The encoded recent changes by expected version. */
     private final NavigableMap<Long, byte[]> appliedChanges = new TreeMap<>();
@@ -126,7 +124,7 @@ public final class MetadataMachine implements StateMachine {
 
     private void recordChange(MetadataChange change, byte[] encodedChange) {
         appliedChanges.put(change.expectedVersion(), encodedChange);
-        if (appliedChanges.size() > RETAINED_CHANGE_COUNT) {
+        if (appliedChanges.size() > MetadataChange.RETAINED_CHANGE_COUNT) {
             appliedChanges.pollFirstEntry();
         }
         if (change instanceof MetadataChange.RemoveNode remove) {

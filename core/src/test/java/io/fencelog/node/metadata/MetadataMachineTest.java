@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.StateMachine;
 import io.fencelog.protocol.ClusterMetadata;
+import io.fencelog.protocol.Command;
 import io.fencelog.protocol.NodeInfo;
+import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Setting;
+import io.fencelog.protocol.admin.MetadataCalls;
 import io.fencelog.protocol.admin.MetadataChange;
 import io.fencelog.protocol.admin.MetadataChange.AddNode;
 import io.fencelog.protocol.admin.MetadataChange.DrainNode;
@@ -21,11 +24,13 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class MetadataMachineTest {
@@ -48,13 +53,40 @@ class MetadataMachineTest {
         applyChange(new SetSetting(2, "retentionBytes", 200));
 
         assertThat(applyChange(first)).isEqualTo(new MetadataResult(Status.APPLIED, 2, ""));
-        for (int count = 0; count < MetadataMachine.RETAINED_CHANGE_COUNT; count++) {
+        for (int count = 0; count < MetadataChange.RETAINED_CHANGE_COUNT; count++) {
             applyChange(new PreferLeader(3 + count, 0, 4));
         }
         assertThat(applyChange(first).status()).isEqualTo(Status.CONFLICT);
         assertThat(applyChange(new Found(INITIAL)).status()).isEqualTo(Status.CONFLICT);
         assertThat(machine.getMetadata().getSetting(Setting.RETENTION_BYTES)).isEqualTo(200);
         assertThat(machine.getMetadata().getPlacement(0)).startsWith(4).containsExactlyInAnyOrder(1, 2, 3, 4, 5);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 63, APPLIED, 0", "true, 64, CONFLICT, 0", "false, 64, APPLIED, 100"})
+    void callWhoseRetryFollowsOtherChangesAppliesOnce(
+            boolean firstAttemptApplied, int otherChangeCount, Status expectedStatus, long expectedValue) {
+        MetadataCalls calls = new MetadataCalls(request -> {
+            if (!(request instanceof Command.Administer administer)) {
+                return CompletableFuture.completedFuture(new Reply.Value(machine.query(new byte[0])));
+            }
+            if (machine.getMetadata().version() == 1) {
+                if (firstAttemptApplied) {
+                    machine.applyChange(administer.change());
+                }
+                for (int count = 0; count < otherChangeCount; count++) {
+                    applyChange(new SetSetting(machine.getMetadata().version(), "retentionBytes", 0));
+                }
+            }
+            return CompletableFuture.completedFuture(
+                    new Reply.Value(machine.applyChange(administer.change()).encode()));
+        });
+
+        MetadataResult result = calls.applyChange(version -> new SetSetting(version, "retentionBytes", 100))
+                .join();
+
+        assertThat(machine.getMetadata().getSetting(Setting.RETENTION_BYTES)).isEqualTo(expectedValue);
+        assertThat(result.status()).isEqualTo(expectedStatus);
     }
 
     static Stream<Arguments> getInvalidChanges() {

@@ -26,7 +26,7 @@ public final class MetadataCalls {
                 .thenApply(value -> MetadataCodec.decode(value.bytes()));
     }
 
-    /** Applies a change to the current version, and starts again if another change came first. */
+    /** Applies a change to the current version, and starts again if another change certainly came first. */
     public CompletableFuture<MetadataResult> applyChange(LongFunction<MetadataChange> changeForVersion) {
         return attemptChange(changeForVersion, MAX_CHANGE_ATTEMPTS);
     }
@@ -41,9 +41,16 @@ public final class MetadataCalls {
     private CompletableFuture<MetadataResult> attemptChange(
             LongFunction<MetadataChange> changeForVersion, int remainingAttempts) {
         return readMetadata()
-                .thenCompose(metadata -> sendChange(changeForVersion.apply(metadata.version())))
-                .thenCompose(result -> result.status() == MetadataResult.Status.CONFLICT && remainingAttempts > 1
-                        ? attemptChange(changeForVersion, remainingAttempts - 1)
-                        : CompletableFuture.completedFuture(result));
+                .thenCompose(metadata -> sendChange(changeForVersion.apply(metadata.version()))
+                        .thenCompose(
+                                result -> isPrecededByAnotherChange(result, metadata.version()) && remainingAttempts > 1
+                                        ? attemptChange(changeForVersion, remainingAttempts - 1)
+                                        : CompletableFuture.completedFuture(result)));
+    }
+
+    /** Once the change at {@code expectedVersion} is no longer retained, it may have been this call's own first attempt. */
+    private static boolean isPrecededByAnotherChange(MetadataResult result, long expectedVersion) {
+        return result.status() == MetadataResult.Status.CONFLICT
+                && result.version() - expectedVersion <= MetadataChange.RETAINED_CHANGE_COUNT;
     }
 }

@@ -8,6 +8,9 @@ import io.fencelog.protocol.NodeInfo;
  * any number of times, and a delayed duplicate cannot undo a later change.
  */
 public sealed interface MetadataChange {
+    /** The number of recent changes whose retry gets its original result. The retry of an older one gets a conflict. */
+    int RETAINED_CHANGE_COUNT = 64;
+
     /** Returns the metadata version that this change applies to. */
     long expectedVersion();
 
