@@ -97,26 +97,27 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
 
     /** Returns a shard's retained offsets and consumer checkpoints, linearizably. */
     public final CompletableFuture<ShardDescription> describe(int shard) {
-        return callForDescription(shard, new Request.Describe());
+        checkShard(shard);
+        return call(shard, new Request.Describe()).thenApply(reply -> ((Reply.ShardInfo) reply).toDescription(shard));
     }
 
     /** Deletes the records below {@code beforeOffset}, but none at or above a consumer's checkpoint. */
     public final CompletableFuture<ShardDescription> trim(int shard, long beforeOffset) {
         Limits.checkRange("beforeOffset", beforeOffset, 0, Long.MAX_VALUE);
-        return callForDescription(shard, new Command.Trim(beforeOffset));
+        return changeRetention(shard, call -> call.trimShard(beforeOffset));
     }
 
     /** Registers or moves a consumer's checkpoint. No trim deletes the records from {@code offset} on. */
     public final CompletableFuture<ShardDescription> setCheckpoint(String consumer, int shard, long offset) {
         Limits.checkName("consumer", consumer);
         Limits.checkRange("offset", offset, 0, Long.MAX_VALUE);
-        return changeCheckpoint(consumer, shard, offset);
+        return changeRetention(shard, call -> call.changeCheckpoint(consumer, offset));
     }
 
     /** Deletes a consumer's checkpoint. Fails with {@code FENCED} if it may have been saved during this call. */
     public final CompletableFuture<ShardDescription> deleteCheckpoint(String consumer, int shard) {
         Limits.checkName("consumer", consumer);
-        return changeCheckpoint(consumer, shard, Command.SetCheckpoint.DELETE);
+        return changeRetention(shard, call -> call.changeCheckpoint(consumer, Command.SetCheckpoint.DELETE));
     }
 
     /** Ends the current epoch of {@code clientId} on every shard, and returns the new, unused epoch. */
@@ -151,22 +152,11 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
         return (core, call) -> sendRead(core, shard, request, call.decodeReply(decoder));
     }
 
-    private CompletableFuture<ShardDescription> callForDescription(int shard, Request request) {
+    private CompletableFuture<ShardDescription> changeRetention(int shard, Consumer<RetentionCall> change) {
         checkShard(shard);
-        return call(shard, request).thenApply(reply -> ((Reply.ShardInfo) reply).toDescription(shard));
-    }
-
-    private CompletableFuture<ShardDescription> changeCheckpoint(String consumer, int shard, long offset) {
-        checkShard(shard);
+        Function<Reply, ShardDescription> decoder = reply -> ((Reply.ShardInfo) reply).toDescription(shard);
         return PendingCall.start(
-                loop,
-                (core, call) -> new CheckpointChange(
-                                core,
-                                shard,
-                                consumer,
-                                offset,
-                                call.decodeReply(reply -> ((Reply.ShardInfo) reply).toDescription(shard)))
-                        .start());
+                loop, (core, call) -> change.accept(new RetentionCall(core, shard, call.decodeReply(decoder))));
     }
 
     private void checkShard(int shard) {

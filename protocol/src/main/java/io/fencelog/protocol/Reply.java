@@ -16,6 +16,12 @@ public sealed interface Reply {
             this(code, message, 0);
         }
 
+        /** Refuses the value of {@code field} because the shard has no such offset yet. */
+        public static Failure ofOffsetPastEnd(String field, long offset, long endOffset) {
+            return new Failure(
+                    ErrorCode.INVALID_REQUEST, field + "=" + offset + " exceeds the shard's endOffset=" + endOffset);
+        }
+
         /** Refuses a batch because of all its records but the first {@code leadingCount} and the last {@code trailingCount}. */
         public static Failure ofStateFull(String message, int leadingCount, int trailingCount) {
             return new Failure(ErrorCode.STATE_FULL, message, ((long) leadingCount << Integer.SIZE) | trailingCount);

@@ -73,7 +73,7 @@ final class Retention {
     /** Refuses an offset above the end instead of clamping it, so that a mistyped number deletes nothing. */
     Reply trim(long beforeOffset, long endOffset) {
         if (beforeOffset > endOffset) {
-            return createPastEndFailure("beforeOffset", beforeOffset, endOffset);
+            return Reply.Failure.ofOffsetPastEnd("beforeOffset", beforeOffset, endOffset);
         }
         long allowedOffset = beforeOffset;
         for (long checkpoint : checkpoints.values()) {
@@ -93,7 +93,7 @@ final class Retention {
         } else if (offset < trimOffset) {
             return createTrimmedFailure(offset, trimOffset);
         } else if (offset > endOffset) {
-            return createPastEndFailure("offset", offset, endOffset);
+            return Reply.Failure.ofOffsetPastEnd("offset", offset, endOffset);
         } else {
             changed.put(consumer, Math.max(offset, changed.getOrDefault(consumer, 0L)));
         }
@@ -132,10 +132,5 @@ final class Retention {
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
             checkpoints.put(input.readUTF(), input.readLong());
         }
-    }
-
-    private static Reply createPastEndFailure(String field, long offset, long endOffset) {
-        return new Reply.Failure(
-                ErrorCode.INVALID_REQUEST, field + "=" + offset + " exceeds the shard's endOffset=" + endOffset);
     }
 }

@@ -55,22 +55,14 @@ final class Gateway {
 
     /** Sends {@code request} to the leader of {@code shard}, which answers it with {@code replyType}. */
     <R extends Reply> CompletableFuture<R> call(int shard, Request request, Class<R> replyType) {
-        if (request instanceof Command.SetCheckpoint || request instanceof Command.Administer) {
-            checkCallerConnected();
-        }
         PendingCall call = new PendingCall(shard, request);
-        call.sendAttempt();
-        return call.result.thenApply(replyType::cast);
-    }
-
-    /**
-     * Throws {@link ApiException} if the caller has closed its side of the connection. A request that waited in the socket
-     * of a paused node until its caller timed out would otherwise undo the changes that the caller made since.
-     */
-    private void checkCallerConnected() {
-        if (channel.isInputShutdown()) {
-            throw new ApiException(ErrorCode.INVALID_REQUEST, "keep the connection open until a change is answered");
+        if (request instanceof Command.SetCheckpoint || request instanceof Command.Administer) {
+            // Unlike a submitted task, a scheduled one follows the next socket poll, which finds the end of the input.
+            Future<?> unused = eventLoop.schedule(call::sendIfCallerConnected, 0, TimeUnit.MILLISECONDS);
+        } else {
+            call.sendAttempt();
         }
+        return call.result.thenApply(replyType::cast);
     }
 
     private final class PendingCall {
@@ -91,6 +83,19 @@ final class Gateway {
                             "shard " + shard + " did not answer within " + timeoutMillis + " ms")),
                     timeoutMillis,
                     TimeUnit.MILLISECONDS);
+        }
+
+        /**
+         * A request that waited in the socket of a paused node until its caller timed out would undo the changes that the
+         * caller made since.
+         */
+        void sendIfCallerConnected() {
+            if (channel.isInputShutdown()) {
+                onReply(new Reply.Failure(
+                        ErrorCode.INVALID_REQUEST, "keep the connection open until a change is answered"));
+            } else {
+                sendAttempt();
+            }
         }
 
         void sendAttempt() {

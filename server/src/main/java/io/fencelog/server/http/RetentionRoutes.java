@@ -24,7 +24,9 @@ final class RetentionRoutes {
     private RetentionRoutes() {}
 
     private static CompletableFuture<Response> trimShard(Exchange exchange) {
-        return callForDescription(exchange, new Command.Trim(exchange.body().getLong("beforeOffset", 0)));
+        long beforeOffset = exchange.body().getLong("beforeOffset", 0);
+        return readAndCheckOffset(exchange, "beforeOffset", beforeOffset)
+                .thenCompose(info -> callForDescription(exchange, new Command.Trim(beforeOffset)));
     }
 
     private static CompletableFuture<Response> getCheckpoint(Exchange exchange) {
@@ -40,9 +42,19 @@ final class RetentionRoutes {
     private static CompletableFuture<Response> changeCheckpoint(Exchange exchange, long offset) {
         String consumer = exchange.getName("consumer");
         long readIndex = exchange.getOptionalLong("readIndex", 0, Long.MAX_VALUE, Long.MAX_VALUE);
-        return callShard(exchange, new Request.Describe())
+        return readAndCheckOffset(exchange, "offset", offset)
                 .thenCompose(info -> callForDescription(
                         exchange, new Command.SetCheckpoint(consumer, offset, Math.min(readIndex, info.readIndex()))));
+    }
+
+    /** The leader checks {@code offset} too, but a delayed attempt could pass that check after the call was refused. */
+    private static CompletableFuture<Reply.ShardInfo> readAndCheckOffset(Exchange exchange, String field, long offset) {
+        return callShard(exchange, new Request.Describe()).thenApply(info -> {
+            if (offset > info.endOffset()) {
+                throw ApiException.of(Reply.Failure.ofOffsetPastEnd(field, offset, info.endOffset()));
+            }
+            return info;
+        });
     }
 
     private static CompletableFuture<Response> callForDescription(Exchange exchange, Request request) {

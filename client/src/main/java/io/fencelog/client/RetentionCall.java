@@ -1,0 +1,47 @@
+package io.fencelog.client;
+
+import io.fencelog.api.ErrorCode;
+import io.fencelog.client.core.ClientCore;
+import io.fencelog.protocol.Command;
+import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.Request;
+import java.util.function.Consumer;
+
+/**
+ * One call that trims a shard or changes a checkpoint, on the I/O thread. It reads first, so that an attempt which is
+ * delayed beyond the call can neither undo a later change nor name records that were appended later.
+ */
+record RetentionCall(ClientCore core, int shard, Consumer<Reply> callback) {
+    void trimShard(long beforeOffset) {
+        readAndCheckOffset(
+                "beforeOffset", beforeOffset, info -> core.call(shard, new Command.Trim(beforeOffset), callback));
+    }
+
+    void changeCheckpoint(String consumer, long offset) {
+        readAndCheckOffset(
+                "offset", offset, info -> sendChange(new Command.SetCheckpoint(consumer, offset, info.readIndex())));
+    }
+
+    private void readAndCheckOffset(String field, long offset, Consumer<Reply.ShardInfo> onValid) {
+        core.call(shard, new Request.Describe(), reply -> {
+            if (!(reply instanceof Reply.ShardInfo info)) {
+                callback.accept(reply);
+            } else if (offset > info.endOffset()) {
+                callback.accept(Reply.Failure.ofOffsetPastEnd(field, offset, info.endOffset()));
+            } else {
+                onValid.accept(info);
+            }
+        });
+    }
+
+    /** A refused deletion does not start again: its own earlier attempt may have preceded the new registration. */
+    private void sendChange(Command.SetCheckpoint change) {
+        core.call(shard, change, reply -> {
+            if (!change.isDeletion() && reply instanceof Reply.Failure failure && failure.code() == ErrorCode.FENCED) {
+                changeCheckpoint(change.consumer(), change.offset());
+            } else {
+                callback.accept(reply);
+            }
+        });
+    }
+}

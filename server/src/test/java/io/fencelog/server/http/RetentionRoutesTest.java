@@ -1,0 +1,49 @@
+package io.fencelog.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.Request;
+import io.fencelog.server.http.StubNodeService.Call;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Calls that must end after their read, because the change could delete records that the caller wants to keep. */
+@Timeout(60)
+class RetentionRoutesTest {
+    @Test
+    void trimPastTheEndIsNeverSent() throws Exception {
+        try (StubNodeService node = new StubNodeService(Map.of());
+                RawHttpConnection connection = node.openConnection()) {
+            connection.sendRequest("POST /v1/shards/0/trim", "{\"beforeOffset\":6}");
+            answerDescribe(node.takeCall());
+
+            assertThat(connection.readResponse().body()).contains("INVALID_REQUEST", "beforeOffset=6", "endOffset=5");
+            assertThat(node.calls).isEmpty();
+        }
+    }
+
+    @Test
+    void closedConnectionIsNoticedIfTheReadEndsBeforeTheNextSocketPoll() throws Exception {
+        try (StubNodeService node = new StubNodeService(Map.of());
+                RawHttpConnection connection = node.openConnection()) {
+            node.callGate = new CompletableFuture<>();
+            connection.sendRequest("DELETE /v1/shards/0/consumers/audit", "");
+            Call read = node.takeCall();
+            connection.socket.shutdownOutput();
+            answerDescribe(read);
+            node.callGate.complete(null);
+
+            assertThat(connection.readResponse().body()).contains("keep the connection open");
+            assertThat(node.calls).isEmpty();
+        }
+    }
+
+    private static void answerDescribe(Call call) {
+        assertThat(call.request()).isEqualTo(new Request.Describe());
+        call.callback().accept(new Reply.ShardInfo(0, 5, new TreeMap<>(), 1));
+    }
+}
