@@ -29,13 +29,16 @@ The node therefore drops a change whose caller has closed the connection. Only a
 Wrong guess: I took that check for complete after one trial with SIGSTOP and `curl`. With `Connection: close` the same trial lost the
 checkpoint, because the node stopped reading after such a request and never saw the end of the input.
 
+The [independent check](independent-check.md) found a third case: the node's read could end before the connection's thread had polled the
+socket again. The change is now sent from a scheduled task, which Netty runs after the next poll.
+
 ## The other commands
 
 | Command | A delayed duplicate |
 | --- | --- |
-| Settings, nodes, preferred leader | Has no effect: it names a metadata version. HTTP had the gap above, and has the same two remedies. A call whose retry follows 64 other changes applies again before it returns |
+| Settings, nodes, preferred leader | Has no effect: it names a metadata version. HTTP had the gap above, and has the same two remedies. A call whose retry follows 64 other changes applied again, and could so restore a `retentionBytes` or cancel a drain. It now starts again only if the conflicting change is still retained, and so is not its own |
 | `GrantEpoch`, `Open`, `Close`, Resolve | Has no effect: epochs and sequences only rise |
-| Trim | Deletes at most what its caller named, and passes no checkpoint. It can go further than the first attempt did, if a checkpoint or the end offset has moved. Unchanged |
+| Trim | Deletes at most what its caller named, and passes no checkpoint. It can go further than the first attempt did, if a checkpoint has moved. A trim that was refused as past the end could also delete later records, so the client and the HTTP node now read the end offset before they send it |
 | `TransferLeader` | Can cause one more transfer. Unchanged |
 | Checkpoint change of a 0.2.0 Java client | Still applies: it cannot be told from a new call, and refusing it would break those clients |
 
