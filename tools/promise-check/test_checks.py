@@ -132,6 +132,18 @@ class ChecksTest(unittest.TestCase):
         self.add_call("admin", {"shard": SHARD, "beforeOffset": 1}, {"trimOffset": 1, "checkpoints": {"relay": 0}})
         self.assert_violation(checks.check_trims, "exceeds a checkpoint")
 
+    def test_delayed_deletion_of_a_checkpoint(self) -> None:
+        self.add_call("change", {"name": "audit"}, {}, 503)
+        self.add_call("change", {"name": "audit", "offset": 0}, {})
+        self.add_call("checkpoint", {"name": "audit"}, {"readIndex": 9})
+        self.assert_violation(checks.check_delayed_changes, "expected audit=0")
+
+    def test_repeated_change_of_a_setting(self) -> None:
+        self.add_call("change", {"name": "retentionBytes", "value": 0}, {})
+        self.add_call("repeated_change", {"name": "retentionBytes", "value": 1}, {})
+        self.add_call("settings", {}, {"retentionBytes": 1})
+        self.assert_violation(checks.check_delayed_changes, "expected retentionBytes=0")
+
     def test_slow_recovery(self) -> None:
         self.history.intervals += [Interval("load", [], 10, 26), Interval("outage", [], 10, 20)]
         self.assert_violation(checks.check_write_availability, "for 6.0 s")

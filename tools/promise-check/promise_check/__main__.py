@@ -29,12 +29,13 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--duration", type=float, default=180, help="seconds of random faults (default: 180)")
     parser.add_argument("--base-port", type=int, default=31000, help="as for `cluster up` (default: 31000)")
     parser.add_argument("--control", action="store_true", help="roll back all five disks; the check must then fail")
+    parser.add_argument("--upgrade-from", type=Path, help="bin/fencelog of the release to start on and upgrade from")
     return parser.parse_args()
 
 
 @contextmanager
 def run_relay(cluster: Cluster) -> Iterator[None]:
-    command = cluster.build_command("ledger relay --client-id relay")
+    command = cluster.build_command("ledger relay --client-id relay", cluster.first_launcher)
     with (cluster.directory / "relay.log").open("w") as log, subprocess.Popen(command, stdout=log, stderr=log) as relay:
         try:
             wait_until("the relay has connected", lambda: "relaying" in Path(log.name).read_text())
@@ -57,7 +58,10 @@ def record_history(cluster: Cluster, arguments: argparse.Namespace) -> None:
             else:
                 with run_relay(cluster):
                     injector.inject_archive_faults()
-                    injector.inject_faults(arguments.duration)
+                    if arguments.upgrade_from:
+                        injector.upgrade_nodes(arguments.duration)
+                    else:
+                        injector.inject_faults(arguments.duration)
             cluster.wait_until_healthy()
         injector.kill_all(cluster.nodes)
         cluster.wait_until_healthy()
@@ -99,7 +103,7 @@ def main() -> int:
     print(f"seed={arguments.seed} directory={directory}", flush=True)
     history = History()
     try:
-        record_history(Cluster(directory, arguments.base_port, history), arguments)
+        record_history(Cluster(directory, arguments.base_port, history, arguments.upgrade_from), arguments)
     except (RuntimeError, OSError, subprocess.TimeoutExpired) as error:
         print(f"FAIL the run did not finish: {error}")
         exit_code = 1

@@ -14,9 +14,11 @@ Check = Callable[[Analysis], Iterator[str]]
 MAX_WRITE_GAP_SECONDS = 5
 MAX_STATUS_SECONDS = 1
 DOCUMENTED_ERRORS = {
-    "altered_write": (409, "PAYLOAD_MISMATCH"),
-    "records": (410, "OFFSET_TRIMMED"),
-    "long_poll": (410, "OFFSET_TRIMMED"),
+    "altered_write": [(409, "PAYLOAD_MISMATCH")],
+    "records": [(410, "OFFSET_TRIMMED")],
+    "long_poll": [(410, "OFFSET_TRIMMED")],
+    "change": [(409, "FENCED"), (409, "CONFLICT")],
+    "repeated_change": [(409, "FENCED"), (409, "CONFLICT")],
 }
 
 
@@ -184,8 +186,8 @@ def check_fencing(analysis: Analysis) -> Iterator[str]:
 def check_errors(analysis: Analysis) -> Iterator[str]:
     """Valid calls get 200 or 503, and a retry with another payload is not reported as paid."""
     for call in analysis.history.calls:
-        documented_error = DOCUMENTED_ERRORS.get(call.kind)
-        if call.status not in (NO_REPLY, 200, 503) and (call.status, call.reply.get("error")) != documented_error:
+        documented_errors = DOCUMENTED_ERRORS.get(call.kind, [])
+        if call.status not in (NO_REPLY, 200, 503) and (call.status, call.reply.get("error")) not in documented_errors:
             yield f"unexpected error in {call}"
         if call.kind == "altered_write" and "result" in call.reply:
             yield f"expected PAYLOAD_MISMATCH in {call}"
@@ -208,6 +210,24 @@ def check_trims(analysis: Analysis) -> Iterator[str]:
             continue
         if offset >= requested_offsets[shard]:
             yield f"no trim of offset={offset} was requested before {call}"
+
+
+def check_delayed_changes(analysis: Analysis) -> Iterator[str]:
+    """A checkpoint or setting keeps its acknowledged value until the next change is sent.
+
+    One thread makes all calls for a name, so their order in the history is their order in time.
+    """
+    expected_values: dict[str, int | None] = {}
+    for call in analysis.history.calls:
+        if call.kind == "change":
+            expected_values.pop(call.request["name"], None)
+            if call.status == 200:
+                expected_values[call.request["name"]] = call.request.get("value", call.request.get("offset"))
+        elif call.kind in ("checkpoint", "settings") and call.status == 200:
+            values = call.reply if call.kind == "settings" else {call.request["name"]: call.reply.get("offset")}
+            for name in values.keys() & expected_values.keys():
+                if values[name] != expected_values[name]:
+                    yield f"expected {name}={expected_values[name]} in {call}"
 
 
 def check_write_availability(analysis: Analysis) -> Iterator[str]:
@@ -250,5 +270,6 @@ CHECKS: list[Check] = [
     check_fencing,
     check_errors,
     check_trims,
+    check_delayed_changes,
     *TIMING_CHECKS,
 ]

@@ -34,7 +34,7 @@ class RecordingClient:
             if method == "GET":
                 connection.request(method, f"{path}?{urlencode(fields)}" if fields else path)
             else:
-                connection.request(method, path, json.dumps(fields).encode())
+                connection.request(method, path, json.dumps(fields).encode() if fields else None)
             response = connection.getresponse()
             status, reply = response.status, json.loads(response.read())
         except (OSError, http.client.HTTPException) as error:

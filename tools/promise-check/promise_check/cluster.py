@@ -37,10 +37,13 @@ def read_process_state(pid: int) -> str:
 
 
 class Cluster:
-    def __init__(self, directory: Path, base_port: int, history: History) -> None:
+    def __init__(self, directory: Path, base_port: int, history: History, old_launcher: Path | None) -> None:
+        """With `old_launcher`, the nodes and the relay start on that release."""
         self.directory = directory
         self.history = history
         self.nodes = [1, 2, 3, 4, 5]
+        self.first_launcher = old_launcher or LAUNCHER
+        self.old_release_nodes = set(self.nodes if old_launcher else [])
         self.heavy_load_requested = Event()
         self._base_port = base_port
         self._cluster_id = ""
@@ -48,19 +51,21 @@ class Cluster:
     def create_client(self) -> RecordingClient:
         return RecordingClient(self.history, self._base_port)
 
-    def build_command(self, arguments: str) -> list[str]:
-        return [str(LAUNCHER), *arguments.split(), "--dir", str(self.directory)]
+    def build_command(self, arguments: str, launcher: Path) -> list[str]:
+        return [str(launcher), *arguments.split(), "--dir", str(self.directory)]
 
-    def run_command(self, arguments: str) -> None:
+    def run_command(self, arguments: str, launcher: Path = LAUNCHER) -> None:
         result = subprocess.run(
-            self.build_command(arguments), capture_output=True, text=True, timeout=COMMAND_TIMEOUT_SECONDS
+            self.build_command(arguments, launcher), capture_output=True, text=True, timeout=COMMAND_TIMEOUT_SECONDS
         )
         if result.returncode != 0:
             raise RuntimeError(f"`fencelog {arguments}` exited {result.returncode}: {result.stdout}{result.stderr}")
 
     @contextmanager
     def run_nodes(self) -> Iterator[None]:
-        self.run_command(f"cluster up --proxy --shards {SHARD_COUNT} --heap 256 --base-port {self._base_port}")
+        self.run_command(
+            f"cluster up --proxy --shards {SHARD_COUNT} --heap 256 --base-port {self._base_port}", self.first_launcher
+        )
         try:
             self.wait_until_healthy()
             self._cluster_id = self.history.select_successes("status")[0].reply["clusterId"]
@@ -96,7 +101,7 @@ class Cluster:
             wait_until(f"nodes {nodes} exit", lambda: not any(map(read_process_state, pids)))
             yield
             with ThreadPoolExecutor(len(nodes)) as executor:
-                list(executor.map(self.run_command, [f"cluster start-node {node}" for node in nodes]))
+                list(executor.map(self._start_node, nodes))
 
     @contextmanager
     def pause_nodes(self, nodes: list[int]) -> Iterator[None]:
@@ -139,6 +144,7 @@ class Cluster:
         with self.record_interval("node_down", [old_node]):
             self.run_command(f"node replace {old_node} {new_node} --wait {WAIT_TIMEOUT_SECONDS}s")
             self.nodes = [node for node in self.nodes if node != old_node] + [new_node]
+            self.old_release_nodes.discard(old_node)
 
     def wipe_data(self, node: int) -> None:
         self.count_archive_event("wipes", self.nodes)
@@ -163,6 +169,10 @@ class Cluster:
             else:
                 (data / name).unlink()
         shutil.rmtree(backup)
+
+    def _start_node(self, node: int) -> None:
+        launcher = self.first_launcher if node in self.old_release_nodes else LAUNCHER
+        self.run_command(f"cluster start-node {node}", launcher)
 
     def _is_archiving(self, node: int) -> bool:
         """An archive that is only prepared has no header. Files and the directory may be deleted concurrently."""

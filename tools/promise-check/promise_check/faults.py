@@ -46,6 +46,17 @@ class FaultInjector:
             fault(nodes)
             time.sleep(self._random.choice([0, 1, 6]))
 
+    def upgrade_nodes(self, duration_seconds: float) -> None:
+        """Restarts one node at a time on this checkout, each followed by a fifth of `duration_seconds` of faults."""
+        cluster = self._cluster
+        while cluster.old_release_nodes:
+            node = self._random.choice(sorted(cluster.old_release_nodes))
+            cluster.wait_until_healthy()
+            print(f"upgrade node={node}", file=sys.stderr)
+            with cluster.stop_nodes([node], signal.SIGTERM):
+                cluster.old_release_nodes.remove(node)
+            self.inject_faults(duration_seconds / len(cluster.nodes))
+
     def inject_archive_faults(self) -> None:
         """Has a trim, a SIGKILL of all nodes and a wipe of a minority occur while every node writes archives."""
         cluster = self._cluster

@@ -7,7 +7,21 @@ from pathlib import Path
 from typing import Any, Literal, NamedTuple
 
 Json = dict[str, Any]
-CallKind = Literal["session", "write", "altered_write", "resolve", "balance", "records", "long_poll", "status", "admin"]
+CallKind = Literal[
+    "session",
+    "write",
+    "altered_write",
+    "resolve",
+    "balance",
+    "records",
+    "long_poll",
+    "status",
+    "admin",
+    "change",
+    "repeated_change",
+    "checkpoint",
+    "settings",
+]
 IntervalKind = Literal["load", "outage", "no_quorum", "node_down"]
 ArchiveEvent = Literal["kills", "wipes", "trims"]
 

@@ -1,70 +1,22 @@
-"""The clients. Each actor repeats one step on its own thread, and sends each call to a random node."""
+"""The clients that write, settle, read and trim records, and the threads that run all clients."""
 
 import time
-from abc import ABC, abstractmethod
 from base64 import b64encode
 from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from dataclasses import dataclass, field
 from random import Random
-from threading import Event
 
-from .client import TIMEOUT_SECONDS
+from .actor import WRITER_COUNT, Actor, SharedState
+from .changes import CheckpointChanger, SettingChanger
 from .cluster import Cluster
-from .history import Call, CallKind, Json, RequestId
+from .history import Json, RequestId
 from .ledger import ACCOUNTS, SHARD_COUNT, get_shard
 
-WRITER_COUNT = 16
 RESOLVE_ROUTE = "POST /v1/ledger/resolve"
 RECORDS_ROUTE = "GET /v1/shards/{shard}/records"
 BALANCE_ROUTE = "GET /v1/ledger/accounts/{account}"
-ZIPF_WEIGHTS = [1 / account for account in ACCOUNTS]
-
-
-@dataclass
-class SharedState:
-    cluster: Cluster
-    random: Random
-    stopped: Event = field(default_factory=Event)
-    # Every write that has a request ID, whether or not its writer sent it.
-    prepared_writes: list[Json] = field(default_factory=list)
-    tail_offsets: Counter[int] = field(default_factory=Counter)
-
-
-class Actor(ABC):
-    def __init__(self, shared: SharedState) -> None:
-        self.shared = shared
-        self.random = Random(shared.random.getrandbits(64))
-        self.client = shared.cluster.create_client()
-
-    @abstractmethod
-    def run_step(self) -> None: ...
-
-    def run_steps(self) -> None:
-        while not self.shared.stopped.is_set():
-            self.run_step()
-
-    def send_call(self, kind: CallKind, route: str, request: Json) -> Call:
-        # Short timeouts leave requests in flight, and keep a paused node from blocking every thread.
-        timeout = self.random.choices([0.001, 0.4, TIMEOUT_SECONDS], [4, 90, 6])[0]
-        call = self.client.send_call(kind, self.random.choice(self.shared.cluster.nodes), route, request, timeout)
-        if call.status != 200:
-            time.sleep(self.random.uniform(0, 0.02))
-        return call
-
-    def send_write(self, write: Json, kind: CallKind = "write") -> Call:
-        return self.send_call(kind, f"POST /v1/ledger/{'deposits' if 'account' in write else 'transfers'}", write)
-
-    def choose_account(self) -> int:
-        return self.random.choices(ACCOUNTS, ZIPF_WEIGHTS)[0]
-
-    def choose_write(self) -> Json:
-        """Returns a write that is in flight, recent or of any age."""
-        writes = self.shared.prepared_writes
-        max_age = self.random.choice([WRITER_COUNT, 500, len(writes)])
-        return writes[-self.random.randint(1, min(max_age, len(writes)))]
 
 
 class Writer(Actor):
@@ -232,6 +184,9 @@ def run_workload(cluster: Cluster, random: Random) -> Iterator[None]:
         *(Subscriber(shared, shard) for shard in range(2)),
         LargeWriter(shared, "large-writer"),
         *(HeavyLoadWriter(shared, f"heavy-writer-{index}") for index in range(3)),
+        CheckpointChanger(shared, shard=1, is_conditional=True),
+        CheckpointChanger(shared, shard=3, is_conditional=False),
+        SettingChanger(shared),
     ]
     with ThreadPoolExecutor(len(actors)) as executor, cluster.record_interval("load"):
         futures = [executor.submit(actor.run_steps) for actor in actors]
