@@ -22,7 +22,7 @@ With two of five nodes down, 12 million accounts and 3 million transfers, I kill
 | `22a2e3d` | 1,957, 1,961, 1,745 | 2,128, 2,086, 1,993 |
 
 The other voters have been campaigning all that time. The recovered replica granted each its PreVote, and they split the vote, once for
-five terms and 1.2 s. `PreVoteReservation` gives the first of them 250 ms.
+five terms and 1.2 s. `PreVoteReservation` gave the first of them 250 ms, until a [general rule](write-availability.md#causes) replaced it.
 
 ## The load
 

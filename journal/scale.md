@@ -330,14 +330,11 @@ Two more runs ended early through faults of the harness, both fixed. In seed 213
 a process is recognized by its arguments, which the kernel publishes only at the end of exec. In seed 913, a retried `addNode` was refused because its
 first attempt had been committed.
 
-### Open: one incident in the hour on 32 cores
+### One incident in the hour on 32 cores
 
 `chaos random --scale 0.1 --duration 3600 --seed 2701` ran once on 6071cba, on one machine with 32 cores: 1,065 faults and 9.0 million
 transfers, no wrong answer, a passed audit, and a slowest status reply of 68. It **failed** with 13 `WRITE_AVAILABILITY`
 violations. The three printed ones lasted 5.2 s from second 942.2. Processor time does not explain them.
 
-Node 5 had been wiped, node 4 restarted at second 935.9, and node 1, the leader of shard 5, was behind delayed links from 936.4 to
-943.0. The others dropped that leader at about 937 and elected none for 6 s. Node 4 recovered from its peers only as the delay
-ended, and node 1 was elected 22 ms later. At 943.8, node 5 was wiped again and node 2's links were delayed. Two things are not
-diagnosed: why node 4 waited, perhaps because a peer that answers late never counts as silent, and why the shard then acknowledged
-nothing for 4 s with a leader and three healthy voters.
+A restarted node discarded every chunk from a donor whose round trip exceeded its timeout.
+[write-availability.md](write-availability.md) has the diagnosis, the other causes that the simulator then found, and what remains.
