@@ -20,6 +20,9 @@ import org.slf4j.LoggerFactory;
 final class Applier {
     private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
 
+    /** A smaller record or command takes as long to replay, so it counts as this size toward the next snapshot. */
+    private static final int MIN_OPERATION_BYTES = 128;
+
     private final int shard;
     private final ReplicaContext context;
     private final ShardStore store;
@@ -78,7 +81,7 @@ final class Applier {
         return applied;
     }
 
-    /** Returns the size of all entries that this process has applied. */
+    /** Returns the size of all entries that this process has applied, with {@link #MIN_OPERATION_BYTES} as a floor. */
     long getAppliedBytes() {
         return appliedBytes;
     }
@@ -104,9 +107,11 @@ final class Applier {
         if (failure != null) {
             return null;
         }
-        appliedBytes += entry.data().length;
         try {
-            return applied.apply(entry, replies);
+            AppliedEntry result = applied.apply(entry, replies);
+            long operationCount = Math.max(result.recordCount(), applied.state.getLastCommandCount());
+            appliedBytes += Math.max(entry.data().length, operationCount * MIN_OPERATION_BYTES);
+            return result;
         } catch (Throwable exception) {
             MachineFailures.rethrowIfFatal(exception);
             recordFailure("at index=" + entry.index(), exception);

@@ -169,6 +169,19 @@ class StartupScenarioTest extends Scenario {
         cluster.getNode(3).replaceDirectory(oldDisk);
     }
 
+    @Test
+    void smallRecordsBringSnapshotsAsSoonAsRecordsOf128Bytes() {
+        startCluster(Profile.createFixed(1));
+        simulation.operator.setSetting(Setting.SNAPSHOT_INTERVAL_BYTES, 512 * 128);
+        for (int index = 0; index < 512; index++) {
+            engine.submitPayment(Payment.createDeposit(simulation.context, SHARD, 0));
+        }
+        simulation.waitUntil("payments-commit", engine::isSettled);
+        events.runFor(2000);
+
+        assertThat(getReplica(1).getSnapshots().getLatest().index()).isPositive();
+    }
+
     private long measureRecoveryMillis() {
         long startMillis = events.getNowMillis();
         simulation.waitUntil("node-3-recovers", () -> !getReplica(3).getRaft().isRecovering());

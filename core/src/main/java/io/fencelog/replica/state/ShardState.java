@@ -45,6 +45,8 @@ public final class ShardState {
     /** Read after each entry, so that an exception in the machine halts only this shard. */
     private long machineBytes;
 
+    private int lastCommandCount;
+
     private final RecordBatch batch = new RecordBatch();
     private final RecordBatch lookahead = new RecordBatch();
     private final MutableRecordView view = new MutableRecordView();
@@ -100,7 +102,7 @@ public final class ShardState {
         results.clear();
         retention.beginEntry(entry.index());
         CommandCursor commands = new CommandCursor(entry);
-        while (commands.next()) {
+        for (lastCommandCount = 0; commands.next(); lastCommandCount++) {
             timestampMillis = Math.max(timestampMillis, commands.getTimestampMillis());
             if (commands.getType() == CommandCursor.BATCH_TYPE) {
                 applyBatch(entry.data(), commands.getBodyIndex(), replies);
@@ -166,6 +168,11 @@ public final class ShardState {
     /** Returns whether a leader must refuse {@code change}, because it could undo a later one. */
     public boolean isStale(Command.SetCheckpoint change) {
         return retention.isStale(change);
+    }
+
+    /** Returns the number of commands in the entry that was applied last. */
+    public int getLastCommandCount() {
+        return lastCommandCount;
     }
 
     public long getEndOffset() {
