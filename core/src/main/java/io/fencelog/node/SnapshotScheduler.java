@@ -10,7 +10,7 @@ final class SnapshotScheduler {
     private static final long MAX_SPACING_MILLIS = 600;
     // Snapshots start early while the log that a restart would replay, in all replicas, exceeds both of these limits.
     private static final int MAX_REPLAYED_INTERVALS = 4;
-    private static final double MAX_REPLAYED_TO_SNAPSHOT_RATIO = 1.25;
+    private static final double MAX_REPLAYED_TO_SNAPSHOT_RATIO = 0.6;
 
     /** Lengthens the spacing after a large snapshot, so that snapshots take no more of the disk with fewer shards. */
     private static final long MAX_BYTES_PER_MILLI = 16 << 10;
