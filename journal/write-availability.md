@@ -45,6 +45,7 @@ Each row has a directed scenario, except the handshake.
 | 4d056db: the first six rows | 276 | 201 | 38 | 4 |
 | probes during the load, first version | 404 | 187 | 16 | 1 |
 | 5e1e570: all rows | 205 | 107 | 3 | 1 |
+| 0244693: the same rules, other schedules | 201 | 102 | 5 | 0 |
 
 The rows were not measured one by one over these seeds.
 
@@ -62,7 +63,7 @@ their election. They now ignore it for the quorum timeout, or until its heartbea
 
 **Chains.** A restarted node waits 2 s for a peer that has just failed. If another node fails as that wait ends, and a further one has
 just restarted, the next wait begins. The history checker sees three healthy nodes throughout, though never the same three.
-Seed 1749 fails so, at 5.0 s. Only a shorter wait would remove this, and the wait is what protects against a rollback without evidence.
+Seed 1749 failed so on 5e1e570, at 5.0 s. Only a shorter wait would remove this, and the wait is what protects against a rollback without evidence.
 I also ran the 6,000 seeds on 5e1e570 counting only while the same three nodes were healthy: 37 had a stall of 3 s or more, and the longest was 3.7 s.
 
 **Catch-up at full size.** A node that is needed for a majority, and is behind the log cache, loads for 2.1 s and then fetches the snapshots of
@@ -78,6 +79,8 @@ All ran on one virtual machine with 32 cores, often beside simulator runs at the
 | an early version of 4d056db | 0.1 | 3103 | 4 of 15 | 4,110 | ended by a fault of the harness |
 | an early version of ab1cf27 | 0.1 | 3103, 3104 | 8 each | 2,520, 3,331 | passed |
 | a later one | 1 | 3101 | 6 | 4,803 | passed |
+| 5e1e570 | 0.1 | 3105, 3106 | 15 each | 2,884, 2,381 | passed |
+| 5e1e570 | 1 | 3107 | 6 | 3,625 | passed |
 
 An hour at full size does not fit that machine's 24 GB. The scenario trims nothing, so that every record can be checked; the nodes
 wrote 38 MB/s and the history 5 MB/s, or about 155 GB an hour.
