@@ -3,6 +3,7 @@ package io.fencelog.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.protocol.AppliedEntry;
+import io.fencelog.protocol.SessionId;
 import io.fencelog.raft.DiskTrust;
 import io.fencelog.raft.HardState;
 import io.fencelog.storage.disk.Disk;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -38,6 +40,33 @@ class ArchiveTest {
         startShards(node);
         node.runMillis(5000);
         node.assertHistory(1, ENTRY_COUNT);
+    }
+
+    @Test
+    void sequenceLookupReadsFewArchivedEntries() {
+        AtomicInteger readCount = new AtomicInteger();
+        node.disk.setHook((operation, name) -> {
+            if (operation == MemoryDisk.Operation.READ && name.startsWith("archive")) {
+                readCount.incrementAndGet();
+            }
+        });
+
+        for (long index = 1; index <= ENTRY_COUNT; index++) {
+            SessionId session = TestEntries.getSession(index);
+            for (long offset = TestEntries.getEndOffset(index - 1);
+                    offset < TestEntries.getEndOffset(index);
+                    offset++) {
+                long sequence = offset + 1;
+                List<AppliedEntry> found =
+                        node.awaitResult(callback -> node.getStore().readBySequence(session, sequence, 1, callback));
+                assertThat(found)
+                        .map(TestEntries::describeApplied)
+                        .containsExactly(TestEntries.describeApplied(node.createApplied(index, 1)));
+            }
+        }
+
+        // A block refers to five entries.
+        assertThat(readCount.get()).isBetween(1, 2 * (int) TestEntries.getEndOffset(ENTRY_COUNT));
     }
 
     @Test

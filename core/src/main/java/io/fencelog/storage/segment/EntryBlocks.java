@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The body of a block of consecutive applied entries.
@@ -32,6 +33,21 @@ final class EntryBlocks {
     @FunctionalInterface
     interface ReferenceResolver<E extends IOException> {
         byte[] readData(ArchiveReference reference) throws E;
+    }
+
+    /** An entry as a block holds it: if {@code reference} is set, {@code applied} lacks its data. */
+    record StoredEntry(AppliedEntry applied, @Nullable ArchiveReference reference) {
+        <E extends IOException> AppliedEntry loadEntry(ReferenceResolver<E> resolver) throws E {
+            if (reference == null) {
+                return applied;
+            }
+            LogEntry entry = applied.entry();
+            return new AppliedEntry(
+                    new LogEntry(entry.index(), entry.term(), entry.kind(), resolver.readData(reference)),
+                    applied.firstOffset(),
+                    applied.recordCount(),
+                    applied.results());
+        }
     }
 
     private EntryBlocks() {}
@@ -107,9 +123,18 @@ final class EntryBlocks {
 
     static <E extends IOException> List<AppliedEntry> decode(int shard, ByteBuffer body, ReferenceResolver<E> resolver)
             throws DamagedFileException, E {
+        List<AppliedEntry> entries = new ArrayList<>();
+        for (StoredEntry stored : decodeStored(shard, body)) {
+            entries.add(stored.loadEntry(resolver));
+        }
+        return entries;
+    }
+
+    /** Decodes a block without reading the data to which it refers. */
+    static List<StoredEntry> decodeStored(int shard, ByteBuffer body) throws DamagedFileException {
         long index = getFirstIndex(shard, body);
         long offset = body.position(PREFIX_BYTES - Long.BYTES).getLong();
-        List<AppliedEntry> entries = new ArrayList<>();
+        List<StoredEntry> entries = new ArrayList<>();
         while (body.hasRemaining()) {
             if (body.remaining() < ENTRY_HEADER_BYTES) {
                 throw new DamagedFileException("the header of the entry at index=" + index + " is incomplete");
@@ -125,9 +150,10 @@ final class EntryBlocks {
                     || (long) dataLength + resultsLength > body.remaining()) {
                 throw new DamagedFileException("the entry at index=" + index + " exceeds its block");
             }
-            byte[] data = isReference ? resolver.readData(ArchiveReference.decode(body)) : readBytes(body, dataLength);
+            ArchiveReference reference = isReference ? ArchiveReference.decode(body) : null;
+            LogEntry entry = new LogEntry(index++, term, kind, readBytes(body, isReference ? 0 : dataLength));
             byte[] results = readBytes(body, resultsLength);
-            entries.add(new AppliedEntry(new LogEntry(index++, term, kind, data), offset, recordCount, results));
+            entries.add(new StoredEntry(new AppliedEntry(entry, offset, recordCount, results), reference));
             offset += recordCount;
         }
         return entries;

@@ -84,14 +84,24 @@ final class SegmentReader implements Closeable {
     }
 
     List<AppliedEntry> readEntries(BlockTable table, int block) throws IOException {
-        ByteBuffer bytes = readStoredBlock(table, block);
         boolean isScan = block == nextSequentialBlock;
         nextSequentialBlock = block + 1;
-        return EntryBlocks.decode(
-                shard,
-                bytes.slice(Blocks.HEADER_BYTES, bytes.limit() - Blocks.OVERHEAD_BYTES)
-                        .order(ByteOrder.LITTLE_ENDIAN),
-                reference -> archives.readData(reference, isScan));
+        return EntryBlocks.decode(shard, readBody(table, block), reference -> archives.readData(reference, isScan));
+    }
+
+    /** Returns the entries of a block for {@link #loadEntry}, without reading any archive. */
+    List<EntryBlocks.StoredEntry> readStoredEntries(BlockTable table, int block) throws IOException {
+        return EntryBlocks.decodeStored(shard, readBody(table, block));
+    }
+
+    AppliedEntry loadEntry(EntryBlocks.StoredEntry stored) throws IOException {
+        return stored.loadEntry(reference -> archives.readData(reference, false));
+    }
+
+    private ByteBuffer readBody(BlockTable table, int block) throws IOException {
+        ByteBuffer bytes = readStoredBlock(table, block);
+        return bytes.slice(Blocks.HEADER_BYTES, bytes.limit() - Blocks.OVERHEAD_BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN);
     }
 
     /** Verifies the file header and the stored indexes. */

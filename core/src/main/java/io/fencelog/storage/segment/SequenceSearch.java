@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the entries that applied a range of one session's sequences. It bisects the segments by their session tables;
@@ -77,29 +78,66 @@ final class SequenceSearch {
                 SequenceTable.Range range = sequences.findRange(
                         sessionHash, blocks.getFirstSequenceRow(block), blocks.getFirstSequenceRow(block + 1));
                 if (range != null && range.overlaps(target)) {
-                    reader.readEntries(blocks, block).forEach(this::addIfMatching);
+                    searchEntries(reader, reader.readStoredEntries(blocks, block), range);
                 }
             }
         }
         return Optional.ofNullable(segmentRange);
     }
 
-    private void addIfMatching(AppliedEntry applied) {
+    /**
+     * Searches entries that applied the session's sequences in {@code range}. An archived entry costs a disk read, so the
+     * search starts where the target would be if those sequences were evenly spread, and moves outward to the first of them.
+     */
+    private void searchEntries(SegmentReader reader, List<EntryBlocks.StoredEntry> entries, SequenceTable.Range range)
+            throws IOException {
+        if (range.first() > range.last() || !range.overlaps(target)) {
+            return;
+        }
+        long firstRank = Math.max(range.first(), target.first()) - range.first();
+        long lastRank = Math.min(range.last(), target.last()) - range.first();
+        double fraction = (firstRank / 2.0 + lastRank / 2.0 + 1) / (range.last() - range.first() + 2.0);
+        int start = (int) (fraction * entries.size());
+        int end = start;
+        while (end - start < entries.size()) {
+            boolean isForward = start == 0 || (end < entries.size() && (end - start) % 2 == 0);
+            SequenceTable.Range found = addIfMatching(reader.loadEntry(entries.get(isForward ? end++ : --start)));
+            if (found != null) {
+                searchEntries(
+                        reader, entries.subList(0, start), new SequenceTable.Range(range.first(), found.first() - 1));
+                if (found.last() < range.last()) {
+                    searchEntries(
+                            reader,
+                            entries.subList(end, entries.size()),
+                            new SequenceTable.Range(found.last() + 1, range.last()));
+                }
+                return;
+            }
+        }
+    }
+
+    /** Returns the session's sequences that {@code applied} holds, or null. */
+    private SequenceTable.@Nullable Range addIfMatching(AppliedEntry applied) {
         int matchCount = 0;
+        long firstSequence = Long.MAX_VALUE;
+        long lastSequence = 0;
         AppliedRecordCursor cursor = new AppliedRecordCursor(applied);
         while (cursor.next()) {
             RecordBatch batch = cursor.getBatch();
             int start = batch.getClientIdIndex();
-            if (batch.getSequence() >= target.first()
-                    && batch.getSequence() <= target.last()
-                    && batch.getEpoch() == epoch
+            if (batch.getEpoch() == epoch
                     && Arrays.equals(
                             batch.getArray(), start, start + batch.getClientIdLength(), clientId, 0, clientId.length)) {
-                matchCount++;
+                lastSequence = batch.getSequence();
+                firstSequence = Math.min(firstSequence, lastSequence);
+                if (lastSequence >= target.first() && lastSequence <= target.last()) {
+                    matchCount++;
+                }
             }
         }
         if (matchCount > 0 && entriesByIndex.put(applied.entry().index(), applied) == null) {
             missingCount -= matchCount;
         }
+        return lastSequence == 0 ? null : new SequenceTable.Range(firstSequence, lastSequence);
     }
 }
