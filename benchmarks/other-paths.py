@@ -9,7 +9,6 @@ import contextlib
 import json
 import os
 import re
-import shutil
 import signal
 import statistics
 import subprocess
@@ -124,7 +123,7 @@ def measure_replay(cluster: Cluster) -> str:
 
 
 def measure_http(_: Cluster) -> str:
-    output = subprocess.check_output([ROOT / "benchmarks/http/run", get_http_url(1), str(PEAK_RATE), "10"], text=True)
+    output = subprocess.check_output([ROOT / "benchmarks/http/run", get_http_url(1), str(PEAK_RATE), "20"], text=True)
     return "; ".join(re.sub(" +", " ", line) for line in output.splitlines())
 
 
@@ -133,7 +132,8 @@ def time_rejoin(cluster: Cluster) -> str:
     node_directory = cluster.directory / "node-5"
     os.kill(int((node_directory / "pid").read_text()), signal.SIGTERM)
     time.sleep(1.5)
-    shutil.rmtree(node_directory / "data")
+    # Deleting 2 GB now would stall the disk that all nodes share.
+    (node_directory / "data").rename(node_directory / "old-data")
     start_seconds = time.monotonic()
     cluster.run_command("cluster", "start-node", "5")
     started_seconds = time.monotonic() - start_seconds

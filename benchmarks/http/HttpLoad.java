@@ -5,10 +5,13 @@ import io.fencelog.api.ErrorCode;
 import io.fencelog.ledger.Accounts;
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.protocol.NodeInfo;
+import io.fencelog.server.affinity.ProcessorSet;
+import io.fencelog.server.affinity.ThreadAffinity;
 import io.fencelog.server.status.StatusReport;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -40,7 +43,8 @@ import org.HdrHistogram.SynchronizedHistogram;
  * fails unless every write is posted and the balances of a sample of accounts have changed by the expected amounts.
  */
 final class HttpLoad {
-    private static final int THREAD_COUNT = 8;
+    private static final int THREAD_COUNT = 3;
+    private static final String MAIN_THREAD_NAME = "java";
     private static final int CLIENT_COUNT = 64;
     private static final int WRITES_PER_READ = 10;
     private static final int CHECKED_ACCOUNT_COUNT = 300;
@@ -48,7 +52,8 @@ final class HttpLoad {
     private static final String MEMO =
             Base64.getEncoder().encodeToString(new byte[128 - LedgerOperation.Transfer.BYTES]);
 
-    private final EventLoopGroup threads = new MultiThreadIoEventLoopGroup(THREAD_COUNT, NioIoHandler.newFactory());
+    private final EventLoopGroup threads = new MultiThreadIoEventLoopGroup(
+            THREAD_COUNT, new DefaultThreadFactory("fencelog-client"), NioIoHandler.newFactory());
     private final SplittableRandom random = new SplittableRandom();
     private final String clientPrefix = "http-" + UUID.randomUUID() + "-";
     private final Histogram writeMicros = new SynchronizedHistogram(3);
@@ -79,6 +84,9 @@ final class HttpLoad {
     public static void main(String[] arguments) throws InterruptedException {
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> exitWithFailure(failure));
         HttpLoad load = new HttpLoad(URI.create(arguments[0]), arguments[3].equals("leader"));
+        ThreadAffinity.start(
+                load.cluster.nodes().size(),
+                name -> name.equals(MAIN_THREAD_NAME) ? ProcessorSet.LOOP : GeneratorAffinity.selectProcessors(name));
         load.runWorkload(Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]));
         System.exit(0);
     }

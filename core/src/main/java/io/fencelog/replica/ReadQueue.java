@@ -19,7 +19,7 @@ final class ReadQueue {
     /** A subscriber replays all shards at once, and commits wait while the event loop encodes and sends their pages. */
     private static final int MAX_POLL_BYTES = 256 << 10;
     /** The least time between two rounds of replies to subscribers, so that under load a reply carries several records. */
-    private static final long POLL_INTERVAL_NANOS = 2_000_000;
+    private static final long POLL_INTERVAL_NANOS = 4_000_000;
 
     /** A subscriber with this many records to read does not wait for that interval. */
     private static final int IMMEDIATE_RECORD_COUNT = 256;

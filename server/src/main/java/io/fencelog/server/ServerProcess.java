@@ -53,7 +53,7 @@ public final class ServerProcess {
     }
 
     private static ProcessorSet selectProcessors(String threadName) {
-        if (threadName.startsWith("loop-")) {
+        if (threadName.startsWith("loop-") || threadName.startsWith("http-call-")) {
             return ProcessorSet.LOOP;
         }
         return threadName.startsWith("wal-") ? ProcessorSet.WAL : ProcessorSet.BACKGROUND;

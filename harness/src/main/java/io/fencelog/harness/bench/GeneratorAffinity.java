@@ -20,7 +20,7 @@ final class GeneratorAffinity {
     }
 
     /** Other threads keep all processors, because a node that one of them restarts inherits its set. */
-    private static ProcessorSet selectProcessors(String threadName) {
+    static ProcessorSet selectProcessors(String threadName) {
         if (LOOP_THREADS.matcher(threadName).lookingAt()) {
             return ProcessorSet.LOOP;
         }

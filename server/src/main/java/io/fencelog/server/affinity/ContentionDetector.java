@@ -1,10 +1,14 @@
 package io.fencelog.server.affinity;
 
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Tells from the time that threads wait for a processor when they need more processors than their sets have. */
 final class ContentionDetector {
-    /** At peak, all threads of a node together wait for 0.1 to 0.2 s per second. */
+    /** Linux also counts the wake-up of an idle processor as waiting, which takes tens of microseconds on a virtual machine. */
+    static final long WAKE_UP_NANOS = 100_000;
+
     private static final long MAX_WAIT_NANOS_PER_SCAN = 500_000_000;
 
     static final int REQUIRED_QUIET_SCANS = 5;
@@ -12,10 +16,12 @@ final class ContentionDetector {
     private Map<Integer, Long> previousWaitNanos = Map.of();
     private int quietScanCount;
 
-    /** Takes each thread's total wait since it started. */
-    void recordScan(Map<Integer, Long> waitNanosByThreadId) {
+    void recordScan(List<NativeThread> threads) {
+        Map<Integer, Long> waitNanosByThreadId = threads.stream()
+                .collect(Collectors.toMap(
+                        NativeThread::id, thread -> thread.waitNanos() - WAKE_UP_NANOS * thread.runCount()));
         long addedNanos = waitNanosByThreadId.entrySet().stream()
-                .mapToLong(entry -> entry.getValue() - previousWaitNanos.getOrDefault(entry.getKey(), 0L))
+                .mapToLong(entry -> Math.max(0, entry.getValue() - previousWaitNanos.getOrDefault(entry.getKey(), 0L)))
                 .sum();
         previousWaitNanos = waitNanosByThreadId;
         quietScanCount = addedNanos > MAX_WAIT_NANOS_PER_SCAN ? 0 : Math.min(REQUIRED_QUIET_SCANS, quietScanCount + 1);

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -64,8 +63,7 @@ public final class ThreadAffinity implements AutoCloseable {
                 ContentionDetector contention = new ContentionDetector();
                 do {
                     List<NativeThread> threads = NativeThread.listThreads();
-                    contention.recordScan(
-                            threads.stream().collect(Collectors.toMap(NativeThread::id, NativeThread::waitNanos)));
+                    contention.recordScan(threads);
                     assignThreads(threads, allowed, contention.isContended() ? name -> ProcessorSet.ALL : selector);
                 } while (!closed.await(SCAN_INTERVAL_SECONDS, TimeUnit.SECONDS));
                 assignThreads(NativeThread.listThreads(), allowed, name -> ProcessorSet.ALL);

@@ -62,7 +62,7 @@ public final class HttpListener implements AutoCloseable {
         this.service = service;
         replyQueue = new ReplyQueue(service.getConfig().getLimit(Limit.MAX_CONNECTION_BUFFER_BYTES));
         callThreads = createThreads(
-                "http", Math.min(MAX_CALL_THREADS, Runtime.getRuntime().availableProcessors()));
+                "http-call", Math.min(MAX_CALL_THREADS, Runtime.getRuntime().availableProcessors()));
         acceptThread = createThreads("http-accept", 1);
         statusThread = createThreads("status", 1);
         metricsThread = createThreads("metrics", 1);
@@ -203,7 +203,7 @@ public final class HttpListener implements AutoCloseable {
     }
 
     private EventLoopGroup createThreads(String purpose, int threadCount) {
-        String name = "node-" + service.getNodeConfig().id() + "-" + purpose;
+        String name = purpose + "-" + service.getNodeConfig().id();
         return new MultiThreadIoEventLoopGroup(
                 threadCount, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
     }

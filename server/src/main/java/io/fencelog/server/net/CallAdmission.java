@@ -39,13 +39,17 @@ public final class CallAdmission {
         Reply.Failure refusal = findRefusal(caller, call);
         if (refusal != null) {
             connection.send(new Message.CallReply(call.callId(), refusal));
-        } else if (call.request() instanceof Request.Read read && read.maxBytes() > maxReadBytes) {
-            Request limitedRead =
-                    new Request.Read(read.fromOffset(), read.maxRecords(), maxReadBytes, read.waitMillis());
-            input.onClientMessage(connection, new Message.Call(call.callId(), call.shard(), limitedRead));
         } else {
-            input.onClientMessage(connection, call);
+            input.onClientMessage(connection, limitReadBytes(call, maxReadBytes));
         }
+    }
+
+    static Message.Call limitReadBytes(Message.Call call, int maxBytes) {
+        if (call.request() instanceof Request.Read read && read.maxBytes() > maxBytes) {
+            Request limitedRead = new Request.Read(read.fromOffset(), read.maxRecords(), maxBytes, read.waitMillis());
+            return new Message.Call(call.callId(), call.shard(), limitedRead);
+        }
+        return call;
     }
 
     static Reply.Failure createOverloadFailure(String subject, Limit limit, int value) {

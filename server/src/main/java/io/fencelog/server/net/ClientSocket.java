@@ -34,6 +34,9 @@ final class ClientSocket extends Connection implements ClientConnection {
      */
     static final int MAX_LOOKUPS_PER_ITERATION = 128;
 
+    /** A subscriber's page while other polls wait. It takes about one slice to send. */
+    static final int CONTENDED_PAGE_BYTES = 80 << 10;
+
     private final ClientTransport transport;
     private final NodeInput input;
     private final CallAdmission admission;
@@ -165,17 +168,37 @@ final class ClientSocket extends Connection implements ClientConnection {
             iterationLookupCount++;
             scheduleFlush();
         }
-        ClientConnection replyConnection = this;
-        if (call.request() instanceof Request.Read) {
-            if (readCount >= maxReads) {
-                send(new CallReply(
-                        call.callId(),
-                        CallAdmission.createOverloadFailure("the connection", Limit.MAX_READS_IN_FLIGHT, maxReads)));
-                return;
-            }
-            readCount++;
-            replyConnection = readConnection;
+        if (call.request() instanceof Request.Read read) {
+            receiveRead(call, read);
+        } else {
+            submitCall(call, this);
         }
+    }
+
+    private void receiveRead(Call call, Request.Read read) {
+        if (readCount >= maxReads) {
+            send(new CallReply(
+                    call.callId(),
+                    CallAdmission.createOverloadFailure("the connection", Limit.MAX_READS_IN_FLIGHT, maxReads)));
+            return;
+        }
+        readCount++;
+        if (read.waitMillis() == 0) {
+            submitCall(call, readConnection);
+        } else {
+            loop.getDeferredTasks().addTask(() -> submitPoll(call));
+        }
+    }
+
+    private void submitPoll(Call call) {
+        if (getChannel().isOpen()) {
+            submitCall(
+                    loop.getDeferredTasks().isEmpty() ? call : CallAdmission.limitReadBytes(call, CONTENDED_PAGE_BYTES),
+                    readConnection);
+        }
+    }
+
+    private void submitCall(Call call, ClientConnection replyConnection) {
         admission.submitCall(Objects.requireNonNull(caller), call, replyConnection, input);
     }
 

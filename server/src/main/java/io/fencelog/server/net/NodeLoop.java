@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 
 /**
  * The one thread that owns a node and its sockets. An iteration reads the ready sockets, runs the queued tasks, flushes
- * the node, and then writes once to each socket that has output.
+ * the node, and then writes once to each socket that has output. A slice of {@link DeferredTasks} follows.
  *
  * <p>Netty logs a task's exception and continues. A node that threw may have broken an invariant, so its work runs
  * through {@link #runGuarded}, and after a failure nothing more reaches the node or a socket.
@@ -22,6 +22,7 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
 
     private final Consumer<Throwable> fatalErrorHandler;
     private final ArrayDeque<Connection> connectionsToFlush = new ArrayDeque<>();
+    private final DeferredTasks deferredTasks = new DeferredTasks(System::nanoTime, this::flushIteration);
     private Runnable nodeFlush = () -> {};
     private final SpinPolicy spinPolicy = new SpinPolicy();
     private boolean polling;
@@ -87,6 +88,11 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
         shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
+    /** Returns the queue for work that no commit waits for. Called on the loop. */
+    DeferredTasks getDeferredTasks() {
+        return deferredTasks;
+    }
+
     void scheduleFlush(Connection connection) {
         connectionsToFlush.add(connection);
     }
@@ -94,7 +100,7 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
     @Override
     protected int runIo() {
         polling = true;
-        boolean foundWork = spinPolicy.pollForWork(() -> super.runIo() > 0 || super.hasTasks());
+        boolean foundWork = spinPolicy.pollForWork(() -> super.runIo() > 0 || hasQueuedWork());
         polling = false;
         return foundWork ? 1 : super.runIo();
     }
@@ -102,7 +108,11 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
     /** Netty's I/O handlers do not block while this is true. */
     @Override
     protected boolean hasTasks() {
-        return polling || super.hasTasks();
+        return polling || hasQueuedWork();
+    }
+
+    private boolean hasQueuedWork() {
+        return super.hasTasks() || (!deferredTasks.isEmpty() && !halted);
     }
 
     /** Netty calls this at the end of every iteration, also when it ran no task. */
@@ -110,6 +120,7 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
     protected void afterRunningAllTasks() {
         super.afterRunningAllTasks();
         runGuarded(this::flushIteration);
+        runGuarded(deferredTasks::runSlice);
     }
 
     private void flushIteration() {

@@ -2,13 +2,14 @@ package io.fencelog.server.affinity;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Map;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class ContentionDetectorTest {
     private final ContentionDetector detector = new ContentionDetector();
     private long waitNanos;
+    private long wakeUpCount;
 
     @Test
     void reportsContentionAtStartAndAfterLongWaits() {
@@ -23,10 +24,15 @@ class ContentionDetectorTest {
         assertThat(detector.isContended()).isFalse();
     }
 
+    /** The third thread's many short waits must neither count as contention nor hide it. */
     private void recordScans(int scanCount, long waitMillisPerThread) {
         for (int scan = 0; scan < scanCount; scan++) {
             waitNanos += TimeUnit.MILLISECONDS.toNanos(waitMillisPerThread);
-            detector.recordScan(Map.of(1, waitNanos, 2, waitNanos));
+            wakeUpCount += 20_000;
+            detector.recordScan(List.of(
+                    new NativeThread(1, "compiler", waitNanos, 0),
+                    new NativeThread(2, "collector", waitNanos, 0),
+                    new NativeThread(3, "wal", wakeUpCount * ContentionDetector.WAKE_UP_NANOS / 2, wakeUpCount)));
         }
     }
 }

@@ -102,6 +102,21 @@ class ClientTransportTest {
     }
 
     @Test
+    void pollsFollowOtherCallsAndShareSmallerPages() throws Exception {
+        try (TestNode node = new TestNode(1, null);
+                BlockingConnection client = openClient(node)) {
+            Request.Read poll = new Request.Read(0, 10, 1 << 20, 1000);
+
+            client.send(new Call(2, 0, poll), new Call(3, 0, poll), DESCRIBE);
+
+            assertThat(takeNext(node.calls).call()).isEqualTo(DESCRIBE);
+            assertThat(takeNext(node.calls).call())
+                    .isEqualTo(new Call(2, 0, new Request.Read(0, 10, ClientSocket.CONTENDED_PAGE_BYTES, 1000)));
+            assertThat(takeNext(node.calls).call()).isEqualTo(new Call(3, 0, poll));
+        }
+    }
+
+    @Test
     void stopsReadingAtTheCallLimitAndResumesAfterReplies() throws Exception {
         try (TestNode node = TestNode.startWithLimit(Limit.MAX_CALLS_IN_FLIGHT, 10);
                 BlockingConnection flooding = openClient(node);
