@@ -39,7 +39,7 @@ separate the gateway from CPU contention or from the generator, and none was mad
 
 The HTTP threads used 94 to 119 µs of CPU per request.
 Of 423 profile samples on one node's HTTP threads, 37% were in `read`, `write` and `epoll_wait`, and 11% in Jackson.
-Not tried yet: one connection thread instead of two, for fewer wake-ups, and Netty's native epoll transport.
+One connection thread instead of two, and Netty's native epoll transport, [gained no time](side-path-isolation.md#http).
 
 With four of five nodes paused, the fifth answered 16 calls with `NO_QUORUM` in 0.38 to 0.44 s, and later ones in 0.30 s.
 

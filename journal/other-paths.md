@@ -1,6 +1,7 @@
 # Reads, Resolves, subscribers and HTTP beside peak writes
 
 `benchmarks/other-paths.py` measures every path of this entry, [catch-up](catch-up.md) and [overload](overload.md).
+[side-path-isolation.md](side-path-isolation.md) continues it, with deferred polls and the search of a block.
 
 ## First measurement
 

@@ -29,3 +29,17 @@ either, so its 973,000/s are 81% of the offered N and 104% of what it committed 
 The last run counted 97 voluntary leader transfers since the cluster's start, funding included. Their times and causes were not examined.
 
 An application pays for a backlog in its own collector too. `maxBufferedBytes` bounds it, at about 690,000 transfers per transport by default.
+
+## Leader transfers and recovery
+
+Three runs at N = 700,000 followed each other on one idle machine, with `experiments/bulk-transfer-variants.patch`, which logs each impairment.
+
+| variant | committed at 2 N | impairments | leader transfers | p99 ms in the seconds after the backlog |
+| --- | --- | --- | --- | --- |
+| none | 1,397,000 | 0 | 16 | 2.0, 2.0, 5.4, 6.1, 6.6, 26, 6.2 |
+| a node with a storage backlog accepts no leaders | 1,397,000 | 0 | 5 | 1.8 to 2.2 |
+| the [earlier contention detector](side-path-isolation.md#the-contention-detector-had-false-positives) | 1,068,000 | 17 | 77 | 8.5, 18, 30, 13 |
+
+The first two committed all that was offered. The third began after about 30 GB of writes and halved its rate, as
+[this disk does](capacity.md#limits), and every impairment was "too slow for the write rate". So the many transfers and the slow
+recovery come with the slow disk. The second variant never met that case and is not kept.
