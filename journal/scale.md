@@ -182,6 +182,33 @@ sessions (`benchmarks/sessions`). I first asked for 4 million IDs. After about 1
 `OutOfMemoryError`; they restarted with 2 GiB, and filled that at about 450,000. At 4,300 new IDs a second, the heap filled
 before the alert fired. [state-limit.md](state-limit.md) has the fix.
 
+### On one machine
+
+The cases ran again on a 32-core machine, with five nodes and `bench` on 24 cores and builds on the rest. Runs were short, 15 to 40 s after the warm-up, and none
+had a violation. The runs that only filled the log were ended unchecked. A restart lasts from the launch of the processes to the last election.
+
+| case, in order | commit | p99.9 | live heap, MiB | restarts, s |
+| --- | --- | --- | --- | --- |
+| 10,000 clients | c91fe97+ | 4.5 | 537 | 2.5 to 3.8, six times under load (8f305eb+) |
+| 64 clients, on the same cluster | c91fe97+ | 4.8 | 545 | |
+| base | 6611711 | 6.8 | 512 | |
+| 4 million closed sessions, on the same cluster | 6611711 | **15.8** | 632 | 5.0 |
+| base, 0.6 GB of log | 0244693 | 7.6 | 515 | 2.09, 1.91, 1.90 |
+| 6.5 GB, on the same cluster | 0244693 | **23.3** | 522 | 2.43, 2.38, 2.11; straight after the fill 4.4 |
+| base, 0.6 GB of log | 0244693 | 6.7 | 515 | 2.27, 2.32, 2.44 |
+| 6.5 GB, on the same cluster | 0244693 | 4.8 | 521 | 2.46, 2.39, 2.38; straight after the fill 3.4 |
+| 4 million closed sessions | 0244693 | 4.6 | 634 | 4.0, 3.7, 3.4 |
+| 120 million accounts, 8 GiB heap | 0244693 | 13.0 | 2,883 | 9.1, 6.6 |
+| the same, on a new cluster | 0244693 | 31.1 | 2,881 | 6.8, 6.1 |
+
+- **Ten times the log** restarts in the same time, to within the spread of the base; the two pairs differ by 17% and 3%. What lengthens a restart is the
+  log since the last snapshots, which depends on the recent rate. [restart.md](restart.md#less-replay) has the changes.
+- The two bold figures more than doubled their base, did not recur, and are **unexplained**. The first came from two seconds. No trace was taken in either.
+  In the repeat with the long log, the scrub took 0.4% of a core per node, and the machine read at most 5 MB/s.
+- **120 million accounts miss the goal here**: p99.9 is 1.8 and 4.3 times that of the two bases of the same commit, although p99 is 5.3 and 4.6 against 4.5 and 3.3. Memory grew 5.6 times.
+  The bottleneck is not established. Timing began about 15 s after the preparation, when all five nodes were probably still writing 48 MB snapshots at the scheduler's full rate to
+  the one disk; the slowest took 1.3 s. With a disk per node, in the table above, p99.9 did not double. Nothing was tried; the next step is a run that waits two minutes and logs fsyncs and safepoints.
+
 ## Idle
 
 The goal is 5% of a core. **Missed:** a new cluster (a7d43e3+) took 7 to 13% per node after three minutes, and one that had
@@ -203,6 +230,17 @@ The option is now set. The event loop also ticks only when heartbeats are due, u
 
 The goal is **narrowly missed**. Of the remaining wake-ups, 200 are heartbeats. Half as many would leave an idle cluster
 little margin against the stalls described under [One hour](#one-hour).
+
+**An idle cluster was not idle.** Each node made 11 fsyncs a second. I blamed the hash check that every shard appended every 10 s, and made it
+rare for an unchanged state (243d559). That hardly helped: each saved disk position was followed by a WAL marker, which counted as a write and advanced the position again.
+Only writes of replicas advance it now (8f305eb).
+
+| two clusters side by side, minutes 4, 5 and 6; percent of a core | process | event loop | WAL thread |
+| --- | --- | --- | --- |
+| 0.2.0 | 5.6, 5.9, 5.0 | 3.7, 3.3, 3.1 | 0.4 to 0.5 |
+| 8f305eb | 4.9, 5.3, 4.95 | 3.7, 3.5, 3.4 | 0 between hash checks |
+
+That is **at the goal, without margin**. Polling the disk-delay file takes 0.4 points of it, and only local clusters do that.
 
 ## Many processes on one machine
 
@@ -234,6 +272,7 @@ and the released code had 81 on an idle machine. Memory is met only if shared pa
 | other work took about 10 cores | a6f5b51 | 59 | 234 | 16 | 22.2; 30.6 GiB |
 | other work took about 11 cores, and 5% of the time was stolen | a6f5b51 | 95 | 423 | 14.2 | 22.1; 30.6 GiB |
 | no other work; no election; slowest status 315 | e08a102 | 25 | **81** | 22.4 | not measured |
+| other work took about 7 cores; no election; slowest status 323 | 0244693 | 32 | **116** | 19.2 | 22.1; 30.3 GiB |
 
 The disk is not the limit: the interval is counted in ticks of 20, so a node has about 57 fsyncs a second. Processors are. An event
 loop runs for 7% of the time and waits for a processor for 16% or more. **The generator made much of the tail**: it
@@ -262,6 +301,17 @@ Both scenarios then passed once at
 full size, as did 1,000 simulator seeds. The proxy still reached 17,717 descriptors, so the margin is small.
 Of those, 4,800 served the twelve transports with which the generator funds and scans; large clusters now share three. Then `random`
 (a6f5b51, 30 s, full size) passed with at most 12,529.
+
+**`paused-leader` failed again** (243d559), on a busy machine: the proxy reached its limit within 3 s of the 64 clients connecting. The logs show about 2,400 replication
+connections, where the shards need 400. The likely cause is that cold nodes again took over a second for the grant checks, which started the relays. That delay is now 25 ms per node, up to 3 s, and
+a node closes the connections of a peer that it has not used for 10 s. They were measured only together, once per scenario, and the machine's other load was not controlled.
+
+| 200 nodes, full size | commit | result | longest write stall with a majority | proxy's descriptors |
+| --- | --- | --- | --- | --- |
+| `paused-leader` | bbc1e2c | passed | 881 | 11,316 as clients connected, then about 7,000 |
+| `random`, 60 s, 19 faults | 6611711 | passed | 1,709 | 12,701, then about 8,500; **20,000** for 10 s after a pause of all nodes, then 10,000 |
+
+The last peak remains. Probably, clients that hear no replica of a shard send to random other nodes, which all forward. A node holds few of these connections, but the single proxy holds them all.
 
 ## One hour
 
