@@ -138,6 +138,50 @@ No threshold or timeout was raised, and the 0.1.0 fixture and its test are uncha
 | `ThreadAffinityTest` (added after the release) | Weaker than its first version: it no longer starts or closes `ThreadAffinity` |
 | `StatusMonitor`, `Reconfigurer`, `ObservedLog`, `CrashRecoveryTest`, `MemoryDisk`, five mutants, and the tests merged into `FaultyStateMachineTest` | As strict or stricter, by review |
 
+## Fourth check, for release 0.3.0
+
+The tool gained three clients that change checkpoints and a setting (`check_delayed_changes`), and `--upgrade-from`. As a control, eight
+such clients ran while three nodes were paused in turn: 0.2.0 gave 6 violations in 259 changes, and 6ca1c45 none in 257.
+
+Each run below was made once at commit ac682f0, with a new seed, on 24 of 32 shared cores at a load average of 10 to 40.
+
+| Run | Kinds of fault | Calls | Records | Result |
+| --- | --- | --- | --- | --- |
+| seed 18307, `--duration 150` | all but `pause_majority` and `isolate_minority` | 166,815 | 51,682 | all 15 checks passed |
+| seed 85523, `--duration 150` | all 15 | 196,935 | 60,873 | all 15 checks passed |
+| seed 64951, `--duration 30`, `--upgrade-from` 0.2.0 | 5 | 95,018 | 31,125 | all 15 checks passed |
+| `bench` of 0.2.0 at 25,000 transfers/s and 12 million accounts | rolling upgrade of five nodes | 1,921,222 | 1,746,991 | no violation; slowest write after the warm-up 55 ms |
+
+Not checked: power loss, full or damaged disks, TLS, a downgrade, custom state machines and their size estimate, and clusters large
+enough to close idle connections or to delay grant relays. Only unit tests cover the Java client's trims and the retry after 64 changes.
+
+### Findings of the review
+
+| Finding | Evidence | Change |
+| --- | --- | --- |
+| A trim that was refused as past the end could still delete later records, if its first attempt arrived after the log had grown. A checkpoint could move likewise | By reading; tests show that such a trim was sent | 2dfd741 checks the offset before sending |
+| A node could miss that an HTTP caller had left, if its read ended before the next socket poll | `RetentionRoutesTest` | 2dfd741 |
+| An administrative call applied twice if its retry followed 64 other changes, and so could turn retention on again | `MetadataMachineTest` | e3c860d |
+| **A client of 0.2.0 that half-closes its HTTP connection now gets 400** for checkpoints and all administration. A node cannot tell it from one that timed out | By reading | Accepted, and listed under Upgrading |
+| A delayed trim can continue to its requested offset after a checkpoint has moved | By reading | Accepted, as it deletes only what its caller named and every consumer has passed. The guarantees state it |
+
+| Change to recovery or to a test | Review |
+| --- | --- |
+| ab1cf27: answers that arrive during the load count toward recovery | As safe as before. The old rule also kept any answer of the same boot; the nonce excludes earlier boots; terms and evidence of a rollback are applied; a donor that is ahead and falls silent still gets 2 s |
+| `peerThatAnsweredDuringTheLoadGetsTheWholeWait` was replaced | As strict: the same steps and limits, for a peer whose probe replies are lost. Two new tests cover rollbacks |
+| 4d056db: the fastest donor instead of the most up-to-date | Recovery still ends only when no answer is ahead |
+| The simulator builds no `StartupMonitor` for a load time of 0 | It was unused, and its new random draw would have changed every schedule. With that draw `evictedEntriesAreSentAgainAfterPacketLoss` failed its count of messages, so that test depends on its schedule |
+| `maxWriteStallMs` in the checker; removal of spare nodes in `chaos random` | No limit or rule changed |
+
+### Earlier upgrade runs
+
+| Run | Result |
+| --- | --- |
+| `--upgrade-from`, seed 41177, `--duration 30`, before ab1cf27 | **Did not finish.** The three paused nodes resumed and shut down in the second in which the shell that had started the run in the background ended. The probable cause is the SIGHUP for orphaned process groups; it was not confirmed |
+| The same in the foreground, at 6ca1c45 | 97,096 calls; all 15 checks passed |
+| `bench` of 0.2.0 at 25,000 transfers/s and 12 million accounts, while five nodes were upgraded to 6ca1c45 | 1,751,537 commits, no violation, slowest write 58 ms |
+| Ten commands of both releases on old, mixed and new nodes, at 6ca1c45 | All succeeded |
+
 ## Open
 
 - **The status reply of 1.46 s.** Two nodes were paused right after their start. After SIGCONT, at a load average of 98,
