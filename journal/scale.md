@@ -206,8 +206,24 @@ had a violation. The runs that only filled the log were ended unchecked. A resta
 - The two bold figures more than doubled their base, did not recur, and are **unexplained**. The first came from two seconds. No trace was taken in either.
   In the repeat with the long log, the scrub took 0.4% of a core per node, and the machine read at most 5 MB/s.
 - **120 million accounts miss the goal here**: p99.9 is 1.8 and 4.3 times that of the two bases of the same commit, although p99 is 5.3 and 4.6 against 4.5 and 3.3. Memory grew 5.6 times.
-  The bottleneck is not established. Timing began about 15 s after the preparation, when all five nodes were probably still writing 48 MB snapshots at the scheduler's full rate to
-  the one disk; the slowest took 1.3 s. With a disk per node, in the table above, p99.9 did not double. Nothing was tried; the next step is a run that waits two minutes and logs fsyncs and safepoints.
+  With a disk per node, in the table above, p99.9 did not double.
+
+### The tail with 120 million accounts
+
+Funding leaves every shard due for a snapshot, so for the next 90 s all five nodes write 48 MB snapshots to the one disk, and free the old ones.
+`experiments/snapshot-write-variants.patch` switched between four variants every 4 s, for 80 s of that time. Two runs on ac682f0 had no violation.
+
+| p99 / p99.9 | idle machine | 24 cores, beside builds |
+| --- | --- | --- |
+| unchanged | 3.6 / 6.9 | 12 / 19 |
+| no file is deleted | 3.3 / 5.8 | 11 / 40 |
+| a pause of 9 ms after each 256 KiB | 3.0 / 5.4 | 11 / 17 |
+| no snapshot is written and no file deleted | 2.5 / 4.7 | 9.3 / 13 |
+
+Most of the earlier 13 and 31 was probably the other work. What 120 million accounts add is the snapshots' use of the shared disk, about 2 ms. The collector is not
+the cause: each node had one cycle, and the longest safepoint on the idle machine took 0.9. Against 12 million accounts on a like machine
+([performance](../docs/performance.md#peak-workload)), 6.9 is about twice, so the goal has no margin. The pauses look promising, but one run is too little for a change that
+also delays trims and lengthens replay.
 
 ## Idle
 
