@@ -140,25 +140,3 @@ times, a second apart, for 80 to 250 ms. Both runs of a pair had the same pauses
 **This test shows no gain for clients.** The adaptive timeout avoided counted elections in one run of three, and lengthened the
 longest wait by 45 ms in two. The later pauses cost under 18 ms with either timeout, presumably because the node no longer led a
 shard. The adaptive timeout stays for a machine on which all nodes stall, which this test does not cover.
-
-## Commits behind docs/performance.md
-
-Its fencelog tables ran on `e08a102`: capacity, other paths and the isolated node on one machine, and the rest on another. Each
-machine first had to pass a 15 s probe with a p50 under 2 ms. None failed, and no run was discarded. The separate series of
-four peers ran beside `f120f3a`, whose p99.9 was 4.8 to 5.6 ms.
-
-| alternating with each other and Aeron | p50 ms | p99 ms | p99.9 ms | maximum ms | server cores | resident MiB |
-| --- | --- | --- | --- | --- | --- | --- |
-| `baseline` (`0ad9539`) | 1.11, 1.11, 1.06 | 2.5, 2.6, 2.5 | 4.8, 6.9, 7.2 | 9.3, 29, 26 | 5.8, 5.7, 5.6 | 1,168 to 1,179 |
-| `e08a102` | 1.03, 1.49, 1.06 | 1.9, 46, 2.1 | 4.0, 109, 3.6 | 8.9, 207, 9.8 | 5.5, 6.7, 5.5 | 1,465 to 1,477 |
-
-The median p99.9 fell from 6.9 to 4.0 ms, but **the run with 109 ms is unexplained**. It had no election, and its slowest status
-reply took 90 ms. Aeron's next run was its worst too, which suggests the host. But the virtual processors waited for the host for
-172, 89 and 28 s in the three rounds, which was not recorded per run and does not single out the second. Affinity may amplify such
-waits; that was not tested.
-
-The restart of all nodes took 5.7 and 6.2 s, against 4.8 to 5.2 s on `d1a6b61`. Those runs did not alternate, and had another schedule of faults.
-
-Aeron was also tried with affinity, set from outside on its servers and driver: compiler and collector threads on processors 0 to 9,
-and the others on 10 to 31. Alternating, its p99.9 was 7.0 and 8.3 ms with it, and 9.5 and 5.8 ms without (p50: 1.48 and 1.47 against
-1.88 and 1.40). So it runs without.
