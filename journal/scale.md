@@ -277,7 +277,7 @@ is not pre-touched was worse (109). A 3 MiB young generation changed nothing (79
 The JVM relocates the class archive by default, which made 41 MiB of it private in every process.
 
 The goal for 200 processes is a p99.9 of 50 in 24 GiB. Latency is **missed**: one run met it with paced read rounds, which were not kept,
-and the released code had 81 on an idle machine. Memory is met only if shared pages count once.
+and 0.2.0 had 81 on an idle machine. 0.3.0 had 110; those single runs did not alternate, and the difference was not traced. Memory is met only if shared pages count once.
 
 | 200 processes on 32 cores, at peak | commit | p50 | p99.9 | cores | memory: proportional; sum of resident sizes |
 | --- | --- | --- | --- | --- | --- |
@@ -289,6 +289,7 @@ and the released code had 81 on an idle machine. Memory is met only if shared pa
 | other work took about 11 cores, and 5% of the time was stolen | a6f5b51 | 95 | 423 | 14.2 | 22.1; 30.6 GiB |
 | no other work; no election; slowest status 315 | e08a102 | 25 | **81** | 22.4 | not measured |
 | other work took about 7 cores; no election; slowest status 323 | 0244693 | 32 | **116** | 19.2 | 22.1; 30.3 GiB |
+| no other work; 0 elections; slowest status 444 | ac682f0 | 30 | **110** | 20.2 | not measured |
 
 The disk is not the limit: the interval is counted in ticks of 20, so a node has about 57 fsyncs a second. Processors are. An event
 loop runs for 7% of the time and waits for a processor for 16% or more. **The generator made much of the tail**: it
@@ -326,6 +327,7 @@ a node closes the connections of a peer that it has not used for 10 s. They were
 | --- | --- | --- | --- | --- |
 | `paused-leader` | bbc1e2c | passed | 881 | 11,316 as clients connected, then about 7,000 |
 | `random`, 60 s, 19 faults | 6611711 | passed | 1,709 | 12,701, then about 8,500; **20,000** for 10 s after a pause of all nodes, then 10,000 |
+| `paused-leader`; `random`, with 23 faults | ac682f0 | both passed | 731; 2,644 | not counted |
 
 The last peak remains. Probably, clients that hear no replica of a shard send to random other nodes, which all forward. A node holds few of these connections, but the single proxy holds them all.
 
