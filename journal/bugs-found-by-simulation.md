@@ -142,3 +142,5 @@ without an fsync. `HistoryTest` reproduced it with 2,048 free bytes. That segmen
 
 On that commit, seeds 1 to 100,000 passed and reached every rare state, and the 21 mutants were caught. One of them first needed
 context lines: it had applied at a stale line number, and did not compile.
+
+Both held again on `ac682f0`, release 0.3.0.

@@ -406,3 +406,6 @@ violations. The three printed ones lasted 5.2 s from second 942.2. Processor tim
 
 A restarted node discarded every chunk from a donor whose round trip exceeded its timeout.
 [write-availability.md](write-availability.md) has the diagnosis, the other causes that the simulator then found, and what remains.
+
+The same command **passed** on ac682f0, in its only run: 1,065 faults, 9.0 million transfers, no violation, and a slowest status reply of 72.
+The longest write stall with a majority was 2.5 s. An hour at full size would need about 155 GB of disk, and was not run.
