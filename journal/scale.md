@@ -105,6 +105,9 @@ These runs had no TLS.
 The three runs with power losses committed 14.0 million transfers and lost none. In the last two, the clients' full buffers refused
 3% and 2% of the transfers.
 
+A repeat at peak on ac682f0 cut the power of two machines once (longest wait 293) and of all five three times (6,394, 6,357 and 6,480).
+It committed 3.2 million transfers and lost none.
+
 **A kill still misses 100.** The kernel closed the killed process's sockets after 21 to 55, and the new leaders were elected 10 to 35
 later. The term fence and the resent request take three more round trips. I guessed that the first failover deoptimizes the
 event loop. Compiling without speculation gained 14 on average, within the spread, so it is not kept.
