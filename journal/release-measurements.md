@@ -3,7 +3,7 @@
 ## 0.3.0 against 0.2.0
 
 [docs/performance.md](../docs/performance.md) has the methods. 0.3.0 is `ac682f0`, and 0.2.0 is `3cd9960`. Capacity and other paths ran on one machine,
-and the rest on another. No run was discarded. Steal time is from `/proc/stat`, summed over 32 processors, with the set-up included.
+the six pairs at peak on a second, and the rest on a third. No run was discarded. Steal time is from `/proc/stat`, summed over 32 processors, with the set-up included.
 The figures for busy polling and the disk's flush were not measured again.
 
 | peers' load, alternating | p50 ms | p99 ms | p99.9 ms | maximum ms | server cores | resident MiB | steal s |
@@ -14,6 +14,12 @@ The figures for busy polling and the disk's flush were not measured again.
 | Aeron | 1.21, 1.23, 1.25 | 2.1, 2.1, 2.6 | 3.9, 4.4, 4.7 | 7.9, 9.9, 8.1 | 17.8 | | 0.8, 4.0, 8.7 |
 
 **The median p99.9 rose from 2.9 to 4.3 ms**, with overlapping ranges. 0.3.0 writes twice as many snapshots; that cause was not tested.
+Six more pairs, on the peak workload, did not reproduce the rise. Their median p99.9 was 2.7 ms against 3.3, again with overlapping ranges.
+
+| peak workload, alternating | p50 ms | p99 ms | p99.9 ms | maximum ms | server cores | steal s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.3.0 | 0.95 to 1.05 | 1.7 to 1.8 | 2.8, 2.5, 2.6, 3.1, 2.7, 2.8 | 5.8 to 11 | 5.6 to 5.8 | 0.2 to 0.3 |
+| 0.2.0 | 0.99 to 1.03 | 1.7 to 2.0 | 3.4, 3.0, 3.2, 2.5, 3.3, 3.9 | 5.4 to 12 | 5.6 to 6.0 | 4.4, then 0.3 to 0.5 |
 
 | alternating at 700,000/s | committed/s | p50 ms | p99 ms | server cores | steal s |
 | --- | --- | --- | --- | --- | --- |
