@@ -28,6 +28,8 @@ Six more pairs, on the peak workload, did not reproduce the rise. Their median p
 
 Both versions stalled, whereas `e08a102` had a p99 of 7.9 to 9.8 ms in three runs on another machine. The slower runs used less CPU, which
 suggests the disk; its latency was not recorded. So these runs neither show nor exclude a cost of the new inlining limits.
+The same alternation on a further idle machine showed none. Every run committed 700,000/s, with a p99 of 11, 12 and 12 ms on 8.6 to 8.8 cores for 0.3.0,
+and 13, 8.4 and 22 ms on 8.4 to 9.2 cores for 0.2.0. The rows for 25,000 reads/s and overload were repeated once there too.
 
 | in the order of the runs; writes' p99.9 ms in parentheses | 0.3.0 | 0.2.0 | 0.3.0 |
 | --- | --- | --- | --- |
