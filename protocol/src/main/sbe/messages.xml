@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- Each message mirrors the record of the same name in io.fencelog.protocol, which documents its fields. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="io.fencelog.protocol.codec.sbe"
-                   id="19526" version="2" byteOrder="littleEndian">
+                   id="19526" version="3" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -25,14 +25,16 @@
     <type name="ordinal" primitiveType="int8" description="The position of a constant in its Java enum"/>
     <type name="optionalIndex" primitiveType="int64" presence="optional" nullValue="9223372036854775807"/>
     <type name="optionalFlag" primitiveType="int8" presence="optional" nullValue="0"/>
+    <type name="optionalVersion" primitiveType="int32" presence="optional" nullValue="1"/>
     <type name="mask" primitiveType="int32" presence="optional" nullValue="0"/>
   </types>
 
   <!-- Connection and cluster -->
   <sbe:message name="Hello" id="1">
-    <field name="formatVersion" id="1" type="int32"/>
+    <field name="minWireVersion" id="1" type="int32"/>
     <field name="nodeId" id="2" type="int32"/>
     <field name="trafficClass" id="3" type="ordinal"/>
+    <field name="maxWireVersion" id="5" type="optionalVersion" sinceVersion="3"/>
     <data name="clusterId" id="4" type="text"/>
   </sbe:message>
   <sbe:message name="Call" id="2" description="Followed by one request">

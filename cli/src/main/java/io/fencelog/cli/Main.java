@@ -17,7 +17,7 @@ import picocli.CommandLine.Command;
         name = "fencelog",
         description = "A sharded, replicated log that settles every request as committed or never.",
         mixinStandardHelpOptions = true,
-        version = "fencelog 0.3.0",
+        version = "fencelog 0.4.0",
         scope = CommandLine.ScopeType.INHERIT,
         showDefaultValues = true,
         exitCodeListHeading = "Exit codes:%n",

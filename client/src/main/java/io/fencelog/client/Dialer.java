@@ -44,8 +44,7 @@ final class Dialer {
     MessageChannel dial(ServerAddress address, String clusterId, MessageChannel.Listener listener) {
         Channel channel = new NioSocketChannel();
         eventLoop.register(channel);
-        Message.Hello hello =
-                new Message.Hello(Message.FORMAT_VERSION, clusterId, NodeInfo.NO_NODE, TrafficClass.CONTROL);
+        Message.Hello hello = new Message.Hello(clusterId, NodeInfo.NO_NODE, TrafficClass.CONTROL);
         MessageChannel messages = MessageChannel.dial(channel, hello, codec, listener);
         CompletableFuture.supplyAsync(() -> lookUp(address), lookupExecutor)
                 .thenAcceptAsync(resolved -> connect(channel, messages, resolved), eventLoop);

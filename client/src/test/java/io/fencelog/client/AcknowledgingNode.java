@@ -76,7 +76,7 @@ final class AcknowledgingNode implements AutoCloseable {
         private MessageChannel messages;
 
         void accept(Channel channel) {
-            Message.Hello hello = new Message.Hello(Message.FORMAT_VERSION, "mock", 1, TrafficClass.CONTROL);
+            Message.Hello hello = new Message.Hello("mock", 1, TrafficClass.CONTROL);
             messages = MessageChannel.accept(channel, hello, MessageChannel.MAX_FRAME_BYTES, new MessageCodec(), this);
         }
 

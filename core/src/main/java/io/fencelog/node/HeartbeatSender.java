@@ -1,8 +1,8 @@
 package io.fencelog.node;
 
 import io.fencelog.protocol.Membership;
-import io.fencelog.protocol.Message;
 import io.fencelog.protocol.PeerMessage;
+import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.protocol.ShardLeader;
 import io.fencelog.protocol.TrafficClass;
 import io.fencelog.replica.Replica;
@@ -58,7 +58,7 @@ final class HeartbeatSender {
                                     node.positions.getDurablePosition(),
                                     node.positions.getPeerPosition(peerId),
                                     node.getMetadata().version(),
-                                    Message.FORMAT_VERSION,
+                                    ReplicatedFormat.CURRENT,
                                     machineVersion,
                                     canLead && !withdrawn,
                                     node.stateLimit.getOwnRefusalMask(),

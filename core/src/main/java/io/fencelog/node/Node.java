@@ -108,11 +108,18 @@ public final class Node {
         applyMetadata();
     }
 
-    /** Queues the writes that make {@code nodeId} a founding member. The caller flushes and closes {@code storage}. */
-    public static void found(Storage storage, int nodeId, ClusterMetadata metadata) {
+    /**
+     * Queues the writes that make {@code nodeId} a founding member. The caller flushes and closes {@code storage}.
+     *
+     * @param formatVersion the replicated format that every shard starts with, even if a founder never runs
+     */
+    public static void bootstrap(Storage storage, int nodeId, ClusterMetadata metadata, int formatVersion) {
         metadata.placement().forEach((shard, voters) -> {
             if (voters.contains(nodeId)) {
-                Replica.found(storage.createShard(shard), new Membership(metadata.version(), voters, List.of()));
+                Replica.bootstrap(
+                        storage.createShard(shard),
+                        new Membership(metadata.version(), voters, List.of()),
+                        formatVersion);
             }
         });
         NodeState.saveMetadata(storage, metadata);

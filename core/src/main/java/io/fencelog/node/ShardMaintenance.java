@@ -2,8 +2,8 @@ package io.fencelog.node;
 
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
-import io.fencelog.protocol.Message;
 import io.fencelog.protocol.PeerMessage;
+import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.protocol.Setting;
 import io.fencelog.replica.Replica;
 import io.fencelog.storage.ShardStore;
@@ -31,9 +31,12 @@ final class ShardMaintenance {
     void run() {
         runCount++;
         for (Replica replica : node.replicas.getAll()) {
-            if (replica.isServing() && replica.getShard() != ClusterMetadata.METADATA_SHARD) {
+            if (!replica.isServing()) {
+                continue;
+            }
+            raiseVersions(replica);
+            if (replica.getShard() != ClusterMetadata.METADATA_SHARD) {
                 enforceRetention(replica);
-                raiseVersions(replica);
                 if ((runCount + replica.getShard()) % RUNS_PER_HASH_CHECK == 0) {
                     proposeHashCheck(replica);
                 }
@@ -62,8 +65,9 @@ final class ShardMaintenance {
     }
 
     private void raiseVersions(Replica replica) {
-        int commonFormatVersion = Message.FORMAT_VERSION;
-        int commonMachineVersion = machineVersion;
+        int commonFormatVersion = ReplicatedFormat.CURRENT;
+        // Heartbeats state the version of the data shards' machine. The metadata machine follows the format version.
+        int commonMachineVersion = replica.getShard() == ClusterMetadata.METADATA_SHARD ? 1 : machineVersion;
         for (int nodeId : replica.getMembership().getMembers()) {
             if (nodeId != node.nodeId) {
                 PeerMessage.Heartbeat heartbeat = node.peers.getHeartbeat(nodeId);

@@ -5,6 +5,7 @@ import io.fencelog.protocol.Membership;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.RaftMessage;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -69,8 +70,12 @@ public final class Raft {
     }
 
     /** Writes the first state of a founding member. */
-    public static void found(RaftStore store, Membership membership) {
+    public static void bootstrap(RaftStore store, Membership membership, List<byte[]> commandEntries) {
         store.appendEntry(new LogEntry(1, FOUNDING_TERM, LogEntry.Kind.MEMBERSHIP, membership.encode()));
+        long index = 1;
+        for (byte[] commands : commandEntries) {
+            store.appendEntry(new LogEntry(++index, FOUNDING_TERM, LogEntry.Kind.COMMANDS, commands));
+        }
         store.saveHardState(new HardState(FOUNDING_TERM, NodeInfo.NO_NODE, DiskTrust.INTACT));
     }
 

@@ -8,6 +8,7 @@ import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Membership;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.RaftMessage;
+import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.raft.DiskTrust;
@@ -17,6 +18,7 @@ import io.fencelog.raft.Leadership;
 import io.fencelog.raft.LogBase;
 import io.fencelog.raft.Raft;
 import io.fencelog.raft.RaftLog;
+import io.fencelog.replica.state.EntryBuilder;
 import io.fencelog.replica.state.ShardState;
 import io.fencelog.storage.ShardStore;
 import java.util.ArrayList;
@@ -72,8 +74,10 @@ public final class Replica {
     }
 
     /** Writes the first state of a founding member. */
-    public static void found(ShardStore store, Membership membership) {
-        Raft.found(store, membership);
+    public static void bootstrap(ShardStore store, Membership membership, int formatVersion) {
+        // Every founder must write the same entry, so it has no timestamp and does not depend on the machine's jar.
+        byte[] raise = EntryBuilder.encode(0, List.of(new Command.RaiseVersion(formatVersion, 1)));
+        Raft.bootstrap(store, membership, formatVersion == ReplicatedFormat.V1 ? List.of() : List.of(raise));
     }
 
     public void onMessage(int senderId, RaftMessage message) {

@@ -32,7 +32,7 @@ final class RaftGroup {
         nodeIds = IntStream.rangeClosed(1, size).boxed().toList();
         for (int nodeId : nodeIds) {
             Member member = new Member(nodeId);
-            Raft.found(member, new Membership(1, nodeIds, List.of()));
+            Raft.bootstrap(member, new Membership(1, nodeIds, List.of()), List.of());
             member.durableCount = member.writes.size();
             member.restart();
             members.put(nodeId, member);

@@ -1,25 +1,53 @@
 package io.fencelog.protocol;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Anything that a frame carries. */
 public sealed interface Message permits ClientMessage, PeerMessage, Message.Hello {
-    /** The version of the wire format and of log entries. */
-    int FORMAT_VERSION = 1;
+    /**
+     * Returns what to send in place of this message on a connection of {@code wireVersion}, or null to send nothing. A
+     * message that a receiver of an earlier {@link WireVersion} cannot decode overrides this.
+     */
+    default @Nullable Message toWireVersion(int wireVersion) {
+        return this;
+    }
 
     /**
      * The first message in each direction of a connection. The transport consumes it.
      *
+     * @param minWireVersion the lowest {@link WireVersion} that the sender supports
+     * @param maxWireVersion the highest one
      * @param clusterId empty from a client that has not learned it yet
      * @param nodeId the sender, or {@link NodeInfo#NO_NODE} for a client
      */
-    record Hello(int formatVersion, String clusterId, int nodeId, TrafficClass trafficClass) implements Message {}
+    record Hello(int minWireVersion, int maxWireVersion, String clusterId, int nodeId, TrafficClass trafficClass)
+            implements Message {
+        /** Offers every wire version of this release. */
+        public Hello(String clusterId, int nodeId, TrafficClass trafficClass) {
+            this(WireVersion.OLDEST, WireVersion.CURRENT, clusterId, nodeId, trafficClass);
+        }
+
+        public Hello withTrafficClass(TrafficClass newTrafficClass) {
+            return new Hello(minWireVersion, maxWireVersion, clusterId, nodeId, newTrafficClass);
+        }
+    }
 
     /** One attempt of a request. Between nodes it is a forwarded call, which is not forwarded again. */
-    record Call(long callId, int shard, Request request) implements ClientMessage, PeerMessage {}
+    record Call(long callId, int shard, Request request) implements ClientMessage, PeerMessage {
+        @Override
+        public @Nullable Message toWireVersion(int wireVersion) {
+            return request.getMinWireVersion() <= wireVersion ? this : null;
+        }
+    }
 
     /** The only reply to the call with the same {@code callId}. */
-    record CallReply(long callId, Reply reply) implements ClientMessage, PeerMessage {}
+    record CallReply(long callId, Reply reply) implements ClientMessage, PeerMessage {
+        @Override
+        public Message toWireVersion(int wireVersion) {
+            return new CallReply(callId, reply.toWireVersion(wireVersion));
+        }
+    }
 
     /** Pushed on connection and on change. The receiver keeps the highest version. */
     record Topology(ClusterMetadata metadata) implements ClientMessage, PeerMessage {}

@@ -7,6 +7,11 @@ import java.util.SortedMap;
 
 /** The answer to a {@link Request}. */
 public sealed interface Reply {
+    /** Returns the closest reply that a receiver of {@code wireVersion} can decode. */
+    default Reply toWireVersion(int wireVersion) {
+        return this;
+    }
+
     /** Success without a value. */
     record Done() implements Reply {}
 

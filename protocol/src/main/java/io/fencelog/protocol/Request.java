@@ -9,6 +9,11 @@ public sealed interface Request
                 Request.Describe,
                 Request.GetMembership,
                 Request.TransferLeader {
+    /** Returns the lowest {@link WireVersion} that has this request. A call is not sent on an older connection. */
+    default int getMinWireVersion() {
+        return WireVersion.V1;
+    }
+
     /**
      * Reads the entries that hold records from {@code fromOffset} on; answered with {@link Reply.Entries}. With {@code
      * waitMillis == 0} the read is linearizable. Otherwise it waits up to that long for a record, with no quorum round.

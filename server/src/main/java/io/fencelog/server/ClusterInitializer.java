@@ -4,6 +4,7 @@ import io.fencelog.node.Node;
 import io.fencelog.node.metadata.Placement;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.NodeInfo;
+import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.protocol.transport.TlsContexts;
 import io.fencelog.protocol.transport.TlsFiles;
 import io.fencelog.server.config.ClusterConfig;
@@ -82,7 +83,7 @@ public final class ClusterInitializer {
     private static Path formatDirectory(NodeConfig node, ClusterMetadata metadata) throws IOException {
         try (DiskStorage storage =
                 DiskStorage.openOffline(new LocalDisk(node.dataDirectory()), metadata.clusterId(), node.id())) {
-            Node.found(storage, node.id(), metadata);
+            Node.bootstrap(storage, node.id(), metadata, ReplicatedFormat.CURRENT);
             storage.flush();
         }
         return node.dataDirectory();

@@ -6,6 +6,7 @@ import io.fencelog.node.metadata.Placement;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.NodeInfo;
+import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Setting;
 import io.fencelog.replica.Replica;
@@ -46,7 +47,8 @@ final class SimulatedCluster {
         }
         for (int count = 0; count < context.profile().nodeCount(); count++) {
             SimulatedNode node = addNode();
-            node.editStorageOffline(storage -> Node.found(storage, node.id, initialMetadata));
+            node.editStorageOffline(
+                    storage -> Node.bootstrap(storage, node.id, initialMetadata, ReplicatedFormat.CURRENT));
         }
     }
 

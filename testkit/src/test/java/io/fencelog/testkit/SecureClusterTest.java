@@ -130,8 +130,7 @@ class SecureClusterTest {
                 .getSocketFactory()
                 .createSocket(node.advertised().host(), node.advertised().clientPort())) {
             for (Message message : List.of(
-                    new Message.Hello(Message.FORMAT_VERSION, "", NodeInfo.NO_NODE, TrafficClass.CONTROL),
-                    new Message.Call(1, 0, request))) {
+                    new Message.Hello("", NodeInfo.NO_NODE, TrafficClass.CONTROL), new Message.Call(1, 0, request))) {
                 ByteBuf frame = Unpooled.buffer().writeIntLE(0);
                 codec.encode(message, frame);
                 frame.setIntLE(0, frame.writerIndex() - Integer.BYTES)

@@ -1,14 +1,14 @@
 package io.fencelog.replica.state;
 
 import io.fencelog.api.StateMachine;
-import io.fencelog.protocol.Message;
+import io.fencelog.protocol.ReplicatedFormat;
 import java.io.DataInput;
 import java.io.IOException;
 
 /** The replicated versions of a shard. A replica halts instead of applying entries under a version that it lacks. */
 final class Versions {
     private final int supportedMachineVersion;
-    private int formatVersion = 1;
+    private int formatVersion = ReplicatedFormat.V1;
     private int machineVersion = 1;
 
     Versions(int supportedMachineVersion) {
@@ -24,7 +24,7 @@ final class Versions {
     }
 
     void raise(long newFormatVersion, long newMachineVersion) {
-        checkSupported("formatVersion", newFormatVersion, Message.FORMAT_VERSION);
+        checkSupported("formatVersion", newFormatVersion, ReplicatedFormat.CURRENT);
         checkSupported("machineVersion", newMachineVersion, supportedMachineVersion);
         formatVersion = (int) Math.max(formatVersion, newFormatVersion);
         machineVersion = (int) Math.max(machineVersion, newMachineVersion);

@@ -55,7 +55,7 @@ class FaultProxyTest {
         node = acceptConnection();
         writeMessage(dialer, createHello());
         assertThat(readMessage(node)).isEqualTo(createHello());
-        writeMessage(node, new Message.Hello(Message.FORMAT_VERSION, CLUSTER_ID, NODE, TrafficClass.REPLICATION));
+        writeMessage(node, new Message.Hello(CLUSTER_ID, NODE, TrafficClass.REPLICATION));
         assertThat(readMessage(dialer)).isInstanceOf(Message.Hello.class);
     }
 
@@ -195,7 +195,7 @@ class FaultProxyTest {
     }
 
     private static Message createHello() {
-        return new Message.Hello(Message.FORMAT_VERSION, CLUSTER_ID, DIALER, TrafficClass.REPLICATION);
+        return new Message.Hello(CLUSTER_ID, DIALER, TrafficClass.REPLICATION);
     }
 
     private static Message createCall(long callId) {

@@ -83,7 +83,8 @@ public final class MessageCodec {
             output.begin(topologyPollEncoder).knownVersion(poll.knownVersion());
         } else if (message instanceof Message.Hello hello) {
             output.begin(helloEncoder)
-                    .formatVersion(hello.formatVersion())
+                    .minWireVersion(hello.minWireVersion())
+                    .maxWireVersion(hello.maxWireVersion())
                     .nodeId(hello.nodeId())
                     .trafficClass(toOrdinal(hello.trafficClass()))
                     .clusterId(hello.clusterId());
@@ -135,9 +136,13 @@ public final class MessageCodec {
             case TopologyPollDecoder.TEMPLATE_ID ->
                 new PeerMessage.TopologyPoll(input.begin(topologyPollDecoder).knownVersion());
             case HelloDecoder.TEMPLATE_ID -> {
-                HelloDecoder fields = input.begin(helloDecoder);
+                HelloDecoder fields = input.begin(
+                        helloDecoder,
+                        HelloDecoder.maxWireVersionSinceVersion(),
+                        HelloDecoder.maxWireVersionEncodingOffset());
                 yield new Message.Hello(
-                        fields.formatVersion(),
+                        fields.minWireVersion(),
+                        fields.maxWireVersion(),
                         input.readText(),
                         fields.nodeId(),
                         TRAFFIC_CLASSES[fields.trafficClass()]);

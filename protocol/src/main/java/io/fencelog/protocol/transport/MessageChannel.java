@@ -8,6 +8,7 @@ import io.fencelog.protocol.Message.Hello;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.TrafficClass;
+import io.fencelog.protocol.WireVersion;
 import io.fencelog.protocol.codec.MessageCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -18,6 +19,8 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -51,7 +54,11 @@ public final class MessageChannel {
     private final FrameDecoder decoder;
     private final FrameWriter writer;
     private final ArrayDeque<ByteBuf> inboundFrames = new ArrayDeque<>();
+    /** Encoded again if the handshake selects an earlier wire version. */
+    private final List<Message> messagesBeforeHello = new ArrayList<>();
+
     private final Future<?> helloTimeout;
+    private int wireVersion = WireVersion.CURRENT;
     private String defaultCloseReason = "connection refused or timed out";
     private long inboundFrameBytes;
     private boolean established;
@@ -88,8 +95,15 @@ public final class MessageChannel {
 
     /** Encodes a message for the next {@link #flush}, or drops it if the connection is closed. */
     public void send(Message message) {
-        if (isOpen()) {
-            writer.add(message);
+        if (!isOpen()) {
+            return;
+        }
+        if (!established) {
+            messagesBeforeHello.add(message);
+        }
+        Message supported = wireVersion == WireVersion.CURRENT ? message : message.toWireVersion(wireVersion);
+        if (supported != null) {
+            writer.add(supported);
         }
     }
 
@@ -107,6 +121,11 @@ public final class MessageChannel {
     /** Returns whether the Hello exchange completed, even if the connection has closed since. */
     public boolean isEstablished() {
         return established;
+    }
+
+    /** Returns the {@link WireVersion} that the handshake selected. It is valid from {@link Listener#onHello} on. */
+    public int getWireVersion() {
+        return wireVersion;
     }
 
     /** Returns the bytes that were sent and that the socket has not accepted yet. */
@@ -192,12 +211,14 @@ public final class MessageChannel {
             reject(ErrorCode.INVALID_REQUEST, mismatch);
             return;
         }
+        selectWireVersion(Math.min(localHello.maxWireVersion(), hello.maxWireVersion()));
         listener.onHello(hello);
         if (isOpen()) {
             if (!dialed) {
                 writeHello(hello.trafficClass());
             }
             established = true;
+            messagesBeforeHello.clear();
             defaultCloseReason = CLOSED_REMOTELY;
             helloTimeout.cancel(false);
             decoder.onHello();
@@ -205,12 +226,28 @@ public final class MessageChannel {
         }
     }
 
+    private void selectWireVersion(int commonVersion) {
+        if (commonVersion != wireVersion) {
+            wireVersion = commonVersion;
+            List<Message> messages = List.copyOf(messagesBeforeHello);
+            messagesBeforeHello.clear();
+            writer.discard();
+            messages.forEach(this::send);
+        }
+    }
+
     private @Nullable String findMismatch(Hello hello) {
         if (established) {
             return "Hello was sent twice";
         }
-        if (hello.formatVersion() != localHello.formatVersion()) {
-            return "expected formatVersion=%d, found %d".formatted(localHello.formatVersion(), hello.formatVersion());
+        if (hello.minWireVersion() > localHello.maxWireVersion()
+                || hello.maxWireVersion() < localHello.minWireVersion()) {
+            return "expected wireVersion=%d..%d, found %d..%d; upgrade the older side"
+                    .formatted(
+                            localHello.minWireVersion(),
+                            localHello.maxWireVersion(),
+                            hello.minWireVersion(),
+                            hello.maxWireVersion());
         }
         boolean clusterUnknown =
                 localHello.clusterId().isEmpty() || (hello.clusterId().isEmpty() && hello.nodeId() == NodeInfo.NO_NODE);
@@ -222,8 +259,7 @@ public final class MessageChannel {
 
     private void writeHello(TrafficClass trafficClass) {
         FrameWriter helloWriter = new FrameWriter(channel, codec);
-        helloWriter.add(
-                new Hello(localHello.formatVersion(), localHello.clusterId(), localHello.nodeId(), trafficClass));
+        helloWriter.add(localHello.withTrafficClass(trafficClass));
         helloWriter.flush();
     }
 

@@ -1,6 +1,5 @@
 package io.fencelog.server.net;
 
-import io.fencelog.protocol.Message;
 import io.fencelog.protocol.Message.Hello;
 import io.fencelog.protocol.TrafficClass;
 import io.fencelog.protocol.codec.MessageCodec;
@@ -146,7 +145,7 @@ public final class Sockets {
     }
 
     private Hello createHello(TrafficClass trafficClass) {
-        return new Hello(Message.FORMAT_VERSION, clusterId, nodeId, trafficClass);
+        return new Hello(clusterId, nodeId, trafficClass);
     }
 
     private static void configureReads(Channel channel) {

@@ -38,7 +38,7 @@ final class BlockingConnection implements AutoCloseable {
     }
 
     Message exchangeHello(int nodeId) throws IOException {
-        send(new Message.Hello(Message.FORMAT_VERSION, TestNode.CLUSTER_ID, nodeId, TrafficClass.CONTROL));
+        send(new Message.Hello(TestNode.CLUSTER_ID, nodeId, TrafficClass.CONTROL));
         return receive();
     }
 

@@ -52,14 +52,14 @@ class ClientTransportTest {
     @CsvSource(
             delimiter = '|',
             value = {
-                "99 | test | 0 | expected formatVersion=1, found 99",
+                "99 | test | 0 | expected wireVersion=1..2, found 99..99",
                 "1 | other | 0 | expected clusterId=test, found other",
                 "1 | test | 2 | this is a client port"
             })
     void refusesMismatchedHello(int version, String clusterId, int nodeId, String expectedText) throws Exception {
         try (TestNode node = new TestNode(1, null);
                 BlockingConnection client = BlockingConnection.open(node.clientAddress)) {
-            client.send(new Hello(version, clusterId, nodeId, TrafficClass.CONTROL), DESCRIBE);
+            client.send(new Hello(version, version, clusterId, nodeId, TrafficClass.CONTROL), DESCRIBE);
             assertFailure(client.receive(), ErrorCode.INVALID_REQUEST, expectedText);
             node.loop.stop();
             assertThat(node.calls).isEmpty();
