@@ -35,6 +35,7 @@ public final class DiskStorage implements Storage, AutoCloseable {
 
     private final StorageContext context;
     private final Closeable lock;
+    private final long directoryId;
     private final WalRecord bootRecord;
     private final WriteAheadLog wal;
     private final SegmentResources segmentResources;
@@ -53,6 +54,7 @@ public final class DiskStorage implements Storage, AutoCloseable {
             throws IOException {
         this.context = context;
         this.lock = lock;
+        directoryId = identity.getDirectoryId();
 
         segmentResources = new SegmentResources(context);
         space = new SpaceManager(context, segmentResources, shards);
@@ -154,6 +156,11 @@ public final class DiskStorage implements Storage, AutoCloseable {
         wal.runWhenDurable(() -> space.addStoredArchives(archiveIds));
         wal.flushAtStartup();
         space.setFreeBytes(context.disk.getFreeBytes());
+    }
+
+    @Override
+    public long getDirectoryId() {
+        return directoryId;
     }
 
     @Override

@@ -13,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.NoSuchFileException;
 import java.util.Comparator;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
@@ -94,6 +95,12 @@ record Identity(String clusterId, int nodeId, int generation, long salt, int for
         if (nodeId != expectedNodeId) {
             throw new IOException(format.formatted(disk, "nodeId", expectedNodeId, nodeId));
         }
+    }
+
+    /** Hashes the salt, which directories of every format have and which clients must not learn. */
+    long getDirectoryId() {
+        UUID hash = UUID.nameUUIDFromBytes((salt + "/" + nodeId).getBytes(StandardCharsets.UTF_8));
+        return (hash.getMostSignificantBits() ^ hash.getLeastSignificantBits()) | 1;
     }
 
     FrameFormat getFrameFormat() {

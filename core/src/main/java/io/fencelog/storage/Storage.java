@@ -4,6 +4,12 @@ import java.util.SortedMap;
 
 /** The data directory of one node. Only the event loop calls it, and no method blocks. */
 public interface Storage {
+    /**
+     * Returns the random, nonzero ID that the directory got when it was formatted. Restarts, upgrades and copies keep it;
+     * a wiped directory has another.
+     */
+    long getDirectoryId();
+
     /** Returns the stored replicas by shard. */
     SortedMap<Integer, ShardStore> getShards();
 
