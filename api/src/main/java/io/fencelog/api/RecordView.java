@@ -31,4 +31,45 @@ public interface RecordView {
     default byte[] copyPayload() {
         return Arrays.copyOfRange(getArray(), getPayloadIndex(), getPayloadIndex() + getPayloadLength());
     }
+
+    /** Returns the shard that sent this record as a message, or -1 if a client appended it. No client can forge this. */
+    default int getSourceShard() {
+        return -1;
+    }
+
+    /**
+     * Returns what {@link #sendMessage} returned for this message, or 0 if a client appended the record. Numbers rise by one
+     * per shard pair, except after {@link StateMachine#onMessagesSkipped}, and after the source lost history: it then
+     * continues from its last surviving number.
+     */
+    default long getPairNumber() {
+        return 0;
+    }
+
+    /** Returns whether another shard, or this one, sent this record with {@link #sendMessage}. */
+    default boolean isMessage() {
+        return getSourceShard() >= 0;
+    }
+
+    /** Returns false while the shard has the format of a release before 0.4.0, and true from then on. */
+    default boolean canSendMessages() {
+        return false;
+    }
+
+    /**
+     * Sends a message, which {@code destinationShard} applies as a record exactly once, after all earlier messages from this
+     * shard. The arrays are copied at once, so they may be reused.
+     *
+     * @return the pair number: 1 for this shard's first message to {@code destinationShard}, and so on
+     * @throws IllegalStateException outside {@link StateMachine#apply}, or unless {@link #canSendMessages}
+     * @throws IllegalArgumentException if the shard does not exist or the record exceeds {@link Limits#checkRecord}
+     */
+    default long sendMessage(int destinationShard, byte[] key, byte[] payload) {
+        return sendMessage(destinationShard, key, key.length, payload, payload.length);
+    }
+
+    /** Sends the first {@code keyLength} and {@code payloadLength} bytes of the arrays as a message. */
+    default long sendMessage(int destinationShard, byte[] key, int keyLength, byte[] payload, int payloadLength) {
+        throw new IllegalStateException("cannot send to shard=" + destinationShard + ": canSendMessages() is false");
+    }
 }

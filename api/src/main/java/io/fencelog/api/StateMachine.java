@@ -70,6 +70,39 @@ public interface StateMachine {
         return true;
     }
 
+    /**
+     * Returns the messages that applying {@code record} may send, without changing state. A message cannot be refused, so
+     * while a shard is at its state limit, a leader refuses each record for whose messages {@link #growsState} holds there.
+     */
+    default List<ShardMessage> predictMessages(RecordView record) {
+        return List.of();
+    }
+
+    /**
+     * Returns the messages that {@code record} sent when {@link #apply} returned {@code result}, without reading or changing
+     * state. If a destination loses history, the source sends these again from its retained records, and skips the others.
+     */
+    default List<ShardMessage> recoverMessages(RecordView record, byte[] result) {
+        return List.of();
+    }
+
+    /** Reports that these messages will never arrive. Every replica calls it at the same entry, so it may change state. */
+    default void onMessagesSkipped(int sourceShard, long firstPairNumber, long lastPairNumber) {}
+
+    /**
+     * Returns how many messages to {@code destinationShard} this machine numbered by its own means. Called once, when {@link
+     * RecordView#canSendMessages} becomes true. Pair numbers continue from it, and those that the destination lacks come from
+     * {@link #recoverMessages}.
+     */
+    default long getInitialSentCount(int destinationShard) {
+        return 0;
+    }
+
+    /** Returns how many of the {@link #getInitialSentCount} messages of {@code sourceShard} this machine has applied. */
+    default long getInitialReceivedCount(int sourceShard) {
+        return 0;
+    }
+
     /** Returns the highest {@link RecordView#getMachineVersion()} that this code implements. */
     default int getSupportedVersion() {
         return 1;
