@@ -132,14 +132,6 @@
   <sbe:message name="Administer" id="109">
     <data name="change" id="1" type="bytes"/>
   </sbe:message>
-  <sbe:message name="CheckHash" id="110">
-    <field name="index" id="1" type="int64"/>
-    <field name="stateHash" id="2" type="int64"/>
-  </sbe:message>
-  <sbe:message name="RaiseVersion" id="111">
-    <field name="formatVersion" id="1" type="int32"/>
-    <field name="machineVersion" id="2" type="int32"/>
-  </sbe:message>
   <sbe:message name="GetEpoch" id="112">
     <field name="relayCount" id="2" type="int32"/>
     <data name="clientId" id="1" type="text"/>
@@ -149,6 +141,10 @@
     <field name="nodeId" id="1" type="int32"/>
   </sbe:message>
   <sbe:message name="GetMembership" id="115"/>
+  <sbe:message name="EncodedCommand" id="199" description="A command without a message of its own, as the log stores it">
+    <field name="commandType" id="1" type="int8"/>
+    <data name="body" id="2" type="bytes"/>
+  </sbe:message>
 
   <!-- Replies -->
   <sbe:message name="Applied" id="200">

@@ -6,6 +6,7 @@ import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.raft.Leader;
 import io.fencelog.raft.RaftLog;
+import io.fencelog.replica.state.ShardState;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -16,6 +17,7 @@ final class LeaderService {
     final ReadQueue reads;
 
     private final RaftLog log;
+    private final ShardState state;
     private final RequestValidator validator;
     private final SessionOpener opener;
     private final SessionRequests sessions;
@@ -24,6 +26,7 @@ final class LeaderService {
     LeaderService(Replica replica, ReplicaContext context, AppliedState applied, Leader leader) {
         this.leader = leader;
         log = replica.getRaft().getLog();
+        state = applied.state;
         validator = new RequestValidator(
                 replica.getShard(), context.host().getMetadata().shardCount());
         proposals = new ProposalQueue(context, leader);
@@ -42,6 +45,8 @@ final class LeaderService {
         }
         if (request instanceof Command.Append append) {
             sessions.append(append, callback);
+        } else if (request instanceof Command command && !state.supports(command.getType())) {
+            callback.accept(state.createUnsupportedFailure(command.getType()));
         } else if (request instanceof Command.Resolve resolve) {
             sessions.resolve(resolve, callback);
         } else if (request instanceof Command.GrantEpoch grant) {

@@ -2,10 +2,12 @@ package io.fencelog.replica;
 
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Reply;
 import io.fencelog.raft.Leader;
 import io.fencelog.replica.state.EntryBuilder;
+import io.fencelog.replica.state.EntryBuilder.EncodedCommand;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,12 +34,11 @@ final class ProposalQueue {
         void complete(@Nullable Reply reply, long firstOffset);
     }
 
-    private record Proposal(Command command, long arrivalNanos, Completion completion) {
+    private record Proposal(EncodedCommand command, long arrivalNanos, Completion completion) {
+        private static final int MIN_CONTROL_BYTES = 128;
+
         int getBytes() {
-            if (command instanceof Command.Append append) {
-                return append.batch().length;
-            }
-            return command instanceof Command.Administer administer ? administer.change().length : 128;
+            return Math.max(command.body().length, command.type() == CommandType.APPEND ? 0 : MIN_CONTROL_BYTES);
         }
     }
 
@@ -47,7 +48,8 @@ final class ProposalQueue {
     }
 
     void add(Command command, Completion completion) {
-        Proposal proposal = new Proposal(command, context.time().getMonotonicNanos(), completion);
+        Proposal proposal =
+                new Proposal(new EncodedCommand(command), context.time().getMonotonicNanos(), completion);
         context.admission().addUncommittedBytes(proposal.getBytes());
         queued.add(proposal);
         queuedBytes += proposal.getBytes();
@@ -66,14 +68,14 @@ final class ProposalQueue {
         nextProposalMillis = context.getNowMillis() + context.tuning().proposalIntervalMillis();
         queuedBytes = 0;
         while (!queued.isEmpty()) {
-            List<Command> commands = new ArrayList<>();
+            List<EncodedCommand> commands = new ArrayList<>();
             for (int bytes = 0; !queued.isEmpty() && bytes < context.tuning().chunkBytes(); ) {
                 Proposal proposal = queued.remove();
                 bytes += proposal.getBytes();
                 commands.add(proposal.command());
                 proposed.add(proposal);
             }
-            leader.propose(EntryBuilder.encode(context.time().getWallMillis(), commands));
+            leader.propose(EntryBuilder.join(context.time().getWallMillis(), commands));
         }
     }
 
@@ -90,9 +92,9 @@ final class ProposalQueue {
         for (Reply reply : replies) {
             Proposal proposal = proposed.remove();
             finish(proposal, reply, offset);
-            if (reply instanceof Reply.Applied applied && proposal.command() instanceof Command.Append append) {
+            if (reply instanceof Reply.Applied applied && proposal.command().type() == CommandType.APPEND) {
                 offset = applied.firstOffset()
-                        + new RecordBatch().wrap(append.batch(), 0).getRecordCount();
+                        + new RecordBatch().wrap(proposal.command().body(), 0).getRecordCount();
             }
         }
     }

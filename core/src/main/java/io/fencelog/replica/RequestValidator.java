@@ -4,9 +4,9 @@ import io.fencelog.api.Limits;
 import io.fencelog.api.Sharding;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Request;
-import io.fencelog.replica.state.CommandValidator;
 
 /** Checks the fields of requests before they reach the log, where a malformed one would affect every replica. */
 final class RequestValidator {
@@ -28,7 +28,7 @@ final class RequestValidator {
                     "shard=" + shard + " accepts no " + request.getClass().getSimpleName() + " request");
         }
         if (request instanceof Command command) {
-            CommandValidator.checkCommand(command);
+            command.checkFields();
         }
         if (request instanceof Command.Append append) {
             checkKeys(append.batch());
@@ -47,11 +47,11 @@ final class RequestValidator {
     }
 
     private boolean isAccepted(Request request) {
-        if (request instanceof Command.CheckHash || request instanceof Command.RaiseVersion) {
-            return false;
+        if (!(request instanceof Command command)) {
+            return true;
         }
-        return !(request instanceof Command)
-                || (shard == ClusterMetadata.METADATA_SHARD) == (request instanceof Command.Administer);
+        return command.getType().getSender() != CommandType.Sender.LEADER
+                && (shard == ClusterMetadata.METADATA_SHARD) == (request instanceof Command.Administer);
     }
 
     private void checkKeys(byte[] bytes) {

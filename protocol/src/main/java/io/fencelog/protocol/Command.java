@@ -1,27 +1,108 @@
 package io.fencelog.protocol;
 
-/** A request that takes effect through the log. */
+import io.fencelog.api.Limits;
+import io.fencelog.api.RequestId;
+
+/** A request that takes effect through the log. Each record has a constant in {@link CommandType}. */
 public sealed interface Command extends Request {
+    default CommandType getType() {
+        return CommandType.ofCommand(this);
+    }
+
+    /** Returns this command's bytes in a log entry; see {@link CommandLayout}. */
+    default byte[] encodeBody() {
+        return getType().encodeBody(this);
+    }
+
+    /**
+     * Throws {@link IllegalArgumentException} with the field, value and limit that make this command invalid. A leader calls
+     * it before it proposes the command, and apply calls it again for control commands.
+     */
+    default void checkFields() {}
+
+    @Override
+    default int getMinWireVersion() {
+        return getType().getMinFormatVersion() == ReplicatedFormat.V1 ? WireVersion.V1 : WireVersion.V2;
+    }
+
+    private static void checkSequences(SessionId session, long firstSequence, int count) {
+        checkSession(session);
+        Limits.checkRange("count", count, 1, RecordBatch.MAX_RECORDS);
+        Limits.checkRange("sequence", firstSequence, 1, RequestId.MAX_NUMBER - count + 1);
+    }
+
+    private static void checkSession(SessionId session) {
+        Limits.checkName("clientId", session.clientId());
+        Limits.checkRange("epoch", session.epoch(), 1, RequestId.MAX_NUMBER);
+    }
+
     /**
      * Appends a {@link RecordBatch}. Answered with {@link Reply.Applied} if this attempt applied every record, and with
      * {@link Reply.Verdicts} if some were settled before.
      */
-    record Append(byte[] batch) implements Command {}
+    record Append(byte[] batch) implements Command {
+        @Override
+        public CommandType getType() {
+            return CommandType.APPEND;
+        }
+
+        /** Returns {@code batch} itself, which equals the derived layout, to save a copy. */
+        @Override
+        public byte[] encodeBody() {
+            return batch;
+        }
+
+        @Override
+        public void checkFields() {
+            RecordBatch.checkLayout(batch);
+            RecordBatch records = new RecordBatch().wrap(batch, 0);
+            checkSequences(records.decodeSession(), records.getFirstSequence(), records.getRecordCount());
+        }
+    }
 
     /** Settles {@code count} sequences, fencing through the last if needed; answered with {@link Reply.Verdicts}. */
-    record Resolve(SessionId session, long firstSequence, int count) implements Command {}
+    record Resolve(SessionId session, long firstSequence, int count) implements Command {
+        @Override
+        public void checkFields() {
+            checkSequences(session, firstSequence, count);
+        }
+    }
 
     /** Requests the epoch after {@code expectedEpoch} on the client's home shard; answered with {@link Reply.Epoch}. */
-    record GrantEpoch(String clientId, long expectedEpoch, String nonce) implements Command {}
+    record GrantEpoch(String clientId, long expectedEpoch, String nonce) implements Command {
+        public static final int MAX_NONCE_LENGTH = 256;
+
+        @Override
+        public void checkFields() {
+            Limits.checkName("clientId", clientId);
+            Limits.checkRange("expectedEpoch", expectedEpoch, 0, RequestId.MAX_NUMBER - 1);
+            Limits.checkRange("nonce length", nonce.length(), 1, MAX_NONCE_LENGTH);
+        }
+    }
 
     /** Opens a granted epoch and closes lower ones; answered with {@link Reply.Done} or {@code FENCED}. */
-    record Open(SessionId session) implements Command {}
+    record Open(SessionId session) implements Command {
+        @Override
+        public void checkFields() {
+            checkSession(session);
+        }
+    }
 
     /** Makes every unsettled sequence never; answered with {@link Reply.Done}. */
-    record Close(SessionId session) implements Command {}
+    record Close(SessionId session) implements Command {
+        @Override
+        public void checkFields() {
+            checkSession(session);
+        }
+    }
 
     /** Raises the trim offset, at most to the lowest checkpoint; answered with {@link Reply.ShardInfo}. */
-    record Trim(long beforeOffset) implements Command {}
+    record Trim(long beforeOffset) implements Command {
+        @Override
+        public void checkFields() {
+            Limits.checkRange("beforeOffset", beforeOffset, 0, Long.MAX_VALUE);
+        }
+    }
 
     /**
      * Registers, moves or deletes a consumer's checkpoint; answered with {@link Reply.ShardInfo}.
@@ -29,7 +110,10 @@ public sealed interface Command extends Request {
      * @param readIndex from a {@link Reply.ShardInfo} that the sender read before its first attempt. The leader answers
      *     {@code FENCED} to a deletion if the checkpoint was saved since, and to a save if it was deleted since
      */
-    record SetCheckpoint(String consumer, long offset, long readIndex) implements Command {
+    record SetCheckpoint(
+            String consumer,
+            long offset,
+            @CommandLayout.Unlogged(Long.MAX_VALUE) long readIndex) implements Command {
         /** The {@code offset} that deletes the checkpoint. */
         public static final long DELETE = -1;
 
@@ -40,6 +124,12 @@ public sealed interface Command extends Request {
 
         public boolean isDeletion() {
             return offset == DELETE;
+        }
+
+        @Override
+        public void checkFields() {
+            Limits.checkName("consumer", consumer);
+            Limits.checkRange("offset", offset, DELETE, Long.MAX_VALUE);
         }
     }
 

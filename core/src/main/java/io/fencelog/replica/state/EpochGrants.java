@@ -14,7 +14,6 @@ import java.nio.charset.StandardCharsets;
  * <p>Invariant: only one nonce is ever told that it holds an epoch, so two processes never share a session.
  */
 final class EpochGrants {
-    static final int MAX_NONCE_LENGTH = 256;
 
     private static final int EPOCH = 0;
 

@@ -7,6 +7,7 @@ import io.fencelog.api.table.Hashing;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.CommandCursor;
+import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Reply;
@@ -27,6 +28,8 @@ public final class ShardState {
     static {
         // Links the lambdas of snapshot() during start-up. Otherwise the first snapshot stalls the event loop for 5 ms.
         new ShardState(new LogStateMachine()).snapshot();
+        // Likewise for the derivation of the command layouts.
+        CommandType.ofId(CommandCursor.BATCH_TYPE);
     }
 
     private final StateMachine machine;
@@ -107,7 +110,9 @@ public final class ShardState {
             if (commands.getType() == CommandCursor.BATCH_TYPE) {
                 applyBatch(entry.data(), commands.getBodyIndex(), replies);
             } else {
-                Reply reply = applyControl(CommandCodec.decodeControl(entry.data(), commands), entry.index());
+                Command command = CommandType.ofId(commands.getType())
+                        .decodeBody(entry.data(), commands.getBodyIndex(), commands.getBodyLength());
+                Reply reply = applyControl(command, entry.index());
                 if (replies != null) {
                     replies.add(reply);
                 }
@@ -197,6 +202,19 @@ public final class ShardState {
         return hashCheck.createCommand();
     }
 
+    /** Returns whether the shard's replicated format has commands of {@code type}. */
+    public boolean supports(CommandType type) {
+        return type.getMinFormatVersion() <= getFormatVersion();
+    }
+
+    /** Returns the retriable refusal of a command for which {@link #supports} is false. */
+    public Reply.Failure createUnsupportedFailure(CommandType type) {
+        return new Reply.Failure(
+                ErrorCode.UNAVAILABLE,
+                "command=%s needs formatVersion=%d, but the shard has formatVersion=%d until all its replicas are upgraded"
+                        .formatted(type, type.getMinFormatVersion(), getFormatVersion()));
+    }
+
     public int getFormatVersion() {
         return versions.getFormatVersion();
     }
@@ -242,32 +260,40 @@ public final class ShardState {
     }
 
     private @Nullable Reply applyControl(Command command, long index) {
+        if (!supports(command.getType())) {
+            return createUnsupportedFailure(command.getType());
+        }
         try {
-            CommandValidator.checkCommand(command);
+            command.checkFields();
         } catch (IllegalArgumentException invalid) {
             // An exception here would halt every replica, and again after each restart.
             return new Reply.Failure(ErrorCode.INVALID_REQUEST, String.valueOf(invalid.getMessage()));
         }
-        if (command instanceof Command.Resolve resolve) {
-            sessions.fence(resolve.session(), resolve.firstSequence() + resolve.count() - 1);
-            return null;
-        } else if (command instanceof Command.GrantEpoch grant) {
-            return grants.grantEpoch(grant);
-        } else if (command instanceof Command.Open open) {
-            return openSession(open.session());
-        } else if (command instanceof Command.Close close) {
-            return closeSession(close.session());
-        } else if (command instanceof Command.Trim trim) {
-            return retention.trim(trim.beforeOffset(), endOffset);
-        } else if (command instanceof Command.SetCheckpoint checkpoint) {
-            return retention.setCheckpoint(checkpoint, endOffset);
-        } else if (command instanceof Command.Administer administer) {
-            return applyChange(administer.change());
-        } else if (command instanceof Command.CheckHash check) {
-            hashCheck.apply(check, index, getStateHash());
-            return new Reply.Done();
-        }
-        Command.RaiseVersion raise = (Command.RaiseVersion) command;
+        return switch (command.getType()) {
+            case APPEND -> throw new IllegalArgumentException("command=APPEND is not a control command");
+            case RESOLVE -> fenceSequences((Command.Resolve) command);
+            case GRANT_EPOCH -> grants.grantEpoch((Command.GrantEpoch) command);
+            case OPEN -> openSession(((Command.Open) command).session());
+            case CLOSE -> closeSession(((Command.Close) command).session());
+            case TRIM -> retention.trim(((Command.Trim) command).beforeOffset(), endOffset);
+            case SET_CHECKPOINT -> retention.setCheckpoint((Command.SetCheckpoint) command, endOffset);
+            case ADMINISTER -> applyChange(((Command.Administer) command).change());
+            case CHECK_HASH -> recordHash((Command.CheckHash) command, index);
+            case RAISE_VERSION -> raiseVersions((Command.RaiseVersion) command);
+        };
+    }
+
+    private @Nullable Reply fenceSequences(Command.Resolve resolve) {
+        sessions.fence(resolve.session(), resolve.firstSequence() + resolve.count() - 1);
+        return null;
+    }
+
+    private Reply recordHash(Command.CheckHash check, long index) {
+        hashCheck.apply(check, index, getStateHash());
+        return new Reply.Done();
+    }
+
+    private Reply raiseVersions(Command.RaiseVersion raise) {
         versions.raise(raise.formatVersion(), raise.machineVersion());
         return new Reply.Done();
     }

@@ -1,18 +1,19 @@
 package io.fencelog.protocol.codec;
 
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.SessionId;
 import io.fencelog.protocol.codec.sbe.AdministerDecoder;
 import io.fencelog.protocol.codec.sbe.AdministerEncoder;
 import io.fencelog.protocol.codec.sbe.AppendDecoder;
 import io.fencelog.protocol.codec.sbe.AppendEncoder;
-import io.fencelog.protocol.codec.sbe.CheckHashDecoder;
-import io.fencelog.protocol.codec.sbe.CheckHashEncoder;
 import io.fencelog.protocol.codec.sbe.CloseDecoder;
 import io.fencelog.protocol.codec.sbe.CloseEncoder;
 import io.fencelog.protocol.codec.sbe.DescribeDecoder;
 import io.fencelog.protocol.codec.sbe.DescribeEncoder;
+import io.fencelog.protocol.codec.sbe.EncodedCommandDecoder;
+import io.fencelog.protocol.codec.sbe.EncodedCommandEncoder;
 import io.fencelog.protocol.codec.sbe.GetEpochDecoder;
 import io.fencelog.protocol.codec.sbe.GetEpochEncoder;
 import io.fencelog.protocol.codec.sbe.GetMembershipDecoder;
@@ -23,8 +24,6 @@ import io.fencelog.protocol.codec.sbe.OpenDecoder;
 import io.fencelog.protocol.codec.sbe.OpenEncoder;
 import io.fencelog.protocol.codec.sbe.QueryDecoder;
 import io.fencelog.protocol.codec.sbe.QueryEncoder;
-import io.fencelog.protocol.codec.sbe.RaiseVersionDecoder;
-import io.fencelog.protocol.codec.sbe.RaiseVersionEncoder;
 import io.fencelog.protocol.codec.sbe.ReadDecoder;
 import io.fencelog.protocol.codec.sbe.ReadEncoder;
 import io.fencelog.protocol.codec.sbe.ResolveDecoder;
@@ -48,8 +47,7 @@ final class RequestCodec {
     private final TrimEncoder trimEncoder = new TrimEncoder();
     private final SetCheckpointEncoder setCheckpointEncoder = new SetCheckpointEncoder();
     private final AdministerEncoder administerEncoder = new AdministerEncoder();
-    private final CheckHashEncoder checkHashEncoder = new CheckHashEncoder();
-    private final RaiseVersionEncoder raiseVersionEncoder = new RaiseVersionEncoder();
+    private final EncodedCommandEncoder encodedCommandEncoder = new EncodedCommandEncoder();
     private final GetEpochEncoder getEpochEncoder = new GetEpochEncoder();
     private final DescribeEncoder describeEncoder = new DescribeEncoder();
     private final GetMembershipEncoder getMembershipEncoder = new GetMembershipEncoder();
@@ -64,8 +62,7 @@ final class RequestCodec {
     private final TrimDecoder trimDecoder = new TrimDecoder();
     private final SetCheckpointDecoder setCheckpointDecoder = new SetCheckpointDecoder();
     private final AdministerDecoder administerDecoder = new AdministerDecoder();
-    private final CheckHashDecoder checkHashDecoder = new CheckHashDecoder();
-    private final RaiseVersionDecoder raiseVersionDecoder = new RaiseVersionDecoder();
+    private final EncodedCommandDecoder encodedCommandDecoder = new EncodedCommandDecoder();
     private final GetEpochDecoder getEpochDecoder = new GetEpochDecoder();
     private final DescribeDecoder describeDecoder = new DescribeDecoder();
     private final GetMembershipDecoder getMembershipDecoder = new GetMembershipDecoder();
@@ -110,12 +107,6 @@ final class RequestCodec {
                     .consumer(setCheckpoint.consumer());
         } else if (request instanceof Command.Administer administer) {
             output.begin(administerEncoder).putChange(administer.change(), 0, administer.change().length);
-        } else if (request instanceof Command.CheckHash checkHash) {
-            output.begin(checkHashEncoder).index(checkHash.index()).stateHash(checkHash.stateHash());
-        } else if (request instanceof Command.RaiseVersion raiseVersion) {
-            output.begin(raiseVersionEncoder)
-                    .formatVersion(raiseVersion.formatVersion())
-                    .machineVersion(raiseVersion.machineVersion());
         } else if (request instanceof Request.GetEpoch getEpoch) {
             output.begin(getEpochEncoder).relayCount(getEpoch.relayCount()).clientId(getEpoch.clientId());
         } else if (request instanceof Request.Describe) {
@@ -124,6 +115,11 @@ final class RequestCodec {
             output.begin(getMembershipEncoder);
         } else if (request instanceof Request.TransferLeader transferLeader) {
             output.begin(transferLeaderEncoder).nodeId(transferLeader.nodeId());
+        } else if (request instanceof Command command) {
+            byte[] body = command.encodeBody();
+            output.begin(encodedCommandEncoder)
+                    .commandType(command.getType().getId())
+                    .putBody(body, 0, body.length);
         } else {
             throw new IllegalArgumentException("no wire format for " + request.getClass());
         }
@@ -176,13 +172,11 @@ final class RequestCodec {
                 input.begin(administerDecoder);
                 yield new Command.Administer(input.readBytes());
             }
-            case CheckHashDecoder.TEMPLATE_ID -> {
-                CheckHashDecoder fields = input.begin(checkHashDecoder);
-                yield new Command.CheckHash(fields.index(), fields.stateHash());
-            }
-            case RaiseVersionDecoder.TEMPLATE_ID -> {
-                RaiseVersionDecoder fields = input.begin(raiseVersionDecoder);
-                yield new Command.RaiseVersion(fields.formatVersion(), fields.machineVersion());
+            case EncodedCommandDecoder.TEMPLATE_ID -> {
+                CommandType type =
+                        CommandType.ofId(input.begin(encodedCommandDecoder).commandType());
+                byte[] body = input.readBytes();
+                yield type.decodeBody(body, 0, body.length);
             }
             case GetEpochDecoder.TEMPLATE_ID -> {
                 int relayCount = input.begin(getEpochDecoder).relayCount();

@@ -1,6 +1,7 @@
 package io.fencelog.server.security;
 
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.admin.MetadataChange;
@@ -16,8 +17,8 @@ public final class AccessPolicy {
      * @throws IllegalArgumentException if the request is malformed
      */
     public static @Nullable String findDenial(Caller caller, Request request) {
-        if (request instanceof Command.CheckHash || request instanceof Command.RaiseVersion) {
-            return getName(request) + " is proposed by shard leaders only";
+        if (request instanceof Command command && command.getType().getSender() != CommandType.Sender.CLIENT) {
+            return getName(request) + " is internal to the cluster, and no client may send it";
         }
         if (caller.role() == CallerRole.NODE || caller.role() == CallerRole.ADMIN || isRead(request)) {
             return null;

@@ -1,0 +1,97 @@
+package io.fencelog.protocol;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The table of {@link Command}s. Files store the IDs, and the layouts that {@link CommandLayout} derives from the records,
+ * so neither changes after a release.
+ */
+@SuppressWarnings("ImmutableEnumChecker") // CommandLayout is immutable, but its reflection objects are not annotated.
+public enum CommandType {
+    APPEND(CommandCursor.BATCH_TYPE, Command.Append.class, Sender.CLIENT, ReplicatedFormat.V1),
+    RESOLVE(1, Command.Resolve.class, Sender.CLIENT, ReplicatedFormat.V1),
+    GRANT_EPOCH(2, Command.GrantEpoch.class, Sender.CLIENT, ReplicatedFormat.V1),
+    OPEN(3, Command.Open.class, Sender.CLIENT, ReplicatedFormat.V1),
+    CLOSE(4, Command.Close.class, Sender.CLIENT, ReplicatedFormat.V1),
+    TRIM(5, Command.Trim.class, Sender.CLIENT, ReplicatedFormat.V1),
+    SET_CHECKPOINT(6, Command.SetCheckpoint.class, Sender.CLIENT, ReplicatedFormat.V1),
+    ADMINISTER(7, Command.Administer.class, Sender.CLIENT, ReplicatedFormat.V1),
+    CHECK_HASH(8, Command.CheckHash.class, Sender.LEADER, ReplicatedFormat.V1),
+    RAISE_VERSION(9, Command.RaiseVersion.class, Sender.LEADER, ReplicatedFormat.V1),
+    ;
+
+    /** Who may request a command. */
+    public enum Sender {
+        /** Any caller that the access policy admits. */
+        CLIENT,
+        /** Another node of the cluster, over a peer connection. */
+        NODE,
+        /** No caller: the shard's leader proposes it. */
+        LEADER
+    }
+
+    private static final @Nullable CommandType[] BY_ID = new CommandType[1 << Byte.SIZE];
+    private static final Map<Class<?>, CommandType> BY_CLASS = new HashMap<>();
+
+    static {
+        for (CommandType type : values()) {
+            BY_ID[type.id] = type;
+            BY_CLASS.put(type.recordClass, type);
+        }
+    }
+
+    private final byte id;
+    private final Class<? extends Command> recordClass;
+    private final Sender sender;
+    private final int minFormatVersion;
+    private final CommandLayout layout;
+
+    CommandType(int id, Class<? extends Command> recordClass, Sender sender, int minFormatVersion) {
+        this.id = (byte) id;
+        this.recordClass = recordClass;
+        this.sender = sender;
+        this.minFormatVersion = minFormatVersion;
+        layout = new CommandLayout(recordClass);
+    }
+
+    /** Throws {@link IllegalArgumentException} if no type has {@code id}. */
+    public static CommandType ofId(byte id) {
+        CommandType type = BY_ID[Byte.toUnsignedInt(id)];
+        if (type == null) {
+            throw new IllegalArgumentException("command type=" + id + " is unknown");
+        }
+        return type;
+    }
+
+    static CommandType ofCommand(Command command) {
+        CommandType type = BY_CLASS.get(command.getClass());
+        if (type == null) {
+            throw new IllegalStateException("CommandType has no constant for " + command.getClass());
+        }
+        return type;
+    }
+
+    public byte getId() {
+        return id;
+    }
+
+    public Sender getSender() {
+        return sender;
+    }
+
+    /** Returns the first {@link ReplicatedFormat} whose log may hold this command. */
+    public int getMinFormatVersion() {
+        return minFormatVersion;
+    }
+
+    /** Reverses {@link Command#encodeBody}. Throws {@link IllegalArgumentException} for a malformed body. */
+    public Command decodeBody(byte[] data, int bodyIndex, int bodyLength) {
+        return recordClass.cast(layout.decode(data, bodyIndex, bodyLength));
+    }
+
+    byte[] encodeBody(Command command) {
+        return layout.encode(command);
+    }
+}
