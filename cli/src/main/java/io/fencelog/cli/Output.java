@@ -1,7 +1,7 @@
 package io.fencelog.cli;
 
+import io.fencelog.server.http.JsonIntegers;
 import picocli.CommandLine.Option;
-import tools.jackson.databind.json.JsonMapper;
 
 /** The {@code --json} option, and the printing of a command's result. */
 final class Output {
@@ -14,6 +14,6 @@ final class Output {
 
     /** Prints {@code value} as JSON, or else {@code text}. */
     void printResult(Object value, String text) {
-        System.out.println(json ? JsonMapper.shared().writeValueAsString(value) : text);
+        System.out.println(json ? JsonIntegers.MAPPER.writeValueAsString(value) : text);
     }
 }

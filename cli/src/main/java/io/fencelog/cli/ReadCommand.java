@@ -3,6 +3,7 @@ package io.fencelog.cli;
 import io.fencelog.api.LogRecord;
 import io.fencelog.api.RecordPage;
 import io.fencelog.client.FencelogTransport;
+import io.fencelog.server.http.JsonIntegers;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +12,6 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.SerializationFeature;
-import tools.jackson.databind.json.JsonMapper;
 
 @Command(
         name = "read",
@@ -35,7 +35,7 @@ final class ReadCommand extends TransportCommand {
         // A read that is refused prints nothing.
         RecordPage firstPage = transport.read(shard, offset, limit).join();
         if (output.json) {
-            JsonGenerator json = JsonMapper.shared()
+            JsonGenerator json = JsonIntegers.MAPPER
                     .writer()
                     .without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
                     .createGenerator(System.out);

@@ -8,6 +8,7 @@ import io.fencelog.api.RequestId;
 import io.fencelog.client.LogOperations;
 import io.fencelog.ledger.LedgerResult;
 import io.fencelog.ledger.LedgerStateMachine;
+import io.fencelog.server.http.JsonIntegers;
 import io.fencelog.server.http.RecordJson;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
@@ -15,7 +16,6 @@ import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -84,7 +84,7 @@ final class RecordFormat {
         for (LogRecord record : records) {
             lines.writeBytes(
                     output.json
-                            ? JsonMapper.shared().writeValueAsBytes(createRecordFields(record))
+                            ? JsonIntegers.MAPPER.writeValueAsBytes(createRecordFields(record))
                             : formatRecord(record).getBytes(StandardCharsets.UTF_8));
             lines.write('\n');
         }

@@ -1,10 +1,8 @@
 package io.fencelog.server.http;
 
 import io.fencelog.api.Limits;
-import java.math.BigInteger;
 import java.util.Map;
 import java.util.Objects;
-import java.util.regex.Pattern;
 
 /**
  * One HTTP request as its handler sees it.
@@ -12,7 +10,6 @@ import java.util.regex.Pattern;
  * @param parameters the path and query parameters
  */
 record Exchange(Gateway gateway, Map<String, String> parameters, JsonBody body) {
-    private static final Pattern INTEGER = Pattern.compile("-?[0-9]{1,19}");
 
     /** Returns a path parameter that holds a client ID, consumer name or setting key. */
     String getName(String name) {
@@ -23,14 +20,7 @@ record Exchange(Gateway gateway, Map<String, String> parameters, JsonBody body) 
 
     /** Returns a path parameter that holds an integer. */
     long getLong(String name, long minimum, long maximum) {
-        String text = Objects.requireNonNull(parameters.get(name));
-        if (!INTEGER.matcher(text).matches() || new BigInteger(text).bitLength() >= Long.SIZE) {
-            throw new IllegalArgumentException(name + "=\"" + ApiException.abbreviate(text)
-                    + "\" is not an integer from " + minimum + " to " + maximum);
-        }
-        long value = Long.parseLong(text);
-        Limits.checkRange(name, value, minimum, maximum);
-        return value;
+        return JsonIntegers.parseDecimal(name, Objects.requireNonNull(parameters.get(name)), minimum, maximum);
     }
 
     /** Returns a query parameter that holds an integer, or {@code defaultValue} if it is absent. */

@@ -65,11 +65,26 @@ final class JsonBody {
 
     long getLong(String name, long minimum, long maximum) {
         JsonNode value = getField(name);
+        if (value.isString()) {
+            return JsonIntegers.parseDecimal(name, value.stringValue(), minimum, maximum);
+        }
         if (!value.isIntegralNumber() || !value.canConvertToLong()) {
             throw createTypeError(name, value, "an integer from " + minimum + " to " + maximum);
         }
         Limits.checkRange(name, value.longValue(), minimum, maximum);
+        if (!JsonIntegers.isSafe(value.longValue())) {
+            throw new IllegalArgumentException(name + "=" + value
+                    + " is beyond 2^53 - 1, so the sender may have rounded it; send it as a decimal string");
+        }
         return value.longValue();
+    }
+
+    /** Returns an optional boolean, which is false by default. */
+    boolean isTrue(String name) {
+        if (hasField(name) && !getField(name).isBoolean()) {
+            throw createTypeError(name, getField(name), "true or false");
+        }
+        return fields.path(name).booleanValue(false);
     }
 
     long getLong(String name, long minimum) {

@@ -14,7 +14,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** A complete HTTP response. {@code body} is never modified, so a constant response can be shared. */
 record Response(HttpResponseStatus status, Map<CharSequence, CharSequence> headers, byte[] body) {
-    static final JsonMapper JSON = new JsonMapper();
+    static final JsonMapper JSON = JsonIntegers.MAPPER;
 
     private static final Map<CharSequence, CharSequence> JSON_HEADERS =
             Map.of(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);

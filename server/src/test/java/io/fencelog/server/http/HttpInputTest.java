@@ -50,7 +50,11 @@ class HttpInputTest {
         {"requestId":"a:0:1:1","account":1,"amount":1.5}                 | amount=1.5 is not an integer
         {"requestId":"a:0:1:1","account":1,"amount":1e2}                 | amount=100.0 is not an integer
         {"requestId":"a:0:1:1","account":1,"amount":1e999999999999}      | is not an integer
-        {"requestId":"a:0:1:1","account":1,"amount":"5"}                 | amount="5" is not an integer
+        {"requestId":"a:0:1:1","account":1,"amount":"5.0"}               | amount="5.0" is not an integer
+        {"requestId":"a:0:1:1","account":1,"amount":" 5"}                | amount=" 5" is not an integer
+        {"requestId":"a:0:1:1","account":1,"amount":"0"}                 | amount=0 is below the minimum of 1
+        {"requestId":"a:0:1:1","account":"9223372036854775808"}          | account="9223372036854775808" is not
+        {"requestId":"a:0:1:1","account":1,"amount":9007199254740992}    | send it as a decimal string
         {"requestId":"a:0:1:1","account":1,"amount":null}                | amount=null is not an integer
         {"requestId":"a:0:1:1","account":1,"amount":9223372036854775808} | amount=9223372036854775808 is not
         {"requestId":"a:0:1:1","account":1,"amount":0}                   | amount=0 is below the minimum of 1
