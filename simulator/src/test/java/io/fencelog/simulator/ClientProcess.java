@@ -15,6 +15,7 @@ final class ClientProcess implements ClientNetwork, SimulatedClientSocket.Listen
 
     private final SimulatedCluster cluster;
     private final int endpointId;
+    private final Release release;
     private final Map<Integer, SimulatedClientSocket> sockets = new TreeMap<>();
     private final BitSet connectedNodeIds = new BitSet();
     private boolean alive = true;
@@ -22,6 +23,7 @@ final class ClientProcess implements ClientNetwork, SimulatedClientSocket.Listen
     ClientProcess(SimulationContext context, SimulatedCluster cluster, ClientOptions options) {
         this.cluster = cluster;
         endpointId = cluster.network.allocateClientId();
+        release = endpointId % 2 == 0 ? cluster.foundingRelease : Release.CURRENT;
         core = new ClientCore(
                 options,
                 this,
@@ -46,7 +48,7 @@ final class ClientProcess implements ClientNetwork, SimulatedClientSocket.Listen
     @Override
     public void connect(NodeInfo node) {
         connectedNodeIds.clear(node.id());
-        sockets.put(node.id(), new SimulatedClientSocket(cluster, endpointId, node.id(), this));
+        sockets.put(node.id(), new SimulatedClientSocket(cluster, endpointId, node.id(), release, this));
     }
 
     @Override

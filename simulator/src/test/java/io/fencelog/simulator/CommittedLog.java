@@ -6,6 +6,7 @@ import io.fencelog.node.metadata.MetadataMachine;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.Membership;
+import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.replica.state.ShardState;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -133,6 +134,9 @@ final class CommittedLog {
         entries.add(entry);
         history.addEntry(state.apply(entry, null));
         stateHashes.addLong(state.getStateHash());
+        if (state.getFormatVersion() == ReplicatedFormat.V1) {
+            Release.checkV1Entry(shard, entry);
+        }
         if (entry.kind() == LogEntry.Kind.MEMBERSHIP) {
             membership = Membership.decode(entry.data());
         }

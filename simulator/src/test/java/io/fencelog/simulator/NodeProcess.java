@@ -23,6 +23,8 @@ final class NodeProcess {
     private static final int LOOP_DELAY_MICROS = 30;
     private static final int DISK_OUTLIER_MICROS = 50_000;
 
+    final Release release;
+
     private final SimulationContext context;
     private final SimulatedCluster cluster;
     private final SimulatedNode machine;
@@ -43,6 +45,7 @@ final class NodeProcess {
         this.context = context;
         this.cluster = cluster;
         this.machine = machine;
+        release = machine.installedRelease;
         eventLoop = new SimulatedThread(
                 context.events(),
                 () -> context.drawDelay(LOOP_DELAY_MICROS),

@@ -38,7 +38,11 @@ final class NodeSockets implements PeerNetwork {
         if (message instanceof RaftMessage raftMessage) {
             cluster.replicaChecker.recordSentTerm(nodeId, raftMessage);
         }
-        PeerMessage received = network.copyOverWire(message, PeerMessage.class);
+        if (!(process.release.convertMessage(message, cluster.getNode(peerId).getRelease())
+                instanceof PeerMessage converted)) {
+            return;
+        }
+        PeerMessage received = network.copyOverWire(converted, PeerMessage.class);
         transmit(new Packet(nodeId, peerId, trafficClass, message), peer -> peer.deliverPeerMessage(nodeId, received));
     }
 

@@ -19,6 +19,9 @@ public final class SeedRunner {
     private static final int SEEDS_PER_REPORT = 1000;
     private static final long CHAOS_MILLIS = 60_000;
 
+    /** Every seed that is a multiple of this starts on the previous release, and is upgraded. */
+    private static final int UPGRADE_SEED_INTERVAL = 5;
+
     private SeedRunner() {}
 
     /** What a seed simulates. */
@@ -62,7 +65,9 @@ public final class SeedRunner {
     static Result runSeed(Mix mix, long seed) {
         try {
             SplittableRandom random = new SplittableRandom(seed);
-            Simulation simulation = mix == Mix.CHAOS ? simulateChaos(random) : simulateDefault(random);
+            Simulation simulation = mix == Mix.CHAOS
+                    ? simulateChaos(random)
+                    : simulateDefault(random, seed % UPGRADE_SEED_INTERVAL == 0 ? Release.PREVIOUS : Release.CURRENT);
             simulation.checkConvergence();
             EventQueue events = simulation.context.events();
             return new Result(
@@ -91,13 +96,24 @@ public final class SeedRunner {
         return simulation;
     }
 
-    private static Simulation simulateDefault(SplittableRandom random) {
-        Simulation simulation = new Simulation(Profile.draw(random), random);
+    private static Simulation simulateDefault(SplittableRandom random, Release foundingRelease) {
+        Profile profile = Profile.draw(random);
+        // A sole replica consults no heartbeat, so it would raise its format while it stands for the previous release.
+        Simulation simulation =
+                new Simulation(profile, random, profile.replicaCount() > 1 ? foundingRelease : Release.CURRENT);
+        RollingUpgrade upgrade = new RollingUpgrade(simulation);
+        if (foundingRelease == Release.PREVIOUS) {
+            upgrade.installGradually();
+        }
         EventQueue events = simulation.context.events();
         Workload workload = new Workload(simulation.context, simulation.cluster, random.nextBoolean());
         FaultSchedule faults = new FaultSchedule(simulation, workload);
         events.runFor(random.nextLong(600));
         faults.injectFaults(random.nextLong(1000, random.nextInt(40) == 0 ? 60_000 : 8000));
+        if (foundingRelease == Release.PREVIOUS && random.nextInt(4) > 0) {
+            upgrade.finishUpgrade();
+            faults.injectFaults(random.nextLong(2000));
+        }
         if (random.nextBoolean()) {
             faults.failMinority();
             simulation.checkWritesResume();

@@ -14,6 +14,7 @@ final class SimulatedClientSocket implements ClientConnection {
     private final SimulatedCluster cluster;
     private final int clientId;
     private final int nodeId;
+    private final Release clientRelease;
     private final Listener listener;
     private @Nullable NodeProcess process;
     private boolean open = true;
@@ -28,6 +29,12 @@ final class SimulatedClientSocket implements ClientConnection {
     }
 
     SimulatedClientSocket(SimulatedCluster cluster, int clientId, int nodeId, Listener listener) {
+        this(cluster, clientId, nodeId, Release.CURRENT, listener);
+    }
+
+    SimulatedClientSocket(
+            SimulatedCluster cluster, int clientId, int nodeId, Release clientRelease, Listener listener) {
+        this.clientRelease = clientRelease;
         this.cluster = cluster;
         this.clientId = clientId;
         this.nodeId = nodeId;
@@ -36,8 +43,8 @@ final class SimulatedClientSocket implements ClientConnection {
     }
 
     void sendToNode(ClientMessage message) {
-        ClientMessage received = cluster.network.copyOverWire(message, ClientMessage.class);
         transmitToNode(message, node -> {
+            ClientMessage received = copyOverWire(message);
             if (received instanceof Message.Call call) {
                 Consumer<Reply> replyCheck = cluster.createReplyCheck(call);
                 node.onClientMessage(
@@ -46,7 +53,7 @@ final class SimulatedClientSocket implements ClientConnection {
                             send(reply);
                         },
                         call);
-            } else {
+            } else if (received != null) {
                 node.onClientMessage(this, received);
             }
         });
@@ -54,8 +61,10 @@ final class SimulatedClientSocket implements ClientConnection {
 
     @Override
     public void send(ClientMessage message) {
-        ClientMessage received = cluster.network.copyOverWire(message, ClientMessage.class);
-        transmitToClient(message, () -> listener.onMessage(nodeId, received));
+        ClientMessage received = copyOverWire(message);
+        if (received != null) {
+            transmitToClient(message, () -> listener.onMessage(nodeId, received));
+        }
     }
 
     void closeFromClient() {
@@ -72,6 +81,12 @@ final class SimulatedClientSocket implements ClientConnection {
             open = false;
             listener.onDisconnected(nodeId);
         });
+    }
+
+    private @Nullable ClientMessage copyOverWire(ClientMessage message) {
+        return clientRelease.convertMessage(message, process.release) instanceof ClientMessage converted
+                ? cluster.network.copyOverWire(converted, ClientMessage.class)
+                : null;
     }
 
     private void accept() {

@@ -6,7 +6,6 @@ import io.fencelog.node.metadata.Placement;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.NodeInfo;
-import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Setting;
 import io.fencelog.replica.Replica;
@@ -27,6 +26,7 @@ final class SimulatedCluster {
 
     final SimulatedNetwork network;
     final ReplicaChecker replicaChecker;
+    final Release foundingRelease;
 
     private final SimulationContext context;
     private final ClusterMetadata initialMetadata;
@@ -37,7 +37,8 @@ final class SimulatedCluster {
     boolean replacesObsoleteClientAddresses;
 
     /** Formats the founding nodes' directories. No node runs yet. */
-    SimulatedCluster(SimulationContext context) {
+    SimulatedCluster(SimulationContext context, Release foundingRelease) {
+        this.foundingRelease = foundingRelease;
         this.context = context;
         network = new SimulatedNetwork(context);
         replicaChecker = new ReplicaChecker(this::getLog, context.coverage());
@@ -48,7 +49,7 @@ final class SimulatedCluster {
         for (int count = 0; count < context.profile().nodeCount(); count++) {
             SimulatedNode node = addNode();
             node.editStorageOffline(
-                    storage -> Node.bootstrap(storage, node.id, initialMetadata, ReplicatedFormat.CURRENT));
+                    storage -> Node.bootstrap(storage, node.id, initialMetadata, foundingRelease.formatVersion));
         }
     }
 

@@ -17,6 +17,9 @@ final class SimulatedNode {
     final SimulatedDisk disk;
     final SimulatedClock clock;
 
+    /** What the next process runs. */
+    Release installedRelease;
+
     private final SimulationContext context;
     private final SimulatedCluster cluster;
     private @Nullable NodeProcess process;
@@ -34,6 +37,7 @@ final class SimulatedNode {
         this.id = id;
         this.context = context;
         this.cluster = cluster;
+        installedRelease = cluster.foundingRelease;
         disk = new SimulatedDisk(context.coverage(), this::isRunning);
         clock = new SimulatedClock(context.events());
     }
@@ -42,6 +46,10 @@ final class SimulatedNode {
     @Nullable
     NodeProcess getProcess() {
         return process;
+    }
+
+    Release getRelease() {
+        return process == null ? installedRelease : process.release;
     }
 
     boolean isRunning() {

@@ -20,9 +20,13 @@ final class Simulation {
 
     /** Founds the cluster and starts its nodes. */
     Simulation(Profile profile, SplittableRandom random) {
+        this(profile, random, Release.CURRENT);
+    }
+
+    Simulation(Profile profile, SplittableRandom random, Release foundingRelease) {
         context = new SimulationContext(profile, new EventQueue(), random, new Coverage());
         Trace.LOG.info("{}", profile);
-        cluster = new SimulatedCluster(context);
+        cluster = new SimulatedCluster(context, foundingRelease);
         operator = new Operator(context, cluster);
         cluster.getNodes().forEach(SimulatedNode::start);
     }
