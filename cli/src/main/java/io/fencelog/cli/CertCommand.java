@@ -6,16 +6,19 @@ import io.fencelog.server.security.Caller;
 import io.fencelog.server.security.CallerRole;
 import io.fencelog.server.security.CertificateAuthority;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "cert", description = "Creates certificates for mutual TLS.")
+@Command(name = "cert", description = "Creates and revokes certificates for mutual TLS.")
 final class CertCommand {
     private static final int MAX_DAYS = 36_500;
 
@@ -58,7 +61,8 @@ final class CertCommand {
                             names = "--name",
                             paramLabel = "NAME",
                             required = true,
-                            description = "The identity. A client may use the client IDs NAME and NAME.*.")
+                            description =
+                                    "The identity. A client's has no dot, and owns the client IDs NAME and NAME.*.")
                     String name,
             @Option(
                             names = "--host",
@@ -80,6 +84,25 @@ final class CertCommand {
         printFiles(files, output);
     }
 
+    @Command(
+            name = "revoke",
+            description =
+                    "Adds a certificate to the revocation list in ca.pem. Copy that file to every node afterwards.",
+            footer = "Example: fencelog cert revoke --name engine")
+    void revokeCertificate(
+            @Mixin AuthorityOption authority,
+            @ArgGroup(multiplicity = "1") CertificateOption certificate,
+            @Mixin Output output)
+            throws IOException {
+        CertificateAuthority issuer = new CertificateAuthority(authority.directory);
+        BigInteger serialNumber = certificate.getSerialNumber(issuer);
+        issuer.revokeCertificate(serialNumber);
+        Path caFile = issuer.getOwnFiles().ca();
+        output.printResult(
+                Map.of("ca", caFile.toString(), "serial", "%X".formatted(serialNumber)),
+                "Revoked serial=%X. Copy %s to every node.".formatted(serialNumber, caFile));
+    }
+
     private static Duration toValidity(int dayCount) {
         Limits.checkRange("--days", dayCount, 1, MAX_DAYS);
         return Duration.ofDays(dayCount);
@@ -95,6 +118,31 @@ final class CertCommand {
                         "key",
                         files.key().toString()),
                 "Wrote " + files.certificate() + " and " + files.key() + ".");
+    }
+
+    /** Selects an issued certificate. */
+    static final class CertificateOption {
+        @Option(names = "--name", paramLabel = "NAME", description = "Selects NAME.pem in the CA's directory.")
+        @Nullable
+        String name;
+
+        @Option(
+                names = "--serial",
+                paramLabel = "HEX",
+                description = "The serial number, as `openssl x509 -serial` prints it.")
+        @Nullable
+        String serial;
+
+        BigInteger getSerialNumber(CertificateAuthority issuer) throws IOException {
+            if (serial == null) {
+                return issuer.readSerialNumber(Objects.requireNonNull(name));
+            }
+            String digits = serial.replace(":", "");
+            if (!digits.matches("\\p{XDigit}{1,42}")) {
+                throw new IllegalArgumentException("--serial must be a hexadecimal number of at most 42 digits");
+            }
+            return new BigInteger(digits, 16);
+        }
     }
 
     /** Selects a certificate authority. */

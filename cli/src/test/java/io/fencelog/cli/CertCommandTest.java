@@ -1,6 +1,7 @@
 package io.fencelog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fencelog.protocol.transport.TlsContexts;
 import io.fencelog.protocol.transport.TlsFiles;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,6 +32,19 @@ class CertCommandTest {
     }
 
     @Test
+    void revokesCertificateByName() {
+        runCert("create-ca");
+        runCert("create --role node --name node-1 --host 127.0.0.1");
+        assertThat(runCert("revoke --name node-1")).isZero();
+        assertThat(runCert("revoke --serial 0A:1b")).isZero();
+        assertThat(List.of("--name node-2", "--name ca", "--serial xyz"))
+                .allMatch(arguments -> runCert("revoke " + arguments) == 1);
+
+        TlsFiles files = new CertificateAuthority(directory).getFiles("node-1");
+        assertThatThrownBy(() -> TlsContexts.loadForServer(files, "127.0.0.1")).hasMessageContaining("is revoked");
+    }
+
+    @Test
     void refusesInvalidRequestsAndKeepsTheCa() throws IOException {
         assertThat(runCert("create --role admin --name operator")).isEqualTo(1);
         assertThat(runCert("create-ca")).isZero();
@@ -37,6 +52,7 @@ class CertCommandTest {
         assertThat(runCert("create-ca")).isEqualTo(1);
         assertThat(runCert("create --role admin --name ca")).isEqualTo(1);
         assertThat(runCert("create --role admin --name a/b")).isEqualTo(1);
+        assertThat(runCert("create --role client --name app.eu")).isEqualTo(1);
         assertThat(runCert("create --role admin --name operator --days 0")).isEqualTo(1);
         assertThat(runCert("create --role node --name node-1")).isEqualTo(1);
         assertThat(runCert("create --role owner --name operator")).isEqualTo(2);

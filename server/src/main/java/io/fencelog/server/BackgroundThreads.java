@@ -70,7 +70,7 @@ final class BackgroundThreads implements AutoCloseable {
                 new ThrottledExecutor(createSerialExecutor("reader"), eventLoop, isLoopHalted));
     }
 
-    private Executor createSerialExecutor(String name) {
+    Executor createSerialExecutor(String name) {
         ExecutorService executor = Executors.newSingleThreadExecutor(createThreadFactory(name));
         executors.add(executor);
         return task -> executor.execute(() -> runGuarded(task));

@@ -8,6 +8,7 @@ import io.fencelog.server.config.NodeConfig;
 import io.fencelog.server.http.HttpListener;
 import io.fencelog.server.metrics.NodeMetrics;
 import io.fencelog.server.net.NodeLoop;
+import io.fencelog.server.security.AuditLog;
 import io.fencelog.server.service.NodeService;
 import io.fencelog.storage.DiskStorage;
 import io.fencelog.storage.StorageExecutors;
@@ -122,7 +123,9 @@ public final class FencelogServer implements AutoCloseable {
         resources.push(() -> loop.join().stop());
 
         TlsContexts tls = ListenerSecurity.loadTls(node, threads);
-        NodeRuntime runtime = new NodeRuntime(config, node, options, tls, BackgroundThreads.awaitResult(loop));
+        AuditLog auditLog = new AuditLog(node.dataDirectory(), threads.createSerialExecutor("audit"));
+        NodeRuntime runtime =
+                new NodeRuntime(config, node, options, tls, auditLog, BackgroundThreads.awaitResult(loop));
         CompletableFuture<HttpListener> http =
                 threads.startStep("start-http", () -> HttpListener.start(runtime, metrics));
         resources.push(() -> closeIfStarted(http));
@@ -133,6 +136,7 @@ public final class FencelogServer implements AutoCloseable {
                 Executors.newFixedThreadPool(threadCount, threads.createThreadFactory("recovery"));
         try {
             DiskStorage openedStorage = BackgroundThreads.awaitResult(storage);
+            auditLog.fillReserve();
             LOG.info(
                     "node {} has read its write-ahead log, and is loading replicaCount={}",
                     node.id(),

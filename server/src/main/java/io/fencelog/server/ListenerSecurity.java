@@ -54,7 +54,6 @@ final class ListenerSecurity {
         return tls;
     }
 
-    /** Open connections outlive the certificate, so without a warning its expiry would show only at the next reconnect. */
     private static void warnOfExpiry(TlsContexts tls, TlsFiles files) {
         if (Instant.now().plus(EXPIRY_WARNING_PERIOD).isAfter(tls.getExpiry())) {
             LOG.warn("tls.certificate={} is valid until {}; replace it", files.certificate(), tls.getExpiry());

@@ -21,6 +21,7 @@ import io.fencelog.server.net.InProcessCalls;
 import io.fencelog.server.net.NodeLoop;
 import io.fencelog.server.net.PeerTransport;
 import io.fencelog.server.net.Sockets;
+import io.fencelog.server.security.AuditLog;
 import io.fencelog.server.security.Caller;
 import io.fencelog.server.service.NodeService;
 import io.fencelog.server.service.ServerStatus;
@@ -72,6 +73,7 @@ final class NodeRuntime implements NodeService {
             NodeConfig nodeConfig,
             ServerOptions options,
             @Nullable TlsContexts tls,
+            AuditLog auditLog,
             NodeLoop loop) {
         this.config = config;
         this.nodeConfig = nodeConfig;
@@ -91,7 +93,7 @@ final class NodeRuntime implements NodeService {
                         peerBufferBytes,
                         4 * tuning.quorumTimeoutMillis(),
                         PEER_IDLE_TIMEOUT_MILLIS + tuning.heartbeatMillis()));
-        CallAdmission admission = new CallAdmission(config, TimeSource.SYSTEM);
+        CallAdmission admission = new CallAdmission(config, TimeSource.SYSTEM, auditLog, loop);
         clients = new ClientTransport(sockets, driver, admission, config, options.replyFilter());
         inProcessCalls = new InProcessCalls(loop, driver, admission, config);
     }

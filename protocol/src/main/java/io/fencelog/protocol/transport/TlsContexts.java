@@ -1,32 +1,39 @@
 package io.fencelog.protocol.transport;
 
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
-import java.io.ByteArrayInputStream;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
-import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Creates the handlers for mutual TLS 1.3 from PEM files that can be replaced at run time. Thread-safe. Certificate
- * checks and signatures run in the common pool, so that a handshake does not stall an event loop.
+ * checks and signatures run on their own threads, so that a handshake neither stalls an event loop nor waits for an
+ * application's tasks.
  */
 public final class TlsContexts {
     private static final String PROTOCOL = "TLSv1.3";
+    private static final Executor HANDSHAKE_EXECUTOR = createHandshakeExecutor();
 
     private final TlsFiles files;
     private final @Nullable String ownHost;
@@ -51,7 +58,8 @@ public final class TlsContexts {
     }
 
     /**
-     * Reads the files again, and returns whether they changed. Only new connections use the new contents.
+     * Reads the files again, and returns whether they changed. New connections present the new certificate, and
+     * the new CA file applies to open connections too.
      *
      * @throws IOException if the files are invalid; the previous contents then stay in use
      */
@@ -60,45 +68,73 @@ public final class TlsContexts {
         if (contents.equals(current.contents())) {
             return false;
         }
-        current = createGeneration(contents);
+        Generation next = createGeneration(contents);
+        next.authorities().cacheChainsOf(current.authorities());
+        current = next;
         return true;
     }
 
-    /** Returns when the certificate in use expires. */
+    /** Returns when the certificate in use expires, or for a node the first certificate on the path to its CA. */
     public Instant getExpiry() {
         return current.expiry();
     }
 
     /** Returns a handler that requires a trusted server certificate that names {@code host}. */
-    public SslHandler createClientHandler(ByteBufAllocator allocator, String host, int port) {
-        return current.client().newHandler(allocator, host, port, ForkJoinPool.commonPool());
+    public ChannelHandler createClientHandler(ByteBufAllocator allocator, String host, int port) {
+        return new CertificateGuard(
+                current.client().newHandler(allocator, host, port, HANDSHAKE_EXECUTOR), () -> current.authorities());
     }
 
     /** Returns a handler that requires a trusted client certificate. */
-    public SslHandler createServerHandler(ByteBufAllocator allocator) {
-        return current.server().newHandler(allocator, ForkJoinPool.commonPool());
+    public ChannelHandler createServerHandler(ByteBufAllocator allocator) {
+        return new CertificateGuard(
+                current.server().newHandler(allocator, HANDSHAKE_EXECUTOR), () -> current.authorities());
+    }
+
+    /** Returns a factory of blocking client sockets with the current files. */
+    public SSLSocketFactory getSocketFactory() {
+        return ((JdkSslContext) current.client()).context().getSocketFactory();
+    }
+
+    /** Its queue holds at most one task per connection. */
+    private static Executor createHandshakeExecutor() {
+        int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+        ThreadPoolExecutor executor = new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                1,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                new DefaultThreadFactory("fencelog-handshake", true));
+        executor.allowCoreThreadTimeOut(true);
+        return executor;
     }
 
     private Generation createGeneration(PemContents pem) throws IOException {
         try {
+            TrustedAuthorities authorities = new TrustedAuthorities(new PemFile(pem.ca()));
+            List<X509Certificate> chain = new PemFile(pem.certificate()).parseCertificates();
+            PrivateKey key = new PemFile(pem.key()).parsePrivateKey(chain.get(0).getPublicKey());
             SslContext client = SslContextBuilder.forClient()
-                    .keyManager(toStream(pem.certificate()), toStream(pem.key()))
-                    .trustManager(toStream(pem.ca()))
+                    .sslProvider(SslProvider.JDK)
+                    .keyManager(key, chain)
+                    .trustManager(authorities)
                     .endpointIdentificationAlgorithm("HTTPS")
                     .protocols(PROTOCOL)
                     .build();
-            SslContext server = SslContextBuilder.forServer(toStream(pem.certificate()), toStream(pem.key()))
-                    .trustManager(toStream(pem.ca()))
+            SslContext server = SslContextBuilder.forServer(key, chain)
+                    .sslProvider(SslProvider.JDK)
+                    .trustManager(authorities)
                     .clientAuth(ClientAuth.REQUIRE)
                     .protocols(PROTOCOL)
                     .build();
+            Instant expiry = chain.get(0).getNotAfter().toInstant();
             if (ownHost != null) {
                 verifyHandshake(client, server, ownHost);
+                expiry = authorities.verifyChain(List.copyOf(chain));
             }
-            X509Certificate certificate = (X509Certificate)
-                    CertificateFactory.getInstance("X.509").generateCertificate(toStream(pem.certificate()));
-            return new Generation(pem, client, server, certificate.getNotAfter().toInstant());
-        } catch (IllegalArgumentException | CertificateException | IOException e) {
+            return new Generation(pem, authorities, client, server, expiry);
+        } catch (IllegalArgumentException | GeneralSecurityException | IOException e) {
             throw new IOException("cannot load " + files + ": " + e.getMessage(), e);
         }
     }
@@ -144,11 +180,12 @@ public final class TlsContexts {
         }
     }
 
-    private static InputStream toStream(String pem) {
-        return new ByteArrayInputStream(pem.getBytes(StandardCharsets.UTF_8));
-    }
-
     private record PemContents(String ca, String certificate, String key) {}
 
-    private record Generation(PemContents contents, SslContext client, SslContext server, Instant expiry) {}
+    private record Generation(
+            PemContents contents,
+            TrustedAuthorities authorities,
+            SslContext client,
+            SslContext server,
+            Instant expiry) {}
 }

@@ -1,7 +1,6 @@
 package io.fencelog.server.net;
 
 import io.fencelog.api.ErrorCode;
-import io.fencelog.api.internal.Texts;
 import io.fencelog.node.ClientConnection;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Message;
@@ -11,16 +10,16 @@ import io.fencelog.protocol.TimeSource;
 import io.fencelog.server.config.ClusterConfig;
 import io.fencelog.server.config.Limit;
 import io.fencelog.server.security.AccessPolicy;
+import io.fencelog.server.security.AuditLog;
 import io.fencelog.server.security.Caller;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Authorizes and limits the calls of all clients of one node, and logs administrative actions. */
+/** Authorizes and limits the calls of all clients of one node, and records administrative actions. */
 public final class CallAdmission {
-    private static final Logger AUDIT_LOG = LoggerFactory.getLogger("io.fencelog.audit");
+    private final AuditLog auditLog;
+    private final NodeLoop loop;
 
     private final TimeSource time;
     private final int maxNewSessionsPerSecond;
@@ -28,7 +27,9 @@ public final class CallAdmission {
     private final Map<String, Integer> newSessionsByIdentity = new HashMap<>();
     private long currentSecond;
 
-    public CallAdmission(ClusterConfig config, TimeSource time) {
+    public CallAdmission(ClusterConfig config, TimeSource time, AuditLog auditLog, NodeLoop loop) {
+        this.auditLog = auditLog;
+        this.loop = loop;
         this.time = time;
         maxNewSessionsPerSecond = config.getLimit(Limit.MAX_NEW_SESSIONS_PER_SECOND);
         maxReadBytes = config.getLimit(Limit.MAX_READ_BYTES);
@@ -36,12 +37,38 @@ public final class CallAdmission {
 
     /** Passes the call to the node, or answers it with a failure. Forwarding happens later, so it needs no check. */
     void submitCall(Caller caller, Message.Call call, ClientConnection connection, NodeInput input) {
-        Reply.Failure refusal = findRefusal(caller, call);
-        if (refusal != null) {
-            connection.send(new Message.CallReply(call.callId(), refusal));
-        } else {
-            input.onClientMessage(connection, limitReadBytes(call, maxReadBytes));
+        Reply.Failure refusal;
+        String action = null;
+        try {
+            action = AccessPolicy.describeAdministrativeAction(caller, call.request());
+            refusal = findRefusal(caller, call.request());
+        } catch (IllegalArgumentException e) {
+            refusal = new Reply.Failure(ErrorCode.INVALID_REQUEST, String.valueOf(e.getMessage()));
         }
+        if (refusal != null) {
+            if (action != null) {
+                AuditLog.logDenial(caller, call.shard(), action);
+            }
+            connection.send(new Message.CallReply(call.callId(), refusal));
+        } else if (action == null) {
+            passCall(call, connection, input);
+        } else {
+            auditLog.recordAction(caller, call.shard(), action)
+                    .whenComplete((recorded, failure) -> loop.executeGuarded(() -> {
+                        if (failure == null) {
+                            passCall(call, connection, input);
+                        } else {
+                            connection.send(new Message.CallReply(
+                                    call.callId(),
+                                    new Reply.Failure(
+                                            ErrorCode.UNAVAILABLE, "cannot write the audit log: " + failure)));
+                        }
+                    }));
+        }
+    }
+
+    private void passCall(Message.Call call, ClientConnection connection, NodeInput input) {
+        input.onClientMessage(connection, limitReadBytes(call, maxReadBytes));
     }
 
     static Message.Call limitReadBytes(Message.Call call, int maxBytes) {
@@ -56,28 +83,12 @@ public final class CallAdmission {
         return new Reply.Failure(ErrorCode.OVERLOADED, subject + " reached limits." + limit.getKey() + "=" + value);
     }
 
-    private Reply.@Nullable Failure findRefusal(Caller caller, Message.Call call) {
-        String denial;
-        String action;
-        try {
-            denial = AccessPolicy.findDenial(caller, call.request());
-            action = AccessPolicy.describeAdministrativeAction(caller, call.request());
-        } catch (IllegalArgumentException e) {
-            return new Reply.Failure(ErrorCode.INVALID_REQUEST, String.valueOf(e.getMessage()));
-        }
-        if (action != null) {
-            AUDIT_LOG.info(
-                    "administrative action {}: identity={} role={} shard={} {}",
-                    denial == null ? "authorized" : "denied",
-                    caller.identity(),
-                    caller.role(),
-                    call.shard(),
-                    Texts.replaceControlCharacters(action));
-        }
+    private Reply.@Nullable Failure findRefusal(Caller caller, Request request) {
+        String denial = AccessPolicy.findDenial(caller, request);
         if (denial != null) {
             return new Reply.Failure(ErrorCode.FORBIDDEN, denial);
         }
-        if (call.request() instanceof Command.GrantEpoch && countNewSession(caller) > maxNewSessionsPerSecond) {
+        if (request instanceof Command.GrantEpoch && countNewSession(caller) > maxNewSessionsPerSecond) {
             return createOverloadFailure(
                     "identity=" + caller.identity(), Limit.MAX_NEW_SESSIONS_PER_SECOND, maxNewSessionsPerSecond);
         }

@@ -45,19 +45,26 @@ public final class AccessPolicy {
      * @throws IllegalArgumentException if the request is malformed
      */
     public static @Nullable String describeAdministrativeAction(Caller caller, Request request) {
+        if (request instanceof Command.Append || request instanceof Command.Resolve || isRead(request)) {
+            return null;
+        }
         if (request instanceof Command.Administer administer) {
             return MetadataChange.decode(administer.change()).toString();
         }
-        if (request instanceof Command.GrantEpoch grant) {
-            boolean fencesAnotherIdentity =
-                    !caller.equals(Caller.UNAUTHENTICATED) && !caller.ownsName(grant.clientId());
-            return fencesAnotherIdentity
-                    ? "GrantEpoch[clientId=%s, expectedEpoch=%d]".formatted(grant.clientId(), grant.expectedEpoch())
-                    : null;
+        if (request instanceof Command.Trim || request instanceof Request.TransferLeader) {
+            return request.toString();
         }
-        boolean isAdministrative = request instanceof Command.Trim
-                || request instanceof Request.TransferLeader
-                || (request instanceof Command.SetCheckpoint checkpoint && checkpoint.isDeletion());
+        String ownedName = findOwnedName(request);
+        if (ownedName == null) {
+            return getName(request);
+        }
+        boolean isForeignName = !caller.equals(Caller.UNAUTHENTICATED) && !caller.ownsName(ownedName);
+        if (request instanceof Command.GrantEpoch grant && isForeignName) {
+            return "GrantEpoch[clientId=%s, expectedEpoch=%d]".formatted(grant.clientId(), grant.expectedEpoch());
+        }
+        boolean isAdministrative = request instanceof Command.SetCheckpoint checkpoint
+                ? isForeignName || checkpoint.isDeletion()
+                : isForeignName && request instanceof Command.Close;
         return isAdministrative ? request.toString() : null;
     }
 

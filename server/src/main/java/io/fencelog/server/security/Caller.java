@@ -3,10 +3,14 @@ package io.fencelog.server.security;
 import io.fencelog.api.Limits;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
-import javax.naming.InvalidNameException;
+import javax.naming.NamingException;
+import javax.naming.directory.Attribute;
 import javax.naming.ldap.LdapName;
+import javax.naming.ldap.Rdn;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
 /** The identity (subject CN) and role (subject OU) behind a connection. */
@@ -49,19 +53,33 @@ public record Caller(String identity, CallerRole role) {
         return new Caller(identities.get(0), roles.get(0));
     }
 
-    /** Returns whether a client ID or consumer name is the identity, or the identity followed by a dot and a suffix. */
+    /** Returns whether the identity is the text before the first dot of a client ID or consumer name, its only owner. */
     boolean ownsName(String name) {
-        return name.startsWith(identity)
-                && (name.length() == identity.length() || name.charAt(identity.length()) == '.');
+        int dotIndex = name.indexOf('.');
+        return (dotIndex < 0 ? name.length() : dotIndex) == identity.length() && name.startsWith(identity);
     }
 
+    /** Returns why {@link #ownsName} is false for {@code name}. */
+    String describeForeignName(String name) {
+        return ownsName(identity)
+                ? "identity=%1$s may use the client IDs and consumer names %1$s and %1$s.*, not %2$s"
+                        .formatted(identity, name)
+                : "identity=%s owns no client ID or consumer name, because a name belongs to the identity before its first dot; use an identity without a dot"
+                        .formatted(identity);
+    }
+
+    /** Returns every value of {@code type}, also from relative names with several attributes. */
     private static Stream<String> getAttributes(String subject, String type) {
         try {
-            return new LdapName(subject)
-                    .getRdns().stream()
-                            .filter(attribute -> attribute.getType().equalsIgnoreCase(type))
-                            .map(attribute -> attribute.getValue().toString());
-        } catch (InvalidNameException e) {
+            List<Object> values = new ArrayList<>();
+            for (Rdn relativeName : new LdapName(subject).getRdns()) {
+                Attribute attribute = relativeName.toAttributes().get(type);
+                if (attribute != null) {
+                    values.addAll(Collections.list(attribute.getAll()));
+                }
+            }
+            return values.stream().map(Object::toString);
+        } catch (NamingException e) {
             throw new IllegalArgumentException("certificate subject \"" + subject + "\" is not an RFC 2253 name", e);
         }
     }

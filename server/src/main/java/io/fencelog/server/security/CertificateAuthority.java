@@ -5,10 +5,12 @@ import io.fencelog.protocol.transport.TlsFiles;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.Reader;
+import java.io.StringReader;
 import java.io.Writer;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
@@ -18,12 +20,14 @@ import java.security.SecureRandom;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.CRLReason;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
@@ -31,13 +35,16 @@ import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
+import org.bouncycastle.cert.X509CRLHolder;
 import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.X509v2CRLBuilder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.bc.BcX509ExtensionUtils;
 import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
+import org.bouncycastle.operator.ContentSigner;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
@@ -95,14 +102,15 @@ public final class CertificateAuthority {
         if (holder.identity().equalsIgnoreCase(CA_NAME)) {
             throw new IllegalArgumentException("name=" + holder.identity() + " is reserved for the CA's own files");
         }
+        if (holder.role() == CallerRole.CLIENT && !holder.ownsName(holder.identity())) {
+            throw new IllegalArgumentException(holder.describeForeignName(holder.identity()));
+        }
         boolean isNode = holder.role() == CallerRole.NODE;
         if (isNode == hosts.isEmpty()) {
             throw new IllegalArgumentException(
                     "role=" + holder.role() + (isNode ? " requires at least one host" : " takes no host"));
         }
-        TlsFiles caFiles = getOwnFiles();
-        X509CertificateHolder caCertificate = readPem(caFiles.certificate(), X509CertificateHolder.class);
-        PrivateKey caKey = new JcaPEMKeyConverter().getPrivateKey(readPem(caFiles.key(), PrivateKeyInfo.class));
+        X509CertificateHolder caCertificate = readCertificate(CA_NAME);
         X500Name subject = new X500Name("OU=" + holder.role() + ",CN=" + holder.identity());
         KeyPair keys = generateKeys();
         List<KeyPurposeId> purposes = isNode
@@ -113,19 +121,65 @@ public final class CertificateAuthority {
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                 .addExtension(
                         Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes.toArray(KeyPurposeId[]::new)))
-                .addExtension(
-                        Extension.authorityKeyIdentifier,
-                        false,
-                        new BcX509ExtensionUtils()
-                                .createAuthorityKeyIdentifier(caCertificate.getSubjectPublicKeyInfo()));
+                .addExtension(createKeyIdentifier(caCertificate));
         if (isNode) {
             GeneralName[] names =
                     hosts.stream().map(CertificateAuthority::toGeneralName).toArray(GeneralName[]::new);
             builder.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
         }
         TlsFiles files = getFiles(holder.identity());
-        writeFiles(files, builder, keys, caKey);
+        writeFiles(files, builder, keys, readOwnKey());
         return files;
+    }
+
+    /** Returns the serial number of the latest certificate of {@code identity}. */
+    public BigInteger readSerialNumber(String identity) throws IOException {
+        Limits.checkName("name", identity);
+        if (identity.equalsIgnoreCase(CA_NAME)
+                || !Files.exists(getFiles(identity).certificate())) {
+            throw new IOException("directory " + directory + " holds no issued certificate with name=" + identity);
+        }
+        return readCertificate(identity).getSerialNumber();
+    }
+
+    /** Adds a certificate to the revocation list in {@code ca.pem}. Other CAs in that file, and their lists, remain. */
+    public void revokeCertificate(BigInteger serialNumber) throws IOException {
+        X509CertificateHolder caCertificate = readCertificate(CA_NAME);
+        Date now = Date.from(Instant.now());
+        Extension keyIdentifier = createKeyIdentifier(caCertificate);
+        X509v2CRLBuilder builder = new X509v2CRLBuilder(caCertificate.getSubject(), now)
+                .setNextUpdate(caCertificate.getNotAfter())
+                .addExtension(keyIdentifier);
+        List<Object> contents = new ArrayList<>();
+        for (Object block : readBlocks(getOwnFiles().ca())) {
+            if (block instanceof X509CRLHolder list
+                    && keyIdentifier.equals(list.getExtension(Extension.authorityKeyIdentifier))) {
+                if (list.getRevokedCertificate(serialNumber) != null) {
+                    return;
+                }
+                builder.addCRL(list);
+            } else {
+                contents.add(block);
+            }
+        }
+        contents.add(
+                builder.addCRLEntry(serialNumber, now, CRLReason.unspecified).build(createSigner(readOwnKey())));
+        writePem(getOwnFiles().ca(), contents, "rw-r--r--");
+    }
+
+    private X509CertificateHolder readCertificate(String identity) throws IOException {
+        return readPem(getFiles(identity).certificate(), X509CertificateHolder.class);
+    }
+
+    private PrivateKey readOwnKey() throws IOException {
+        return new JcaPEMKeyConverter().getPrivateKey(readPem(getOwnFiles().key(), PrivateKeyInfo.class));
+    }
+
+    private static Extension createKeyIdentifier(X509CertificateHolder caCertificate) throws IOException {
+        return Extension.create(
+                Extension.authorityKeyIdentifier,
+                false,
+                new BcX509ExtensionUtils().createAuthorityKeyIdentifier(caCertificate.getSubjectPublicKeyInfo()));
     }
 
     private static GeneralName toGeneralName(String host) {
@@ -168,38 +222,54 @@ public final class CertificateAuthority {
     }
 
     private static <T> T readPem(Path file, Class<T> type) throws IOException {
+        return readBlocks(file).stream()
+                .filter(type::isInstance)
+                .map(type::cast)
+                .findFirst()
+                .orElseThrow(() -> new IOException("CA file " + file + " does not hold a PEM " + type.getSimpleName()));
+    }
+
+    private static List<Object> readBlocks(Path file) throws IOException {
         if (!Files.exists(file)) {
             throw new IOException("CA file " + file + " does not exist; run `fencelog cert create-ca` first");
         }
-        try (Reader reader = Files.newBufferedReader(file);
+        try (Reader reader = new StringReader(Files.readString(file).replace("\uFEFF", ""));
                 PEMParser parser = new PEMParser(reader)) {
-            Object contents = parser.readObject();
-            if (!type.isInstance(contents)) {
-                throw new IOException("CA file " + file + " does not hold a PEM " + type.getSimpleName());
+            List<Object> blocks = new ArrayList<>();
+            for (Object block = parser.readObject(); block != null; block = parser.readObject()) {
+                blocks.add(block);
             }
-            return type.cast(contents);
+            return blocks;
         }
     }
 
     private static void writeFiles(
             TlsFiles files, X509v3CertificateBuilder builder, KeyPair keys, PrivateKey signingKey) throws IOException {
-        X509CertificateHolder certificate;
+        X509CertificateHolder certificate = builder.build(createSigner(signingKey));
+        writePem(files.key(), List.of(new JcaPKCS8Generator(keys.getPrivate(), null)), "rw-------");
+        writePem(files.certificate(), List.of(certificate), "rw-r--r--");
+    }
+
+    private static ContentSigner createSigner(PrivateKey signingKey) throws IOException {
         try {
-            certificate = builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(signingKey));
+            return new JcaContentSignerBuilder("SHA256withECDSA").build(signingKey);
         } catch (OperatorCreationException e) {
             throw new IOException("cannot sign with the CA key: " + e.getMessage(), e);
         }
-        writePem(files.key(), new JcaPKCS8Generator(keys.getPrivate(), null), "rw-------");
-        writePem(files.certificate(), certificate, "rw-r--r--");
     }
 
-    /** Sets the permissions at creation, so that a key is never readable by other users. */
-    private static void writePem(Path file, Object contents, String permissions) throws IOException {
-        Files.deleteIfExists(file);
-        Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions)));
-        try (Writer writer = Files.newBufferedWriter(file);
+    /** Replaces a file atomically. It gets its permissions at creation, so a key is never readable by other users. */
+    private static void writePem(Path file, List<Object> blocks, String permissions) throws IOException {
+        Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+        Files.deleteIfExists(temporaryFile);
+        Files.createFile(
+                temporaryFile, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions)));
+        try (Writer writer = Files.newBufferedWriter(temporaryFile);
                 JcaPEMWriter pemWriter = new JcaPEMWriter(writer)) {
-            pemWriter.writeObject(contents);
+            for (Object block : blocks) {
+                pemWriter.writeObject(block);
+            }
         }
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     }
 }

@@ -1,10 +1,8 @@
 package io.fencelog.server.status;
 
 import io.fencelog.protocol.NodeInfo;
+import io.fencelog.protocol.transport.TlsContexts;
 import io.fencelog.protocol.transport.TlsFiles;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -18,7 +16,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import javax.net.ssl.HttpsURLConnection;
-import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
@@ -89,14 +86,9 @@ public final class StatusClient {
 
     private static SSLSocketFactory createSocketFactory(TlsFiles tls) {
         try {
-            JdkSslContext context = (JdkSslContext) SslContextBuilder.forClient()
-                    .sslProvider(SslProvider.JDK)
-                    .keyManager(tls.certificate().toFile(), tls.key().toFile())
-                    .trustManager(tls.ca().toFile())
-                    .build();
-            return context.context().getSocketFactory();
-        } catch (SSLException e) {
-            throw new IllegalArgumentException("cannot load " + tls + ": " + e.getMessage(), e);
+            return TlsContexts.load(tls).getSocketFactory();
+        } catch (IOException e) {
+            throw new IllegalArgumentException(e.getMessage(), e);
         }
     }
 }

@@ -2,12 +2,14 @@ package io.fencelog.server.net;
 
 import static io.fencelog.server.net.BlockingConnection.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.PeerMessage;
+import io.fencelog.protocol.Request;
 import io.fencelog.protocol.transport.TlsContexts;
 import io.fencelog.protocol.transport.TlsFiles;
 import io.fencelog.server.security.Caller;
@@ -17,12 +19,16 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.net.InetSocketAddress;
 import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import javax.net.SocketFactory;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -125,6 +131,76 @@ class MutualTlsTest {
         }
     }
 
+    @Test
+    void refusesOpenConnectionsAndResumedSessionsAfterExpiry() throws Exception {
+        TlsFiles files = issueNode(authority, "node-2", Duration.ofSeconds(4));
+        Instant expiry = TlsContexts.load(files).getExpiry();
+        assertAccessEnds(files, () -> {
+            while (System.currentTimeMillis() <= expiry.toEpochMilli()) {
+                Thread.sleep(10);
+            }
+        });
+    }
+
+    @Test
+    void refusesOnlyTheRevokedKey() throws Exception {
+        assertAccessEnds(issueNode(authority, "node-2", VALID), () -> {
+            authority.revokeCertificate(authority.readSerialNumber("node-2"));
+            authority.revokeCertificate(BigInteger.TEN);
+            assertThat(nodeTls.reloadIfChanged()).isTrue();
+        });
+        try (BlockingConnection connection = connect(node.peerAddress, issueNode(authority, "node-2", VALID))) {
+            assertThat(connection.exchangeHello(2)).isInstanceOf(Message.Hello.class);
+        }
+    }
+
+    @Test
+    void refusesOpenConnectionsAndResumedSessionsOfRemovedCa() throws Exception {
+        TlsFiles otherFiles = issueNode(createOtherAuthority(), "node-2", VALID);
+        String ownCa = Files.readString(nodeFiles.ca());
+        Files.writeString(nodeFiles.ca(), ownCa + Files.readString(otherFiles.ca()));
+        nodeTls.reloadIfChanged();
+        try (BlockingConnection unaffected = connect(node.clientAddress, nodeFiles)) {
+            unaffected.exchangeHello(NodeInfo.NO_NODE);
+            assertAccessEnds(otherFiles, () -> {
+                Files.writeString(nodeFiles.ca(), ownCa);
+                nodeTls.reloadIfChanged();
+            });
+            unaffected.assertResponsive();
+        }
+    }
+
+    @Test
+    void refusesTruncatedRevocationList() throws IOException {
+        authority.revokeCertificate(BigInteger.TEN);
+        String contents = Files.readString(nodeFiles.ca());
+        Files.writeString(nodeFiles.ca(), contents.substring(0, contents.length() - 50));
+        assertThatThrownBy(nodeTls::reloadIfChanged).hasMessageContaining("X509 CRL is incomplete");
+    }
+
+    private void assertAccessEnds(TlsFiles files, ThrowingCallable change) throws IOException {
+        SocketFactory resumingFactory = createSocketFactory(files);
+        try (BlockingConnection client = openSocket(node.clientAddress, resumingFactory);
+                BlockingConnection peer = openSocket(node.peerAddress, resumingFactory)) {
+            client.exchangeHello(NodeInfo.NO_NODE);
+            client.assertResponsive();
+            peer.exchangeHello(2);
+
+            assertThatCode(change).doesNotThrowAnyException();
+
+            client.send(new Message.Call(1, 0, new Request.Describe()), new Message.Ping());
+            assertClosed(client::receive);
+            peer.send(new PeerMessage.TopologyPoll(5));
+            assertClosed(peer::receive);
+        }
+        try (BlockingConnection resumed = openSocket(node.clientAddress, resumingFactory)) {
+            assertHelloFails(resumed, NodeInfo.NO_NODE);
+        }
+        assertRefusedOnBothPorts(files);
+        assertThat(node.calls).isEmpty();
+        assertThat(node.peerMessages).isEmpty();
+    }
+
     private CertificateAuthority createOtherAuthority() throws IOException {
         return CertificateAuthority.create(directory.resolve("other"), "test-ca", VALID);
     }
@@ -142,12 +218,22 @@ class MutualTlsTest {
     }
 
     private static void assertHelloFails(BlockingConnection connection, int nodeId) {
-        assertThatThrownBy(() -> connection.exchangeHello(nodeId))
-                .isInstanceOf(IOException.class)
-                .isNotInstanceOf(SocketTimeoutException.class);
+        assertClosed(() -> connection.exchangeHello(nodeId));
+    }
+
+    private static void assertClosed(ThrowingCallable read) {
+        assertThatThrownBy(read).isInstanceOf(IOException.class).isNotInstanceOf(SocketTimeoutException.class);
     }
 
     private BlockingConnection connect(InetSocketAddress address, TlsFiles files) throws IOException {
+        return openSocket(address, createSocketFactory(files));
+    }
+
+    private static BlockingConnection openSocket(InetSocketAddress address, SocketFactory factory) throws IOException {
+        return new BlockingConnection(factory.createSocket(address.getAddress(), address.getPort()));
+    }
+
+    private SocketFactory createSocketFactory(TlsFiles files) throws IOException {
         SslContextBuilder builder = SslContextBuilder.forClient()
                 .sslProvider(SslProvider.JDK)
                 .trustManager(nodeFiles.ca().toFile());
@@ -155,7 +241,6 @@ class MutualTlsTest {
             builder.keyManager(files.certificate().toFile(), files.key().toFile());
         }
         JdkSslContext context = (JdkSslContext) builder.build();
-        return new BlockingConnection(
-                context.context().getSocketFactory().createSocket(address.getAddress(), address.getPort()));
+        return context.context().getSocketFactory();
     }
 }

@@ -15,6 +15,7 @@ import io.fencelog.server.config.ClusterConfig;
 import io.fencelog.server.config.Endpoints;
 import io.fencelog.server.config.Limit;
 import io.fencelog.server.config.NodeConfig;
+import io.fencelog.server.security.AuditLog;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -54,7 +55,15 @@ final class TestNode implements NodeInput, AutoCloseable {
                 new PeerTransport.Options(100, PEER_BUFFER_BYTES, resetTimeoutMillis, 2 * resetTimeoutMillis));
         peerAddress = peers.listen(ANY_PORT);
         clientAddress = new ClientTransport(
-                        sockets, this, new CallAdmission(config, new StoppedClock()), config, reply -> true)
+                        sockets,
+                        this,
+                        new CallAdmission(
+                                config,
+                                new StoppedClock(),
+                                new AuditLog(unusedNode.dataDirectory(), Runnable::run),
+                                loop),
+                        config,
+                        reply -> true)
                 .listen(ANY_PORT);
         runOnLoop(sockets::startAccepting);
     }

@@ -57,6 +57,10 @@ class AccessPolicyTest {
                 .isEqualTo("Trim[beforeOffset=9]");
         assertThat(AccessPolicy.describeAdministrativeAction(admin, new Command.GrantEpoch("engine", 1, "n")))
                 .contains("engine");
+        assertThat(List.<Request>of(
+                        new Command.SetCheckpoint("engine", 5), new Command.Close(new SessionId("engine", 1))))
+                .allSatisfy(request -> assertThat(AccessPolicy.describeAdministrativeAction(admin, request))
+                        .contains("engine"));
         assertThat(AccessPolicy.describeAdministrativeAction(admin, new Command.GrantEpoch("operator", 1, "n")))
                 .isNull();
     }
@@ -68,13 +72,31 @@ class AccessPolicyTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"CN=engine,OU=client+OU=billing", "CN=engine+OU=client", "O=a+ou=client,cn=engine"})
+    void parsesRelativeNameWithSeveralAttributes(String subject) {
+        assertThat(Caller.parseSubject(subject)).isEqualTo(new Caller("engine", CallerRole.CLIENT));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"app", "app.", "app.eu", "app.eu.1", "app-eu.1"})
+    void givesEachClientIdOneOwner(String clientId) {
+        assertThat(List.of("app", "app.", "app.eu", "app.eu.1", "app-eu"))
+                .filteredOn(identity -> AccessPolicy.findDenial(
+                                new Caller(identity, CallerRole.CLIENT), new Command.GrantEpoch(clientId, 1, "nonce"))
+                        == null)
+                .hasSize(1);
+    }
+
+    @ParameterizedTest
     @ValueSource(
             strings = {
                 "CN=engine",
                 "OU=admin",
                 "CN=engine,OU=client,OU=admin",
                 "CN=engine,O=a\\,OU=admin",
-                "CN=a,CN=b,OU=client"
+                "CN=a,CN=b,OU=client",
+                "CN=engine,OU=reader+OU=admin",
+                "CN=a+CN=b,OU=client"
             })
     void refusesSubjectWithoutExactlyOneIdentityAndRole(String subject) {
         assertThatThrownBy(() -> Caller.parseSubject(subject)).hasMessageContaining("must have one CN");
