@@ -24,6 +24,8 @@
     <type name="flag" primitiveType="int8" description="0 is false; anything else is true"/>
     <type name="ordinal" primitiveType="int8" description="The position of a constant in its Java enum"/>
     <type name="optionalIndex" primitiveType="int64" presence="optional" nullValue="9223372036854775807"/>
+    <type name="optionalGeneration" primitiveType="int64" presence="optional" nullValue="0"/>
+    <type name="readerGeneration" primitiveType="int64" presence="optional" nullValue="-1"/>
     <type name="optionalFlag" primitiveType="int8" presence="optional" nullValue="0"/>
     <type name="optionalVersion" primitiveType="int32" presence="optional" nullValue="1"/>
     <type name="mask" primitiveType="int32" presence="optional" nullValue="0"/>
@@ -107,6 +109,7 @@
     <field name="maxRecords" id="2" type="int32"/>
     <field name="maxBytes" id="3" type="int32"/>
     <field name="waitMillis" id="4" type="int32"/>
+    <field name="generation" id="21" type="readerGeneration" sinceVersion="3"/>
   </sbe:message>
   <sbe:message name="GrantEpoch" id="104">
     <field name="expectedEpoch" id="1" type="int64"/>
@@ -127,6 +130,7 @@
   <sbe:message name="SetCheckpoint" id="108">
     <field name="checkpointOffset" id="1" type="int64"/>
     <field name="readIndex" id="3" type="optionalIndex" sinceVersion="2"/>
+    <field name="generation" id="21" type="readerGeneration" sinceVersion="3"/>
     <data name="consumer" id="2" type="text"/>
   </sbe:message>
   <sbe:message name="Administer" id="109">
@@ -160,6 +164,8 @@
     <field name="detail" id="2" type="int64"/>
     <field name="stateFull" id="4" type="optionalFlag" sinceVersion="1"
            description="Refines the code INVALID_REQUEST to STATE_FULL, which version 0 lacks"/>
+    <field name="detailType" id="20" type="optionalFlag" sinceVersion="3" description="See FailureCodec"/>
+    <field name="generation" id="21" type="optionalGeneration" sinceVersion="3"/>
     <data name="message" id="3" type="text"/>
   </sbe:message>
   <sbe:message name="Epoch" id="204">
@@ -176,6 +182,7 @@
   </sbe:message>
   <sbe:message name="Entries" id="206">
     <field name="endOffset" id="1" type="int64"/>
+    <field name="generation" id="21" type="optionalGeneration" sinceVersion="3"/>
     <group name="applied" id="2">
       <field name="index" id="3" type="int64"/>
       <field name="term" id="4" type="int64"/>
@@ -190,6 +197,7 @@
     <field name="trimOffset" id="1" type="int64"/>
     <field name="endOffset" id="2" type="int64"/>
     <field name="readIndex" id="6" type="optionalIndex" sinceVersion="2"/>
+    <field name="generation" id="21" type="optionalGeneration" sinceVersion="3"/>
     <group name="checkpoints" id="3">
       <field name="checkpointOffset" id="4" type="int64"/>
       <data name="consumer" id="5" type="text"/>
@@ -310,6 +318,7 @@
     <field name="toIndex" id="4" type="int64"/>
     <field name="fromOffset" id="5" type="int64"/>
     <field name="chunkCount" id="6" type="int32"/>
+    <field name="generation" id="21" type="optionalGeneration" sinceVersion="3"/>
   </sbe:message>
   <sbe:message name="HistoryChunk" id="403">
     <field name="shard" id="1" type="int32"/>

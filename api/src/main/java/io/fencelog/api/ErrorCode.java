@@ -23,7 +23,9 @@ public enum ErrorCode {
     OFFSET_TRIMMED(false),
     FORBIDDEN(false),
     /** The request would add replicated state for which a node has no heap left. */
-    STATE_FULL(false);
+    STATE_FULL(false),
+    /** An operator discarded history that may have held the request or the offset. The request may have committed there. */
+    HISTORY_LOST(false);
 
     private final boolean retriable;
 

@@ -25,6 +25,9 @@ final class ReadCommand extends TransportCommand {
     @Nullable
     Long fromOffset;
 
+    @Mixin
+    GenerationOption previous = new GenerationOption();
+
     @Option(names = "--limit", paramLabel = "N", description = "The most records to read.")
     int limit = 100;
 
@@ -33,7 +36,8 @@ final class ReadCommand extends TransportCommand {
         int shard = shards.getShard(transport);
         long offset = fromOffset == null ? transport.describe(shard).join().trimOffset() : fromOffset;
         // A read that is refused prints nothing.
-        RecordPage firstPage = transport.read(shard, offset, limit).join();
+        RecordPage firstPage =
+                transport.read(shard, offset, limit, previous.generation).join();
         if (output.json) {
             JsonGenerator json = JsonIntegers.MAPPER
                     .writer()
@@ -48,6 +52,7 @@ final class ReadCommand extends TransportCommand {
             json.writeEndArray()
                     .writeNumberProperty("nextOffset", lastPage.nextOffset())
                     .writeNumberProperty("endOffset", lastPage.endOffset())
+                    .writeNumberProperty("generation", lastPage.generation())
                     .writeEndObject()
                     .writeRaw('\n')
                     .flush();
@@ -55,7 +60,8 @@ final class ReadCommand extends TransportCommand {
             RecordFormat format = new RecordFormat(transport);
             RecordPage lastPage =
                     printPages(transport, shard, firstPage, records -> format.printRecords(output, records));
-            System.out.println("nextOffset=" + lastPage.nextOffset() + " endOffset=" + lastPage.endOffset());
+            System.out.println("nextOffset=" + lastPage.nextOffset() + " endOffset=" + lastPage.endOffset()
+                    + (lastPage.generation() == 0 ? "" : " generation=" + lastPage.generation()));
         }
         return ExitCodes.SUCCESS;
     }
@@ -71,7 +77,9 @@ final class ReadCommand extends TransportCommand {
             if (remainingCount == 0 || page.nextOffset() >= page.endOffset()) {
                 return page;
             }
-            page = transport.read(shard, page.nextOffset(), remainingCount).join();
+            page = transport
+                    .read(shard, page.nextOffset(), remainingCount, page.generation())
+                    .join();
         }
     }
 }

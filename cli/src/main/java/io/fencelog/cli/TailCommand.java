@@ -27,6 +27,9 @@ final class TailCommand extends TransportCommand {
     @Nullable
     Long fromOffset;
 
+    @Mixin
+    GenerationOption previous = new GenerationOption();
+
     @Option(names = "--limit", paramLabel = "N", description = "Exits after this many records.")
     @Nullable
     Long limit;
@@ -52,7 +55,9 @@ final class TailCommand extends TransportCommand {
         List<CompletableFuture<?>> completions = new ArrayList<>(List.of(finished));
         for (int shard : shards.getShards(transport)) {
             long offset = fromOffset == null ? transport.describe(shard).join().endOffset() : fromOffset;
-            completions.add(transport.subscribe(shard, offset, printer).getCompletion());
+            completions.add(transport
+                    .subscribe(shard, offset, previous.generation, printer)
+                    .getCompletion());
         }
         CompletableFuture.anyOf(completions.toArray(new CompletableFuture<?>[0]))
                 .join();

@@ -10,6 +10,7 @@ import io.fencelog.api.internal.Futures;
 import io.fencelog.client.core.ClientCore;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.RecordPages;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
@@ -64,13 +65,26 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
      * fails with {@link io.fencelog.api.OffsetTrimmedException}.
      */
     public final CompletableFuture<RecordPage> read(int shard, long fromOffset, int maxRecords) {
-        return PendingCall.start(loop, createRead(shard, fromOffset, maxRecords, 0));
+        return read(shard, fromOffset, maxRecords, Generation.UNSPECIFIED);
+    }
+
+    /**
+     * Continues after a page of {@code generation}. Fails with {@link io.fencelog.api.HistoryLostException} if the shard has
+     * lost records below {@code fromOffset} since.
+     */
+    public final CompletableFuture<RecordPage> read(int shard, long fromOffset, int maxRecords, long generation) {
+        return PendingCall.start(loop, createRead(shard, fromOffset, maxRecords, 0, generation));
     }
 
     /** Like {@link #read}, but waits up to a second for a record, may miss the newest, and returns up to about 256 KiB. */
     public final CompletableFuture<RecordPage> poll(int shard, long fromOffset, int maxRecords) {
+        return poll(shard, fromOffset, maxRecords, Generation.UNSPECIFIED);
+    }
+
+    /** Continues after a page of {@code generation}, as {@link #read(int, long, int, long)} does. */
+    public final CompletableFuture<RecordPage> poll(int shard, long fromOffset, int maxRecords, long generation) {
         int waitMillis = (int) Math.min(MAX_POLL_MILLIS, (loop.getOptions().requestTimeoutMillis() + 1) / 2);
-        return PendingCall.startUnlimited(loop, createRead(shard, fromOffset, maxRecords, waitMillis));
+        return PendingCall.startUnlimited(loop, createRead(shard, fromOffset, maxRecords, waitMillis, generation));
     }
 
     /**
@@ -78,8 +92,17 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
      * The listener gets one non-empty page at a time on the callback executor; the next is fetched when it returns.
      */
     public final Subscription subscribe(int shard, long fromOffset, Consumer<RecordPage> listener) {
-        Subscription subscription =
-                new Subscription(loop, offset -> poll(shard, offset, MAX_PAGE_RECORDS), fromOffset, listener);
+        return subscribe(shard, fromOffset, Generation.UNSPECIFIED, listener);
+    }
+
+    /** Continues after a page of {@code generation}, as {@link #read(int, long, int, long)} does. */
+    public final Subscription subscribe(int shard, long fromOffset, long generation, Consumer<RecordPage> listener) {
+        Subscription subscription = new Subscription(
+                loop,
+                (offset, pageGeneration) -> poll(shard, offset, MAX_PAGE_RECORDS, pageGeneration),
+                fromOffset,
+                generation,
+                listener);
         subscription.fetchPage();
         return subscription;
     }
@@ -109,15 +132,23 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
 
     /** Registers or moves a consumer's checkpoint. No trim deletes the records from {@code offset} on. */
     public final CompletableFuture<ShardDescription> setCheckpoint(String consumer, int shard, long offset) {
+        return setCheckpoint(consumer, shard, offset, Generation.UNSPECIFIED);
+    }
+
+    /** Saves the end of a page of {@code generation}. Fails as {@link #read(int, long, int, long)} does. */
+    public final CompletableFuture<ShardDescription> setCheckpoint(
+            String consumer, int shard, long offset, long generation) {
+        Generation.checkRange(generation);
         Limits.checkName("consumer", consumer);
         Limits.checkRange("offset", offset, 0, Long.MAX_VALUE);
-        return changeRetention(shard, call -> call.changeCheckpoint(consumer, offset));
+        return changeRetention(shard, call -> call.changeCheckpoint(consumer, offset, generation));
     }
 
     /** Deletes a consumer's checkpoint. Fails with {@code FENCED} if it may have been saved during this call. */
     public final CompletableFuture<ShardDescription> deleteCheckpoint(String consumer, int shard) {
         Limits.checkName("consumer", consumer);
-        return changeRetention(shard, call -> call.changeCheckpoint(consumer, Command.SetCheckpoint.DELETE));
+        return changeRetention(
+                shard, call -> call.changeCheckpoint(consumer, Command.SetCheckpoint.DELETE, Generation.UNSPECIFIED));
     }
 
     /** Ends the current epoch of {@code clientId} on every shard, and returns the new, unused epoch. */
@@ -141,12 +172,13 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
     abstract void sendRead(ClientCore core, int shard, Request request, Consumer<Reply> callback);
 
     private BiConsumer<ClientCore, PendingCall<RecordPage>> createRead(
-            int shard, long fromOffset, int maxRecords, int waitMillis) {
+            int shard, long fromOffset, int maxRecords, int waitMillis, long generation) {
+        Generation.checkRange(generation);
         checkShard(shard);
         Limits.checkRange("fromOffset", fromOffset, 0, Long.MAX_VALUE);
         Limits.checkRange("maxRecords", maxRecords, 1, Integer.MAX_VALUE);
         int recordLimit = Math.min(maxRecords, MAX_PAGE_RECORDS);
-        Request request = new Request.Read(fromOffset, recordLimit, MAX_PAGE_BYTES, waitMillis);
+        Request request = new Request.Read(fromOffset, recordLimit, MAX_PAGE_BYTES, waitMillis, generation);
         Function<Reply, RecordPage> decoder =
                 reply -> RecordPages.decodePage(shard, fromOffset, recordLimit, (Reply.Entries) reply);
         return (core, call) -> sendRead(core, shard, request, call.decodeReply(decoder));

@@ -3,6 +3,7 @@ package io.fencelog.client;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.client.core.ClientCore;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import java.util.function.Consumer;
@@ -14,19 +15,26 @@ import java.util.function.Consumer;
 record RetentionCall(ClientCore core, int shard, Consumer<Reply> callback) {
     void trimShard(long beforeOffset) {
         readAndCheckOffset(
-                "beforeOffset", beforeOffset, info -> core.call(shard, new Command.Trim(beforeOffset), callback));
+                "beforeOffset",
+                beforeOffset,
+                Generation.UNSPECIFIED,
+                info -> core.call(shard, new Command.Trim(beforeOffset), callback));
     }
 
-    void changeCheckpoint(String consumer, long offset) {
+    void changeCheckpoint(String consumer, long offset, long generation) {
         readAndCheckOffset(
-                "offset", offset, info -> sendChange(new Command.SetCheckpoint(consumer, offset, info.readIndex())));
+                "offset",
+                offset,
+                generation,
+                info -> sendChange(new Command.SetCheckpoint(
+                        consumer, offset, info.readIndex(), info.resolveGeneration(generation))));
     }
 
-    private void readAndCheckOffset(String field, long offset, Consumer<Reply.ShardInfo> onValid) {
+    private void readAndCheckOffset(String field, long offset, long generation, Consumer<Reply.ShardInfo> onValid) {
         core.call(shard, new Request.Describe(), reply -> {
             if (!(reply instanceof Reply.ShardInfo info)) {
                 callback.accept(reply);
-            } else if (offset > info.endOffset()) {
+            } else if (info.isPastEnd(offset, generation)) {
                 callback.accept(Reply.Failure.ofOffsetPastEnd(field, offset, info.endOffset()));
             } else {
                 onValid.accept(info);
@@ -38,7 +46,7 @@ record RetentionCall(ClientCore core, int shard, Consumer<Reply> callback) {
     private void sendChange(Command.SetCheckpoint change) {
         core.call(shard, change, reply -> {
             if (!change.isDeletion() && reply instanceof Reply.Failure failure && failure.code() == ErrorCode.FENCED) {
-                changeCheckpoint(change.consumer(), change.offset());
+                changeCheckpoint(change.consumer(), change.offset(), change.generation());
             } else {
                 callback.accept(reply);
             }

@@ -4,31 +4,33 @@ import io.fencelog.api.RecordPage;
 import io.fencelog.api.internal.Futures;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Follows one shard. It asks for each page by offset, so it holds no state on a node and survives any failover. */
 public final class Subscription implements AutoCloseable {
     private final IoLoop loop;
-    private final LongFunction<CompletableFuture<RecordPage>> pageSource;
+    private final PageSource pageSource;
     private final Consumer<RecordPage> listener;
     private final CompletableFuture<@Nullable Void> completion = new CompletableFuture<>();
     private volatile long nextOffset;
+    private volatile long generation;
 
-    Subscription(
-            IoLoop loop,
-            LongFunction<CompletableFuture<RecordPage>> pageSource,
-            long fromOffset,
-            Consumer<RecordPage> listener) {
+    @FunctionalInterface
+    interface PageSource {
+        CompletableFuture<RecordPage> fetchPage(long fromOffset, long generation);
+    }
+
+    Subscription(IoLoop loop, PageSource pageSource, long fromOffset, long generation, Consumer<RecordPage> listener) {
         this.loop = loop;
         this.pageSource = pageSource;
         this.nextOffset = fromOffset;
+        this.generation = generation;
         this.listener = listener;
     }
 
     /**
      * Returns a future that completes on {@link #close}. It fails, and the subscription ends, if the listener throws,
-     * the next offset is trimmed, or the client is fenced or closed.
+     * the next offset is trimmed, delivered records are lost, or the client is fenced or closed.
      */
     public CompletableFuture<@Nullable Void> getCompletion() {
         return completion.copy();
@@ -42,7 +44,7 @@ public final class Subscription implements AutoCloseable {
 
     void fetchPage() {
         // Dispatching keeps the listener off the subscribing thread, and the stack flat, if the page is there already.
-        pageSource.apply(nextOffset).whenCompleteAsync(this::onPage, loop::dispatch);
+        pageSource.fetchPage(nextOffset, generation).whenCompleteAsync(this::onPage, loop::dispatch);
     }
 
     private void onPage(@Nullable RecordPage page, @Nullable Throwable failure) {
@@ -53,6 +55,9 @@ public final class Subscription implements AutoCloseable {
             return;
         }
         try {
+            if (page != null) {
+                generation = page.generation();
+            }
             if (page != null && !page.records().isEmpty()) {
                 listener.accept(page);
                 nextOffset = page.nextOffset();

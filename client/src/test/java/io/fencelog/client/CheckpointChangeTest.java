@@ -44,7 +44,7 @@ class CheckpointChangeTest {
     void staleDeletionFails() {
         assertThatThrownBy(() -> transport.deleteCheckpoint("audit", 0).join()).hasMessageContaining("stale");
 
-        assertThat(changes).containsOnly(new Command.SetCheckpoint("audit", Command.SetCheckpoint.DELETE, 7));
+        assertThat(changes).containsOnly(new Command.SetCheckpoint("audit", Command.SetCheckpoint.DELETE, 7, 0));
     }
 
     @Test
@@ -52,6 +52,6 @@ class CheckpointChangeTest {
         transport.setCheckpoint("audit", 0, 0).join();
 
         assertThat(changes)
-                .containsOnly(new Command.SetCheckpoint("audit", 0, 7), new Command.SetCheckpoint("audit", 0, 8));
+                .containsOnly(new Command.SetCheckpoint("audit", 0, 7, 0), new Command.SetCheckpoint("audit", 0, 8, 0));
     }
 }

@@ -31,6 +31,11 @@ final class CheckpointRequests {
     }
 
     void add(Command.SetCheckpoint change, Consumer<Reply> callback) {
+        Reply.Failure refusal = state.findOffsetRefusal(change.generation(), change.offset());
+        if (refusal != null) {
+            callback.accept(refusal);
+            return;
+        }
         waiting.add(new WaitingChange(change, callback));
         proposeWaiting();
     }

@@ -70,12 +70,22 @@ final class HistoryTransfer {
                             donorIds.get(Math.floorMod(donorRotation, donorIds.size())),
                             TrafficClass.BULK,
                             new CatchUpMessage.HistoryFetch(
-                                    replica.getShard(), nonce, fromIndex, gap.toIndex(), gap.fromOffset(), chunkCount));
+                                    replica.getShard(),
+                                    nonce,
+                                    fromIndex,
+                                    gap.toIndex(),
+                                    gap.fromOffset(),
+                                    chunkCount,
+                                    replica.getState().getLostGeneration()));
         }
     }
 
     void onFetch(int receiverId, CatchUpMessage.HistoryFetch fetch) {
         if (pendingExportCount == MAX_PENDING_EXPORTS) {
+            return;
+        }
+        if (fetch.generation() != replica.getState().getLostGeneration()) {
+            sendChunks(receiverId, fetch, new ShardStore.ExportedHistory(List.of(), 0));
             return;
         }
         pendingExportCount++;

@@ -48,7 +48,12 @@ final class ReadQueue {
     }
 
     void add(Request request, Consumer<Reply> callback) {
-        if (!(request instanceof Request.Read read) || read.waitMillis() == 0) {
+        Reply.Failure refusal = request instanceof Request.Read page
+                ? applied.state.findOffsetRefusal(page.generation(), page.fromOffset())
+                : null;
+        if (refusal != null) {
+            callback.accept(refusal);
+        } else if (!(request instanceof Request.Read read) || read.waitMillis() == 0) {
             pendingReads.add(new PendingRead(leader.requestReadRound(), log.getCommitIndex(), request, callback));
         } else if (applied.state.getEndOffset() - read.fromOffset() >= IMMEDIATE_RECORD_COUNT) {
             serve(read, callback);

@@ -5,6 +5,7 @@ import io.fencelog.api.Sharding;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.CommandType;
+import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Request;
 
@@ -37,6 +38,7 @@ final class RequestValidator {
             Limits.checkRange("maxRecords", read.maxRecords(), 1, Integer.MAX_VALUE);
             Limits.checkRange("maxBytes", read.maxBytes(), 1, Integer.MAX_VALUE);
             Limits.checkRange("waitMillis", read.waitMillis(), 0, MAX_WAIT_MILLIS);
+            Generation.checkRange(read.generation());
         } else if (request instanceof Command.GrantEpoch grant) {
             checkHomeShard(grant.clientId());
         } else if (request instanceof Request.GetEpoch get) {

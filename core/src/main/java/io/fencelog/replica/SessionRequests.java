@@ -1,6 +1,7 @@
 package io.fencelog.replica;
 
 import io.fencelog.api.ErrorCode;
+import io.fencelog.api.RequestId;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.RecordVerdict;
@@ -58,6 +59,9 @@ final class SessionRequests {
     }
 
     void open(Command.Open open, Consumer<Reply> callback) {
+        if (refuseLostSequences(open.session(), RequestId.MAX_NUMBER, 1, callback)) {
+            return;
+        }
         if (applied.state.getSettledThrough(open.session()) == UNOPENED) {
             opener.open(open.session(), callback);
         } else {
@@ -66,11 +70,23 @@ final class SessionRequests {
     }
 
     void close(Command.Close close, Consumer<Reply> callback) {
+        if (refuseLostSequences(close.session(), RequestId.MAX_NUMBER, 1, callback)) {
+            return;
+        }
         if (applied.state.getSettledThrough(close.session()) == UNOPENED) {
             openThenRun(close.session(), callback, () -> close(close, callback));
         } else {
             proposals.add(close, callback);
         }
+    }
+
+    /** Returns whether it answered {@code callback} with {@code HISTORY_LOST}. */
+    private boolean refuseLostSequences(SessionId session, long firstSequence, int count, Consumer<Reply> callback) {
+        Reply.Failure loss = applied.state.findLoss(session, firstSequence, count);
+        if (loss != null) {
+            callback.accept(loss);
+        }
+        return loss != null;
     }
 
     private void openThenRun(SessionId session, Consumer<Reply> callback, Runnable action) {
@@ -100,6 +116,9 @@ final class SessionRequests {
         }
 
         void start() {
+            if (refuseLostSequences(session, firstSequence, countThrough(lastSequence), callback)) {
+                return;
+            }
             long settledThrough = applied.state.getSettledThrough(session);
             if (settledThrough == UNOPENED) {
                 openThenRun(session, callback, this::start);

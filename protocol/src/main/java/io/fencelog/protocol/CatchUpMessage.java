@@ -15,9 +15,10 @@ public sealed interface CatchUpMessage extends PeerMessage {
 
     /**
      * Requests up to {@code chunkCount} chunks of the applied entries from {@code fromIndex} through {@code toIndex},
-     * from {@code fromOffset} on.
+     * from {@code fromOffset} on. A donor of another {@code generation} may hold other entries there, and sends none.
      */
-    record HistoryFetch(int shard, long nonce, long fromIndex, long toIndex, long fromOffset, int chunkCount)
+    record HistoryFetch(
+            int shard, long nonce, long fromIndex, long toIndex, long fromOffset, int chunkCount, long generation)
             implements CatchUpMessage {}
 
     /**

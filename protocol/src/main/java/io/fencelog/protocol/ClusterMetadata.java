@@ -23,6 +23,9 @@ public record ClusterMetadata(
         SortedMap<String, Long> settings) {
     public static final int METADATA_SHARD = -1;
 
+    /** A reserved key of {@link #settings}. With a dot and a shard appended, it holds that shard's lost generation. */
+    public static final String GENERATION_KEY = "generation";
+
     public List<Integer> getPlacement(int shard) {
         return placement.getOrDefault(shard, List.of());
     }
@@ -33,5 +36,19 @@ public record ClusterMetadata(
 
     public long getSetting(Setting setting) {
         return settings.getOrDefault(setting.getKey(), setting.getDefaultValue());
+    }
+
+    /** Returns the cluster's {@link Generation}. */
+    public long getGeneration() {
+        return settings.getOrDefault(GENERATION_KEY, 0L);
+    }
+
+    /** Returns the last generation at whose start {@code shard} may have lost history, or 0. */
+    public long getLostGeneration(int shard) {
+        return settings.getOrDefault(getGenerationKey(shard), 0L);
+    }
+
+    public static String getGenerationKey(int shard) {
+        return GENERATION_KEY + "." + shard;
     }
 }

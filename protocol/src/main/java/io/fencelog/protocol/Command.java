@@ -109,17 +109,24 @@ public sealed interface Command extends Request {
      *
      * @param readIndex from a {@link Reply.ShardInfo} that the sender read before its first attempt. The leader answers
      *     {@code FENCED} to a deletion if the checkpoint was saved since, and to a save if it was deleted since
+     * @param generation from the page that ended at {@code offset}, or {@link Generation#UNSPECIFIED}
      */
     record SetCheckpoint(
             String consumer,
             long offset,
-            @CommandLayout.Unlogged(Long.MAX_VALUE) long readIndex) implements Command {
+            @CommandLayout.Unlogged(Long.MAX_VALUE) long readIndex,
+            @CommandLayout.Unlogged(Generation.UNSPECIFIED) long generation)
+            implements Command {
         /** The {@code offset} that deletes the checkpoint. */
         public static final long DELETE = -1;
 
         /** Creates an unconditional change, as the log stores it and as clients before 0.3.0 send it. */
         public SetCheckpoint(String consumer, long offset) {
             this(consumer, offset, Long.MAX_VALUE);
+        }
+
+        public SetCheckpoint(String consumer, long offset, long readIndex) {
+            this(consumer, offset, readIndex, Generation.UNSPECIFIED);
         }
 
         public boolean isDeletion() {
@@ -130,6 +137,7 @@ public sealed interface Command extends Request {
         public void checkFields() {
             Limits.checkName("consumer", consumer);
             Limits.checkRange("offset", offset, DELETE, Long.MAX_VALUE);
+            Generation.checkRange(generation);
         }
     }
 
@@ -141,4 +149,7 @@ public sealed interface Command extends Request {
 
     /** Proposed by leaders only, once every replica supports both versions. */
     record RaiseVersion(int formatVersion, int machineVersion) implements Command {}
+
+    /** Proposed by leaders only. With {@code historyLost}, entries that once followed the preceding ones may be gone. */
+    record StartGeneration(long generation, boolean historyLost) implements Command {}
 }

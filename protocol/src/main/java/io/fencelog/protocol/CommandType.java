@@ -20,6 +20,7 @@ public enum CommandType {
     ADMINISTER(7, Command.Administer.class, Sender.CLIENT, ReplicatedFormat.V1),
     CHECK_HASH(8, Command.CheckHash.class, Sender.LEADER, ReplicatedFormat.V1),
     RAISE_VERSION(9, Command.RaiseVersion.class, Sender.LEADER, ReplicatedFormat.V1),
+    START_GENERATION(20, Command.StartGeneration.class, Sender.LEADER, ReplicatedFormat.V2),
     ;
 
     /** Who may request a command. */

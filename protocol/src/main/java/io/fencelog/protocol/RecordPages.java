@@ -27,7 +27,11 @@ public final class RecordPages {
                 }
             }
         }
-        return new RecordPage(Collections.unmodifiableList(records), fromOffset + records.size(), entries.endOffset());
+        return new RecordPage(
+                Collections.unmodifiableList(records),
+                fromOffset + records.size(),
+                entries.endOffset(),
+                entries.generation());
     }
 
     private static LogRecord toLogRecord(int shard, SessionId session, AppliedRecordCursor cursor) {

@@ -15,10 +15,18 @@ public sealed interface Reply {
     /** Success without a value. */
     record Done() implements Reply {}
 
-    /** A refused attempt. {@code detail} is the first retained offset for {@code OFFSET_TRIMMED}; see {@link #ofStateFull} too. */
-    record Failure(ErrorCode code, String message, long detail) implements Reply {
+    /** A refused attempt. */
+    record Failure(ErrorCode code, String message, FailureDetails details) implements Reply {
         public Failure(ErrorCode code, String message) {
-            this(code, message, 0);
+            this(code, message, new FailureDetails.None());
+        }
+
+        /** {@code FENCED} makes a client of version 1 stop, and report its pending requests as unknown. */
+        @Override
+        public Reply toWireVersion(int wireVersion) {
+            return code == ErrorCode.HISTORY_LOST && wireVersion == WireVersion.V1
+                    ? new Failure(ErrorCode.FENCED, code + ": " + message)
+                    : this;
         }
 
         /** Refuses the value of {@code field} because the shard has no such offset yet. */
@@ -29,15 +37,15 @@ public sealed interface Reply {
 
         /** Refuses a batch because of all its records but the first {@code leadingCount} and the last {@code trailingCount}. */
         public static Failure ofStateFull(String message, int leadingCount, int trailingCount) {
-            return new Failure(ErrorCode.STATE_FULL, message, ((long) leadingCount << Integer.SIZE) | trailingCount);
+            return new Failure(
+                    ErrorCode.STATE_FULL, message, new FailureDetails.RefusedSequences(leadingCount, trailingCount));
         }
 
-        public int getLeadingCount() {
-            return code == ErrorCode.STATE_FULL ? (int) (detail >>> Integer.SIZE) : 0;
-        }
-
-        public int getTrailingCount() {
-            return code == ErrorCode.STATE_FULL ? (int) detail : 0;
+        /** Returns the sequences of an Append or Resolve to which this failure applies. */
+        public FailureDetails.RefusedSequences getRefusedSequences() {
+            return details instanceof FailureDetails.RefusedSequences refused
+                    ? refused
+                    : new FailureDetails.RefusedSequences(0, 0);
         }
     }
 
@@ -51,7 +59,12 @@ public sealed interface Reply {
     record Epoch(boolean granted, long epoch) implements Reply {}
 
     /** Entries with dense offsets. The first may start before the requested offset, and the last may exceed the limit. */
-    record Entries(long endOffset, List<AppliedEntry> entries) implements Reply {}
+    record Entries(long endOffset, List<AppliedEntry> entries, long generation) implements Reply {
+        /** Creates the reply of a shard that has never lost history. */
+        public Entries(long endOffset, List<AppliedEntry> entries) {
+            this(endOffset, entries, 0);
+        }
+    }
 
     /** Bytes from a state machine. */
     record Value(byte[] bytes) implements Reply {}
@@ -61,10 +74,26 @@ public sealed interface Reply {
      *
      * @param readIndex the log index of this state, or {@link Long#MAX_VALUE} from a node before 0.3.0
      */
-    record ShardInfo(long trimOffset, long endOffset, SortedMap<String, Long> checkpoints, long readIndex)
+    record ShardInfo(
+            long trimOffset, long endOffset, SortedMap<String, Long> checkpoints, long readIndex, long generation)
             implements Reply {
+        /** Describes a shard that has never lost history. */
+        public ShardInfo(long trimOffset, long endOffset, SortedMap<String, Long> checkpoints, long readIndex) {
+            this(trimOffset, endOffset, checkpoints, readIndex, 0);
+        }
+
+        /** Returns {@code callerGeneration}, or this generation if that is {@link Generation#UNSPECIFIED}. */
+        public long resolveGeneration(long callerGeneration) {
+            return callerGeneration == Generation.UNSPECIFIED ? generation : callerGeneration;
+        }
+
+        /** Returns false for an offset of another generation, which only the leader can judge. */
+        public boolean isPastEnd(long offset, long callerGeneration) {
+            return offset > endOffset && resolveGeneration(callerGeneration) == generation;
+        }
+
         public ShardDescription toDescription(int shard) {
-            return new ShardDescription(shard, trimOffset, endOffset, checkpoints);
+            return new ShardDescription(shard, trimOffset, endOffset, checkpoints, generation);
         }
     }
 }

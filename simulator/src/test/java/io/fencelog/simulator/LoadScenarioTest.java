@@ -8,6 +8,7 @@ import io.fencelog.api.RequestId;
 import io.fencelog.api.Routing;
 import io.fencelog.api.TimeoutPolicy;
 import io.fencelog.client.core.ClientOptions;
+import io.fencelog.protocol.FailureDetails;
 import io.fencelog.protocol.Membership;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
@@ -164,7 +165,7 @@ class LoadScenarioTest extends Scenario {
                 Reply reply = awaitReply(sendCall(2, new Request.Read(readOffset, 10, 4096, 100)));
                 readOffset = reply instanceof Reply.Entries entries
                         ? cluster.getHistory(SHARD).checkEntries(readOffset, entries.entries())
-                        : ((Reply.Failure) reply).detail();
+                        : ((FailureDetails.RetainedRecords) ((Reply.Failure) reply).details()).firstRetainedOffset();
             }
             trimBefore(100L * round);
         }

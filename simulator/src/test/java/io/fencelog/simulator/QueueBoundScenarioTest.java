@@ -27,7 +27,7 @@ class QueueBoundScenarioTest extends Scenario {
 
         for (int nonce = 1; nonce <= 100; nonce++) {
             getReplica(1).onMessage(5, new CatchUpMessage.SnapshotFetch(SHARD, nonce, 0, 0));
-            getReplica(1).onMessage(5, new CatchUpMessage.HistoryFetch(SHARD, nonce, 1, 2, 0, 1));
+            getReplica(1).onMessage(5, new CatchUpMessage.HistoryFetch(SHARD, nonce, 1, 2, 0, 1, 0));
         }
         events.runFor(1000);
 

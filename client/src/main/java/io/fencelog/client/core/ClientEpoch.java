@@ -38,6 +38,7 @@ public final class ClientEpoch {
     private boolean openedEverywhere;
     private long unreportedCount;
     private volatile boolean fenced;
+    private volatile Reply.@Nullable Failure historyLoss;
 
     ClientEpoch(ClientContext context, SessionId sessionId, int shardCount) {
         this.context = context;
@@ -129,6 +130,10 @@ public final class ClientEpoch {
 
     /** Returns the refusal for a new request of an epoch that has ended. Thread-safe. */
     public Reply.Failure createFencedFailure() {
+        Reply.Failure loss = historyLoss;
+        if (loss != null) {
+            return loss;
+        }
         return new Reply.Failure(
                 ErrorCode.FENCED,
                 "epoch=%d of clientId=%s was closed, or fenced by a later connection under that client ID"
@@ -145,6 +150,8 @@ public final class ClientEpoch {
             startLifecycleCall(shard, new Command.Open(sessionId), Long.MAX_VALUE, reply -> {
                 if (!(reply instanceof Reply.Failure failure)) {
                     openedShards.set(shard);
+                } else if (failure.code() == ErrorCode.HISTORY_LOST) {
+                    onHistoryLost(failure);
                 } else if (failure.code() == ErrorCode.FENCED) {
                     onFenced();
                 }
@@ -164,6 +171,12 @@ public final class ClientEpoch {
     /** Returns whether an unsent request may still be sent and commit. */
     boolean isOpen() {
         return state == State.OPEN && !fenced;
+    }
+
+    /** Ends the epoch on every shard, because one shard can no longer settle its requests. */
+    void onHistoryLost(Reply.Failure failure) {
+        historyLoss = failure;
+        onFenced();
     }
 
     void onFenced() {

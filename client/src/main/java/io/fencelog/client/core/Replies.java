@@ -1,12 +1,13 @@
 package io.fencelog.client.core;
 
 import io.fencelog.api.Committed;
-import io.fencelog.api.ErrorCode;
 import io.fencelog.api.FencelogException;
+import io.fencelog.api.HistoryLostException;
 import io.fencelog.api.Never;
 import io.fencelog.api.OffsetTrimmedException;
 import io.fencelog.api.RequestId;
 import io.fencelog.api.Verdict;
+import io.fencelog.protocol.FailureDetails;
 import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Reply;
 import java.util.function.Consumer;
@@ -16,9 +17,13 @@ public final class Replies {
     private Replies() {}
 
     public static FencelogException toException(Reply.Failure failure) {
-        return failure.code() == ErrorCode.OFFSET_TRIMMED
-                ? new OffsetTrimmedException(failure.message(), failure.detail())
-                : new FencelogException(failure.code(), failure.message());
+        if (failure.details() instanceof FailureDetails.RetainedRecords retained) {
+            return new OffsetTrimmedException(failure.message(), retained.firstRetainedOffset());
+        }
+        if (failure.details() instanceof FailureDetails.SurvivingHistory surviving) {
+            return new HistoryLostException(failure.message(), surviving.generation(), surviving.survivingOffset());
+        }
+        return new FencelogException(failure.code(), failure.message());
     }
 
     /** Returns a callback that passes a {@link Reply.Failure} to {@code onFailure} and any other reply to {@code onSuccess}. */

@@ -73,8 +73,16 @@ final class ResolveBatcher {
                 target.shard(),
                 new Command.Resolve(target.session(), range.get(0).getSequence(), range.size()),
                 context.computeDeadlineMillis(),
-                Replies.splitReply(
-                        onVerdicts,
-                        failure -> range.forEach(resolve -> resolve.onFailure().accept(failure))));
+                Replies.splitReply(onVerdicts, failure -> failRange(target, range, failure)));
+    }
+
+    /** The sequences before the refused ones still have their verdicts. */
+    private void failRange(ShardSession target, List<PendingResolve> range, Reply.Failure failure) {
+        int leadingCount = failure.getRefusedSequences().leadingCount();
+        if (leadingCount > 0) {
+            sendRange(target, range.subList(0, leadingCount));
+        }
+        range.subList(leadingCount, range.size())
+                .forEach(resolve -> resolve.onFailure().accept(failure));
     }
 }

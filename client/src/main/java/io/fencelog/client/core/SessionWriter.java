@@ -4,6 +4,7 @@ import io.fencelog.api.ErrorCode;
 import io.fencelog.client.core.RecordWindow.Marker;
 import io.fencelog.client.core.RecordWindow.PendingRecord;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.FailureDetails;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
@@ -236,6 +237,8 @@ final class SessionWriter extends RoutedTask {
 
     private void onFailure(Batch batch, Reply.Failure failure) {
         ErrorCode code = failure.code();
+        FailureDetails.RefusedSequences refused = failure.getRefusedSequences();
+
         // These two say nothing against the earlier batches; after OUT_OF_ORDER one of them was lost.
         rewind(code == ErrorCode.OVERLOADED || code == ErrorCode.STATE_FULL ? batch.firstSequence : 0);
         stalled = true;
@@ -243,8 +246,8 @@ final class SessionWriter extends RoutedTask {
         if (code == ErrorCode.STATE_FULL) {
             // The leader works, and accepts the records around the refused ones.
             outcomes.markRefused(
-                    batch.firstSequence + failure.getLeadingCount(),
-                    batch.getEndSequence() - failure.getTrailingCount(),
+                    batch.firstSequence + refused.leadingCount(),
+                    batch.getEndSequence() - refused.trailingCount(),
                     failure);
             schedule();
             return;
@@ -252,6 +255,10 @@ final class SessionWriter extends RoutedTask {
         recordFailure(batch.link, code);
         if (code == ErrorCode.FENCED) {
             epoch.onFenced();
+        } else if (code == ErrorCode.HISTORY_LOST) {
+            epoch.onHistoryLost(failure);
+            outcomes.reportFailure(
+                    batch.firstSequence + refused.leadingCount(), batch.count - refused.leadingCount(), failure, false);
         } else if (!code.isRetriable()) {
             outcomes.reportFailure(batch.firstSequence, batch.count, failure, !batch.isResolve());
         }

@@ -1,7 +1,9 @@
 package io.fencelog.replica.state;
 
+import io.fencelog.api.ErrorCode;
 import io.fencelog.api.StateMachine;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.Reply;
 import java.io.DataInput;
 import java.io.IOException;
@@ -24,19 +26,26 @@ final class EpochGrants {
     private final RowKey key = new RowKey();
 
     /** Grants the next epoch if the expected one is current. A retry of the latest grant succeeds without a change. */
-    Reply.Epoch grantEpoch(Command.GrantEpoch command) {
+    Reply grantEpoch(Command.GrantEpoch command, long generation) {
+        long nextEpoch = Math.max(command.expectedEpoch(), Generation.getBase(generation)) + 1;
         long row = grants.findRow(key.setName(command.clientId()));
         long epoch = getEpoch(row);
         long[] nonce = packNonce(command.nonce());
         if (epoch != command.expectedEpoch()) {
-            return new Reply.Epoch(epoch == command.expectedEpoch() + 1 && hasNonce(row, nonce), epoch);
+            return new Reply.Epoch(epoch == nextEpoch && hasNonce(row, nonce), epoch);
+        }
+        if (Generation.of(nextEpoch) > generation) {
+            return new Reply.Failure(
+                    ErrorCode.INVALID_REQUEST,
+                    "clientId=" + command.clientId() + " has used every epoch of generation=" + generation
+                            + "; use another client ID");
         }
         if (row == RowTable.NONE) {
             row = grants.addRow(key);
         }
-        grants.set(row + EPOCH, epoch + 1);
+        grants.set(row + EPOCH, nextEpoch);
         storeNonce(row, nonce);
-        return new Reply.Epoch(true, epoch + 1);
+        return new Reply.Epoch(true, nextEpoch);
     }
 
     long getGrantedEpoch(String clientId) {

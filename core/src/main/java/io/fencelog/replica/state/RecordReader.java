@@ -141,7 +141,7 @@ public final class RecordReader {
         if (entries.isEmpty() && fromOffset < state.getEndOffset()) {
             return createGapFailure("offset=" + fromOffset);
         }
-        return new Reply.Entries(state.getEndOffset(), entries);
+        return new Reply.Entries(state.getEndOffset(), entries, state.getLostGeneration());
     }
 
     private static Reply createGapFailure(String record) {

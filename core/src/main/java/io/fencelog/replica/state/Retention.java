@@ -5,6 +5,7 @@ import io.fencelog.api.Limits;
 import io.fencelog.api.StateMachine;
 import io.fencelog.api.table.Hashing;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.FailureDetails;
 import io.fencelog.protocol.Reply;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -31,6 +32,7 @@ final class Retention {
     private long appliedIndex;
 
     private long trimOffset;
+    private long generation;
 
     /** Replaced on each change, because replies, status and snapshots share it with other threads. */
     private SortedMap<String, Long> checkpoints;
@@ -47,7 +49,7 @@ final class Retention {
         return new Reply.Failure(
                 ErrorCode.OFFSET_TRIMMED,
                 "offset=" + offset + " was trimmed; the first retained offset is " + trimOffset,
-                trimOffset);
+                new FailureDetails.RetainedRecords(trimOffset));
     }
 
     /** Precedes the commands of each entry. The first one reveals which entries a restored snapshot covers. */
@@ -62,12 +64,18 @@ final class Retention {
         return changes.isStale(change);
     }
 
+    /** Sets the generation that descriptions report. */
+    void setGeneration(long lostGeneration) {
+        generation = lostGeneration;
+    }
+
     long getTrimOffset() {
         return trimOffset;
     }
 
     Reply.ShardInfo describe(long endOffset) {
-        return new Reply.ShardInfo(trimOffset, endOffset, Collections.unmodifiableSortedMap(checkpoints), appliedIndex);
+        return new Reply.ShardInfo(
+                trimOffset, endOffset, Collections.unmodifiableSortedMap(checkpoints), appliedIndex, generation);
     }
 
     /** Refuses an offset above the end instead of clamping it, so that a mistyped number deletes nothing. */

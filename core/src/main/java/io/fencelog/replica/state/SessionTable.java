@@ -8,6 +8,9 @@ import io.fencelog.protocol.SessionId;
 import java.io.DataInput;
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
 
 /**
  * The verdict of every sequence of every session that a shard has seen.
@@ -37,17 +40,29 @@ final class SessionTable {
     private final NeverRanges neverRanges = new NeverRanges(latest);
     private final RowKey key = new RowKey();
 
+    /**
+     * For each loss of history, the highest epoch that may have existed before it. Those sessions no longer change. When a
+     * client's epoch passes a bound, {@link #superseded} keeps its last {@link #EPOCH} value under that bound.
+     */
+    private final NavigableSet<Long> lossBounds = new TreeSet<>();
+
+    private long frozenThroughEpoch;
+
     // The last lookup in latest, which one call repeats up to three times. It stays valid, because rows never move.
     private String foundClientId = "";
     private long foundRow = RowTable.NONE;
 
     /** Opens {@code session} and closes lower epochs, unless its epoch was reached before. Returns whether it is open. */
     boolean open(SessionId session) {
+        if (session.epoch() <= frozenThroughEpoch) {
+            return false;
+        }
         long row = findLatestRow(session);
         if (row == RowTable.NONE) {
             row = latest.addRow(key.setName(session.clientId()));
         }
         if (session.epoch() > getEpoch(row)) {
+            recordFrozenEpoch(row);
             if (latest.get(row + SETTLED_THROUGH) > 0) {
                 long tombstone = superseded.addRow(key.setPair(row, getEpoch(row)));
                 superseded.set(tombstone + SETTLED_THROUGH, latest.get(row + SETTLED_THROUGH));
@@ -107,6 +122,27 @@ final class SessionTable {
         return isOpen(row, session.epoch()) ? latest.get(row + SETTLED_THROUGH) : CLOSED;
     }
 
+    /** Ends the sessions through {@code epoch} without settling anything, because lost entries may have settled it. */
+    void freezeThrough(long epoch) {
+        lossBounds.add(epoch);
+        frozenThroughEpoch = lossBounds.last();
+    }
+
+    /** Returns the sequence above which the verdicts of {@code session} are lost, or {@link Long#MAX_VALUE}. */
+    long getKnownThrough(SessionId session) {
+        if (session.epoch() > frozenThroughEpoch) {
+            return Long.MAX_VALUE;
+        }
+        long row = findLatestRow(session);
+        long frozenEpoch = row == RowTable.NONE
+                ? 0
+                : findFrozenEpoch(row, Objects.requireNonNull(lossBounds.ceiling(session.epoch())));
+        if (session.epoch() != frozenEpoch) {
+            return session.epoch() <= Math.abs(frozenEpoch) ? Long.MAX_VALUE : 0;
+        }
+        return frozenEpoch == getEpoch(row) ? latest.get(row + SETTLED_THROUGH) : getSupersededValue(row, frozenEpoch);
+    }
+
     /** Returns which of {@code count} sequences are committed; bit 0 stands for {@code firstSequence}. */
     BitSet findCommitted(SessionId session, long firstSequence, int count) {
         RowTable table = latest;
@@ -157,11 +193,28 @@ final class SessionTable {
         return foundRow;
     }
 
+    private void recordFrozenEpoch(long row) {
+        Long bound = lossBounds.ceiling(getEpoch(row));
+        if (bound != null && getEpoch(row) > 0) {
+            superseded.set(superseded.addRow(key.setPair(row, bound)) + SETTLED_THROUGH, latest.get(row + EPOCH));
+        }
+    }
+
+    /** Returns the {@link #EPOCH} value that {@code row} had at the loss with {@code bound}, or 0. */
+    private long findFrozenEpoch(long row, long bound) {
+        return getEpoch(row) <= bound ? latest.get(row + EPOCH) : getSupersededValue(row, bound);
+    }
+
+    private long getSupersededValue(long row, long epoch) {
+        long tombstone = superseded.findRow(key.setPair(row, epoch));
+        return tombstone == RowTable.NONE ? 0 : superseded.get(tombstone + SETTLED_THROUGH);
+    }
+
     private long getEpoch(long row) {
         return Math.abs(latest.get(row + EPOCH));
     }
 
     private boolean isOpen(long row, long epoch) {
-        return row != RowTable.NONE && epoch > 0 && latest.get(row + EPOCH) == epoch;
+        return row != RowTable.NONE && epoch > frozenThroughEpoch && latest.get(row + EPOCH) == epoch;
     }
 }

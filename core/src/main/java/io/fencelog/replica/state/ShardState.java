@@ -36,6 +36,7 @@ public final class ShardState {
     private final Versions versions;
     private final Retention retention;
     private final SessionTable sessions = new SessionTable();
+    private final GenerationHistory generations = new GenerationHistory(sessions);
     private final EpochGrants grants = new EpochGrants();
     private final HashCheck hashCheck = new HashCheck();
     private long endOffset;
@@ -75,6 +76,10 @@ public final class ShardState {
         state.retention.restore(input);
         state.sessions.restore(input);
         state.grants.restore(input);
+        if (state.supports(CommandType.START_GENERATION)) {
+            state.generations.restore(input);
+            state.retention.setGeneration(state.getLostGeneration());
+        }
         freshMachine.restore(stream);
         state.machineBytes = freshMachine.getHeapBytes();
         return state;
@@ -89,6 +94,7 @@ public final class ShardState {
                 retention.snapshot(),
                 sessions.snapshot(),
                 grants.snapshot(),
+                supports(CommandType.START_GENERATION) ? generations.snapshot() : StateMachine.Snapshot.ofLongs(),
                 machine.snapshot());
     }
 
@@ -128,6 +134,26 @@ public final class ShardState {
      */
     public long getSettledThrough(SessionId session) {
         return sessions.getSettledThrough(session);
+    }
+
+    /** Returns the highest generation of the cluster that this shard has logged. */
+    public long getGeneration() {
+        return generations.getGeneration();
+    }
+
+    /** Returns the last generation at whose start this shard may have lost history, or 0. Pages carry this one. */
+    public long getLostGeneration() {
+        return generations.getLostGeneration();
+    }
+
+    /** See {@link GenerationHistory#findLoss}. A leader calls it before it looks up a verdict. */
+    public Reply.@Nullable Failure findLoss(SessionId session, long firstSequence, int count) {
+        return generations.findLoss(session, firstSequence, count);
+    }
+
+    /** Returns why a reader whose last page had {@code generation} cannot continue at {@code offset}, or null. */
+    public Reply.@Nullable Failure findOffsetRefusal(long generation, long offset) {
+        return generations.findRefusal(generation, offset, endOffset);
     }
 
     /** Returns the last epoch that this shard granted to {@code clientId}, or 0. */
@@ -193,6 +219,9 @@ public final class ShardState {
         long hash = Hashing.combine(resultsHash, endOffset);
         hash = Hashing.combine(hash, sessions.getContentHash());
         hash = Hashing.combine(hash, grants.getContentHash());
+        if (getGeneration() > 0) {
+            hash = Hashing.combine(hash, generations.getContentHash());
+        }
         hash = Hashing.combine(hash, retention.getContentHash());
         return Hashing.combine(hash, machine.getStateHash());
     }
@@ -272,13 +301,14 @@ public final class ShardState {
         return switch (command.getType()) {
             case APPEND -> throw new IllegalArgumentException("command=APPEND is not a control command");
             case RESOLVE -> fenceSequences((Command.Resolve) command);
-            case GRANT_EPOCH -> grants.grantEpoch((Command.GrantEpoch) command);
+            case GRANT_EPOCH -> grants.grantEpoch((Command.GrantEpoch) command, getGeneration());
             case OPEN -> openSession(((Command.Open) command).session());
             case CLOSE -> closeSession(((Command.Close) command).session());
             case TRIM -> retention.trim(((Command.Trim) command).beforeOffset(), endOffset);
             case SET_CHECKPOINT -> retention.setCheckpoint((Command.SetCheckpoint) command, endOffset);
             case ADMINISTER -> applyChange(((Command.Administer) command).change());
             case CHECK_HASH -> recordHash((Command.CheckHash) command, index);
+            case START_GENERATION -> startGeneration((Command.StartGeneration) command);
             case RAISE_VERSION -> raiseVersions((Command.RaiseVersion) command);
         };
     }
@@ -295,6 +325,13 @@ public final class ShardState {
 
     private Reply raiseVersions(Command.RaiseVersion raise) {
         versions.raise(raise.formatVersion(), raise.machineVersion());
+        return new Reply.Done();
+    }
+
+    private Reply startGeneration(Command.StartGeneration start) {
+        if (generations.startGeneration(start, endOffset)) {
+            retention.setGeneration(start.generation());
+        }
         return new Reply.Done();
     }
 

@@ -9,6 +9,7 @@ import io.fencelog.api.RecordView;
 import io.fencelog.api.ShardDescription;
 import io.fencelog.api.StateMachine;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.FailureDetails;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.SessionId;
 import java.io.IOException;
@@ -80,7 +81,9 @@ class ShardStateTest {
                 .isEqualTo(new ShardDescription(0, 2, 4, new TreeMap<>(Map.of("sql", 2L))));
         assertThat(shard.apply(new Command.SetCheckpoint("late", 1)))
                 .containsExactly(new Reply.Failure(
-                        ErrorCode.OFFSET_TRIMMED, "offset=1 was trimmed; the first retained offset is 2", 2));
+                        ErrorCode.OFFSET_TRIMMED,
+                        "offset=1 was trimmed; the first retained offset is 2",
+                        new FailureDetails.RetainedRecords(2)));
         shard.apply(
                 new Command.SetCheckpoint("sql", Command.SetCheckpoint.DELETE),
                 new Command.Trim(3),

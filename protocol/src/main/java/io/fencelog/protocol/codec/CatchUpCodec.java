@@ -43,7 +43,8 @@ final class CatchUpCodec {
                     .fromIndex(historyFetch.fromIndex())
                     .toIndex(historyFetch.toIndex())
                     .fromOffset(historyFetch.fromOffset())
-                    .chunkCount(historyFetch.chunkCount());
+                    .chunkCount(historyFetch.chunkCount())
+                    .generation(historyFetch.generation());
         } else if (message instanceof CatchUpMessage.HistoryChunk historyChunk) {
             output.begin(historyChunkEncoder)
                     .shard(historyChunk.shard())
@@ -73,14 +74,18 @@ final class CatchUpCodec {
                         input.readBytes());
             }
             case HistoryFetchDecoder.TEMPLATE_ID -> {
-                HistoryFetchDecoder fields = input.begin(historyFetchDecoder);
+                HistoryFetchDecoder fields = input.begin(
+                        historyFetchDecoder,
+                        HistoryFetchDecoder.generationSinceVersion(),
+                        HistoryFetchDecoder.generationEncodingOffset());
                 yield new CatchUpMessage.HistoryFetch(
                         fields.shard(),
                         fields.nonce(),
                         fields.fromIndex(),
                         fields.toIndex(),
                         fields.fromOffset(),
-                        fields.chunkCount());
+                        fields.chunkCount(),
+                        fields.generation());
             }
             case HistoryChunkDecoder.TEMPLATE_ID -> {
                 HistoryChunkDecoder fields = input.begin(historyChunkDecoder);

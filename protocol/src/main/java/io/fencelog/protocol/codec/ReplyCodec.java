@@ -4,7 +4,6 @@ import static io.fencelog.protocol.codec.MessageInput.checkBlockLength;
 import static io.fencelog.protocol.codec.MessageOutput.toFlag;
 import static io.fencelog.protocol.codec.MessageOutput.toOrdinal;
 
-import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.RecordVerdict;
@@ -18,7 +17,6 @@ import io.fencelog.protocol.codec.sbe.EntriesEncoder;
 import io.fencelog.protocol.codec.sbe.EpochDecoder;
 import io.fencelog.protocol.codec.sbe.EpochEncoder;
 import io.fencelog.protocol.codec.sbe.FailureDecoder;
-import io.fencelog.protocol.codec.sbe.FailureEncoder;
 import io.fencelog.protocol.codec.sbe.ShardInfoDecoder;
 import io.fencelog.protocol.codec.sbe.ShardInfoEncoder;
 import io.fencelog.protocol.codec.sbe.ValueDecoder;
@@ -33,14 +31,13 @@ import java.util.TreeMap;
 
 /** Maps each {@link Reply} to its SBE message. The most frequent types are tested first. */
 final class ReplyCodec {
-    private static final ErrorCode[] ERROR_CODES = ErrorCode.values();
     private static final RecordVerdict.Status[] VERDICT_STATUSES = RecordVerdict.Status.values();
     private static final LogEntry.Kind[] ENTRY_KINDS = LogEntry.Kind.values();
 
     private final AppliedEncoder appliedEncoder = new AppliedEncoder();
     private final ValueEncoder valueEncoder = new ValueEncoder();
     private final DoneEncoder doneEncoder = new DoneEncoder();
-    private final FailureEncoder failureEncoder = new FailureEncoder();
+    private final FailureCodec failures = new FailureCodec();
     private final EpochEncoder epochEncoder = new EpochEncoder();
     private final VerdictsEncoder verdictsEncoder = new VerdictsEncoder();
     private final EntriesEncoder entriesEncoder = new EntriesEncoder();
@@ -48,7 +45,6 @@ final class ReplyCodec {
     private final AppliedDecoder appliedDecoder = new AppliedDecoder();
     private final ValueDecoder valueDecoder = new ValueDecoder();
     private final DoneDecoder doneDecoder = new DoneDecoder();
-    private final FailureDecoder failureDecoder = new FailureDecoder();
     private final EpochDecoder epochDecoder = new EpochDecoder();
     private final VerdictsDecoder verdictsDecoder = new VerdictsDecoder();
     private final EntriesDecoder entriesDecoder = new EntriesDecoder();
@@ -64,12 +60,7 @@ final class ReplyCodec {
         } else if (reply instanceof Reply.Done) {
             output.begin(doneEncoder);
         } else if (reply instanceof Reply.Failure failure) {
-            boolean stateFull = failure.code() == ErrorCode.STATE_FULL;
-            output.begin(failureEncoder)
-                    .code(toOrdinal(stateFull ? ErrorCode.INVALID_REQUEST : failure.code()))
-                    .stateFull(toFlag(stateFull))
-                    .detail(failure.detail())
-                    .message(failure.message());
+            failures.encode(failure, output);
         } else if (reply instanceof Reply.Epoch epoch) {
             output.begin(epochEncoder).granted(toFlag(epoch.granted())).epoch(epoch.epoch());
         } else if (reply instanceof Reply.Verdicts verdicts) {
@@ -97,14 +88,7 @@ final class ReplyCodec {
                 input.begin(doneDecoder);
                 yield new Reply.Done();
             }
-            case FailureDecoder.TEMPLATE_ID -> {
-                FailureDecoder fields = input.begin(
-                        failureDecoder,
-                        FailureDecoder.stateFullSinceVersion(),
-                        FailureDecoder.stateFullEncodingOffset());
-                ErrorCode code = fields.stateFull() == 0 ? ERROR_CODES[fields.code()] : ErrorCode.STATE_FULL;
-                yield new Reply.Failure(code, input.readText(), fields.detail());
-            }
+            case FailureDecoder.TEMPLATE_ID -> failures.decode(input);
             case EpochDecoder.TEMPLATE_ID -> {
                 EpochDecoder fields = input.begin(epochDecoder);
                 yield new Reply.Epoch(fields.granted() != 0, fields.epoch());
@@ -142,6 +126,7 @@ final class ReplyCodec {
     private void encodeEntries(Reply.Entries reply, MessageOutput output) {
         EntriesEncoder.AppliedEncoder group = output.begin(entriesEncoder)
                 .endOffset(reply.endOffset())
+                .generation(reply.generation())
                 .appliedCount(reply.entries().size());
         for (AppliedEntry applied : reply.entries()) {
             LogEntry entry = applied.entry();
@@ -157,7 +142,11 @@ final class ReplyCodec {
     }
 
     private Reply decodeEntries(MessageInput input) {
-        EntriesDecoder.AppliedDecoder group = input.begin(entriesDecoder).applied();
+        EntriesDecoder.AppliedDecoder group = input.begin(
+                        entriesDecoder,
+                        EntriesDecoder.generationSinceVersion(),
+                        EntriesDecoder.generationEncodingOffset())
+                .applied();
         checkBlockLength(group.actingBlockLength(), EntriesDecoder.AppliedDecoder.sbeBlockLength());
         List<AppliedEntry> entries = new ArrayList<>();
         while (group.hasNext()) {
@@ -165,7 +154,7 @@ final class ReplyCodec {
             LogEntry entry = new LogEntry(group.index(), group.term(), ENTRY_KINDS[group.kind()], input.readBytes());
             entries.add(new AppliedEntry(entry, group.firstOffset(), group.recordCount(), input.readBytes()));
         }
-        return new Reply.Entries(entriesDecoder.endOffset(), entries);
+        return new Reply.Entries(entriesDecoder.endOffset(), entries, entriesDecoder.generation());
     }
 
     private void encodeShardInfo(Reply.ShardInfo reply, MessageOutput output) {
@@ -173,6 +162,7 @@ final class ReplyCodec {
                 .trimOffset(reply.trimOffset())
                 .endOffset(reply.endOffset())
                 .readIndex(reply.readIndex())
+                .generation(reply.generation())
                 .checkpointsCount(reply.checkpoints().size());
         for (Map.Entry<String, Long> checkpoint : reply.checkpoints().entrySet()) {
             group.next().checkpointOffset(checkpoint.getValue()).consumer(checkpoint.getKey());
@@ -181,7 +171,9 @@ final class ReplyCodec {
 
     private Reply decodeShardInfo(MessageInput input) {
         ShardInfoDecoder fields = input.begin(
-                shardInfoDecoder, ShardInfoDecoder.readIndexSinceVersion(), ShardInfoDecoder.readIndexEncodingOffset());
+                shardInfoDecoder,
+                ShardInfoDecoder.generationSinceVersion(),
+                ShardInfoDecoder.readIndexEncodingOffset());
         ShardInfoDecoder.CheckpointsDecoder group = fields.checkpoints();
         checkBlockLength(group.actingBlockLength(), ShardInfoDecoder.CheckpointsDecoder.sbeBlockLength());
         SortedMap<String, Long> checkpoints = new TreeMap<>();
@@ -189,6 +181,7 @@ final class ReplyCodec {
             group.next();
             checkpoints.put(input.readText(), group.checkpointOffset());
         }
-        return new Reply.ShardInfo(fields.trimOffset(), fields.endOffset(), checkpoints, fields.readIndex());
+        return new Reply.ShardInfo(
+                fields.trimOffset(), fields.endOffset(), checkpoints, fields.readIndex(), fields.generation());
     }
 }

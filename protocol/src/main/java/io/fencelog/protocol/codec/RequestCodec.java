@@ -84,7 +84,8 @@ final class RequestCodec {
                     .fromOffset(read.fromOffset())
                     .maxRecords(read.maxRecords())
                     .maxBytes(read.maxBytes())
-                    .waitMillis(read.waitMillis());
+                    .waitMillis(read.waitMillis())
+                    .generation(read.generation());
         } else if (request instanceof Command.GrantEpoch grantEpoch) {
             output.begin(grantEpochEncoder)
                     .expectedEpoch(grantEpoch.expectedEpoch())
@@ -104,6 +105,7 @@ final class RequestCodec {
             output.begin(setCheckpointEncoder)
                     .checkpointOffset(setCheckpoint.offset())
                     .readIndex(setCheckpoint.readIndex())
+                    .generation(setCheckpoint.generation())
                     .consumer(setCheckpoint.consumer());
         } else if (request instanceof Command.Administer administer) {
             output.begin(administerEncoder).putChange(administer.change(), 0, administer.change().length);
@@ -141,9 +143,14 @@ final class RequestCodec {
                         new SessionId(input.readText(), fields.epoch()), fields.firstSequence(), fields.count());
             }
             case ReadDecoder.TEMPLATE_ID -> {
-                ReadDecoder fields = input.begin(readDecoder);
+                ReadDecoder fields = input.begin(
+                        readDecoder, ReadDecoder.generationSinceVersion(), ReadDecoder.generationEncodingOffset());
                 yield new Request.Read(
-                        fields.fromOffset(), fields.maxRecords(), fields.maxBytes(), fields.waitMillis());
+                        fields.fromOffset(),
+                        fields.maxRecords(),
+                        fields.maxBytes(),
+                        fields.waitMillis(),
+                        fields.generation());
             }
             case GrantEpochDecoder.TEMPLATE_ID -> {
                 GrantEpochDecoder fields = input.begin(grantEpochDecoder);
@@ -164,9 +171,10 @@ final class RequestCodec {
             case SetCheckpointDecoder.TEMPLATE_ID -> {
                 SetCheckpointDecoder fields = input.begin(
                         setCheckpointDecoder,
-                        SetCheckpointDecoder.readIndexSinceVersion(),
+                        SetCheckpointDecoder.generationSinceVersion(),
                         SetCheckpointDecoder.readIndexEncodingOffset());
-                yield new Command.SetCheckpoint(input.readText(), fields.checkpointOffset(), fields.readIndex());
+                yield new Command.SetCheckpoint(
+                        input.readText(), fields.checkpointOffset(), fields.readIndex(), fields.generation());
             }
             case AdministerDecoder.TEMPLATE_ID -> {
                 input.begin(administerDecoder);

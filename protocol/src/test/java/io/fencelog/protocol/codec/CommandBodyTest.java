@@ -39,7 +39,8 @@ class CommandBodyTest {
             assertThat(CommandType.ofId(command.getType().getId()).decodeBody(data, 3, body.length))
                     .isInstanceOf(recordClass)
                     .usingRecursiveComparison()
-                    .ignoringFields(command instanceof Command.SetCheckpoint ? "readIndex" : "")
+                    .ignoringFieldsMatchingRegexes(
+                            command instanceof Command.SetCheckpoint ? "readIndex|generation" : "")
                     .isEqualTo(command);
         }
     }

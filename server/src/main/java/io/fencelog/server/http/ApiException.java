@@ -1,6 +1,7 @@
 package io.fencelog.server.http;
 
 import io.fencelog.api.ErrorCode;
+import io.fencelog.protocol.FailureDetails;
 import io.fencelog.protocol.Reply;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import tools.jackson.databind.node.ObjectNode;
@@ -25,9 +26,15 @@ final class ApiException extends RuntimeException {
 
     static ApiException of(Reply.Failure failure) {
         ApiException exception = new ApiException(failure.code(), failure.message());
-        return failure.code() == ErrorCode.OFFSET_TRIMMED
-                ? exception.addField("trimOffset", failure.detail())
-                : exception;
+        if (failure.details() instanceof FailureDetails.RetainedRecords retained) {
+            return exception.addField("trimOffset", retained.firstRetainedOffset());
+        }
+        if (failure.details() instanceof FailureDetails.SurvivingHistory surviving) {
+            return exception
+                    .addField("generation", surviving.generation())
+                    .addField("survivingOffset", surviving.survivingOffset());
+        }
+        return exception;
     }
 
     /** Truncates a caller's text for use in a message. */
@@ -51,7 +58,7 @@ final class ApiException extends RuntimeException {
     private static HttpResponseStatus toStatus(ErrorCode code) {
         return switch (code) {
             case PAYLOAD_MISMATCH, UNKNOWN_EPOCH, FENCED, STATE_FULL -> HttpResponseStatus.CONFLICT;
-            case OFFSET_TRIMMED -> HttpResponseStatus.GONE;
+            case OFFSET_TRIMMED, HISTORY_LOST -> HttpResponseStatus.GONE;
             case FORBIDDEN -> HttpResponseStatus.FORBIDDEN;
             default -> code.isRetriable() ? HttpResponseStatus.SERVICE_UNAVAILABLE : HttpResponseStatus.BAD_REQUEST;
         };

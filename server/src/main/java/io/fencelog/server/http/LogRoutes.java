@@ -4,6 +4,7 @@ import io.fencelog.api.Limits;
 import io.fencelog.api.LogRecord;
 import io.fencelog.api.RecordPage;
 import io.fencelog.api.RequestId;
+import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.RecordPages;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
@@ -18,7 +19,7 @@ final class LogRoutes {
     static final List<Route> ROUTES = List.of(
             Route.of("POST /v1/append", LogRoutes::appendRecord, "requestId", "key", "keyBase64", "payload"),
             Route.of("POST /v1/resolve", LogRoutes::resolveRequest, "requestId"),
-            Route.of("GET /v1/shards/{shard}/records?from&limit&waitMillis&settle", LogRoutes::readRecords),
+            Route.of("GET /v1/shards/{shard}/records?from&generation&limit&waitMillis&settle", LogRoutes::readRecords),
             Route.of("POST /v1/shards/{shard}/query?settle", LogRoutes::queryStateMachine, "query"));
 
     private static final int DEFAULT_PAGE_RECORDS = 100;
@@ -67,7 +68,8 @@ final class LogRoutes {
                 exchange.getOptionalLong("from", 0, RequestId.MAX_NUMBER, 0),
                 (int) Math.min(limit, MAX_PAGE_RECORDS),
                 MAX_PAGE_BYTES,
-                (int) exchange.getOptionalLong("waitMillis", 0, MAX_WAIT_MILLIS, 0));
+                (int) exchange.getOptionalLong("waitMillis", 0, MAX_WAIT_MILLIS, 0),
+                exchange.getOptionalLong("generation", 0, Generation.MAX, Generation.UNSPECIFIED));
         return Settlement.settleThenRead(
                 exchange,
                 () -> exchange.gateway()
@@ -82,7 +84,9 @@ final class LogRoutes {
         for (LogRecord record : page.records()) {
             RecordJson.putFields(records.addObject(), record);
         }
-        return json.put("nextOffset", page.nextOffset()).put("endOffset", page.endOffset());
+        return json.put("nextOffset", page.nextOffset())
+                .put("endOffset", page.endOffset())
+                .put("generation", page.generation());
     }
 
     private static CompletableFuture<Response> queryStateMachine(Exchange exchange) {

@@ -1,6 +1,7 @@
 package io.fencelog.server.http;
 
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import java.util.List;
@@ -14,7 +15,7 @@ final class RetentionRoutes {
             Route.of("POST /v1/shards/{shard}/trim", RetentionRoutes::trimShard, "beforeOffset"),
             Route.of("GET /v1/shards/{shard}/consumers/{consumer}", RetentionRoutes::getCheckpoint),
             Route.of(
-                    "PUT /v1/shards/{shard}/consumers/{consumer}?readIndex",
+                    "PUT /v1/shards/{shard}/consumers/{consumer}?readIndex&generation",
                     exchange -> changeCheckpoint(exchange, exchange.body().getLong("offset", 0)),
                     "offset"),
             Route.of(
@@ -25,7 +26,7 @@ final class RetentionRoutes {
 
     private static CompletableFuture<Response> trimShard(Exchange exchange) {
         long beforeOffset = exchange.body().getLong("beforeOffset", 0);
-        return readAndCheckOffset(exchange, "beforeOffset", beforeOffset)
+        return readAndCheckOffset(exchange, "beforeOffset", beforeOffset, Generation.UNSPECIFIED)
                 .thenCompose(info -> callForDescription(exchange, new Command.Trim(beforeOffset)));
     }
 
@@ -42,15 +43,22 @@ final class RetentionRoutes {
     private static CompletableFuture<Response> changeCheckpoint(Exchange exchange, long offset) {
         String consumer = exchange.getName("consumer");
         long readIndex = exchange.getOptionalLong("readIndex", 0, Long.MAX_VALUE, Long.MAX_VALUE);
-        return readAndCheckOffset(exchange, "offset", offset)
+        long generation = exchange.getOptionalLong("generation", 0, Generation.MAX, Generation.UNSPECIFIED);
+        return readAndCheckOffset(exchange, "offset", offset, generation)
                 .thenCompose(info -> callForDescription(
-                        exchange, new Command.SetCheckpoint(consumer, offset, Math.min(readIndex, info.readIndex()))));
+                        exchange,
+                        new Command.SetCheckpoint(
+                                consumer,
+                                offset,
+                                Math.min(readIndex, info.readIndex()),
+                                info.resolveGeneration(generation))));
     }
 
     /** The leader checks {@code offset} too, but a delayed attempt could pass that check after the call was refused. */
-    private static CompletableFuture<Reply.ShardInfo> readAndCheckOffset(Exchange exchange, String field, long offset) {
+    private static CompletableFuture<Reply.ShardInfo> readAndCheckOffset(
+            Exchange exchange, String field, long offset, long generation) {
         return callShard(exchange, new Request.Describe()).thenApply(info -> {
-            if (offset > info.endOffset()) {
+            if (info.isPastEnd(offset, generation)) {
                 throw ApiException.of(Reply.Failure.ofOffsetPastEnd(field, offset, info.endOffset()));
             }
             return info;

@@ -161,6 +161,7 @@ paths:
       parameters:
         - $ref: '#/components/parameters/shard'
         - $ref: '#/components/parameters/from'
+        - $ref: '#/components/parameters/generation'
         - $ref: '#/components/parameters/limit'
         - $ref: '#/components/parameters/waitMillis'
         - $ref: '#/components/parameters/settle'
@@ -171,10 +172,11 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [records, nextOffset, endOffset]
+                required: [records, nextOffset, endOffset, generation]
                 properties:
                   records: {type: array, items: {$ref: '#/components/schemas/Record'}}
                   nextOffset: {type: integer, format: int64, minimum: 0}
+                  generation: {$ref: '#/components/schemas/Generation'}
                   endOffset: {type: integer, format: int64, minimum: 0}
                   outcome: {$ref: '#/components/schemas/Outcome'}
         default: {$ref: '#/components/responses/Error'}
@@ -260,6 +262,7 @@ paths:
         - $ref: '#/components/parameters/shard'
         - $ref: '#/components/parameters/consumer'
         - $ref: '#/components/parameters/readIndex'
+        - $ref: '#/components/parameters/generation'
       requestBody:
         required: true
         content:
@@ -740,6 +743,11 @@ components:
       in: query
       description: The first offset
       schema: {type: integer, format: int64, minimum: 0, default: 0}
+    generation:
+      name: generation
+      in: query
+      description: From the page that ended at the offset. The call gets HISTORY_LOST if records below the offset were lost since
+      schema: {$ref: '#/components/schemas/Generation'}
     limit:
       name: limit
       in: query
@@ -778,6 +786,8 @@ components:
               message: {type: string}
               currentEpoch: {type: integer, format: int64, minimum: 0, description: 'With EPOCH_MISMATCH'}
               trimOffset: {type: integer, format: int64, minimum: 0, description: 'With OFFSET_TRIMMED'}
+              survivingOffset: {type: integer, format: int64, minimum: 0, description: 'With HISTORY_LOST of a read or checkpoint: the first lost offset'}
+              generation: {$ref: '#/components/schemas/Generation'}
   schemas:
     Base64: {type: string, contentEncoding: base64}
     Name: {type: string, pattern: '^[A-Za-z0-9._-]{1,64}$'}
@@ -785,6 +795,7 @@ components:
       type: string
       description: CLIENT:SHARD:EPOCH:SEQUENCE
       pattern: '^[A-Za-z0-9._-]{1,64}:[0-9]{1,9}:[0-9]{1,18}:[0-9]{1,18}$'
+    Generation: {type: integer, minimum: 0, maximum: 2147483647, description: 'The last generation at whose start the shard may have lost history, or 0'}
     Outcome: {type: string, enum: [committed, never]}
     LedgerStatus:
       type: string
@@ -834,8 +845,9 @@ components:
         timestampMillis: {type: integer, format: int64}
     Shard:
       type: object
-      required: [shard, trimOffset, endOffset, checkpoints]
+      required: [shard, trimOffset, endOffset, checkpoints, generation]
       properties:
+        generation: {$ref: '#/components/schemas/Generation'}
         shard: {type: integer, format: int64, minimum: 0}
         trimOffset: {type: integer, format: int64, minimum: 0}
         endOffset: {type: integer, format: int64, minimum: 0}

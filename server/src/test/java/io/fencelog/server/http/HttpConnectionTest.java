@@ -80,7 +80,7 @@ class HttpConnectionTest {
             node.takeCall().callback().accept(new Reply.ShardInfo(0, 0, new TreeMap<>(), 7));
 
             assertThat(node.takeCall().request())
-                    .isEqualTo(new Command.SetCheckpoint("audit", Command.SetCheckpoint.DELETE, 7));
+                    .isEqualTo(new Command.SetCheckpoint("audit", Command.SetCheckpoint.DELETE, 7, 0));
         }
     }
 

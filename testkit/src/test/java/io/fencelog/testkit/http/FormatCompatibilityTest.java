@@ -69,7 +69,8 @@ class FormatCompatibilityTest {
         cluster.startNode(1);
 
         node.call("GET /v1/shards/1")
-                .assertBody("{'shard':1,'trimOffset':1,'endOffset':135,'checkpoints':{'ledger-relay':2}}");
+                .assertBody(
+                        "{'shard':1,'trimOffset':1,'generation':0,'endOffset':135,'checkpoints':{'ledger-relay':2}}");
         node.call("GET /v1/shards/1/records?from=0").assertError(410, "OFFSET_TRIMMED");
         assertRecord(
                 1, "open:1:1:3", "02 0100000000000000 4600000000000000 0400000000000000", 0, "00 0100000000000000");

@@ -45,7 +45,7 @@ class HttpLogTest {
         appendRecord(2, "aGk=").assertBody("{'outcome':'never'}");
         resolveRequest("a:0:9:1").assertError(409, "UNKNOWN_EPOCH");
         node.call("GET /v1/shards/0/records?from=1&settle=a:0:1:3")
-                .assertBody("{'records':[],'nextOffset':1,'endOffset':1,'outcome':'never'}");
+                .assertBody("{'records':[],'nextOffset':1,'generation':0,'endOffset':1,'outcome':'never'}");
         appendRecord(3, "aGk=").assertBody("{'outcome':'never'}");
         node.call("POST /v1/ledger/deposits", "{'requestId':'a:0:1:4','account':1,'amount':1}")
                 .assertError(400, "INVALID_REQUEST");
@@ -103,14 +103,15 @@ class HttpLogTest {
 
         JsonResponse page = node.call("GET /v1/shards/0/records?from=1&limit=1");
         page.assertBody(
-                "{'records':[{'offset':1,'requestId':'a:0:1:2','key':'k','payload':'aGk=','result':'','timestampMillis':%s}],'nextOffset':2,'endOffset':3}"
+                "{'records':[{'offset':1,'requestId':'a:0:1:2','key':'k','payload':'aGk=','result':'','timestampMillis':%s}],'nextOffset':2,'generation':0,'endOffset':3}"
                         .formatted(page.body().at("/records/0/timestampMillis")));
 
         node.call("PUT /v1/shards/0/consumers/audit", "{'offset':1}").assertSuccess();
         node.call("POST /v1/shards/0/trim", "{'beforeOffset':3}")
-                .assertBody("{'shard':0,'trimOffset':1,'endOffset':3,'checkpoints':{'audit':1}}");
+                .assertBody("{'shard':0,'trimOffset':1,'generation':0,'endOffset':3,'checkpoints':{'audit':1}}");
         node.call("DELETE /v1/shards/0/consumers/audit").assertSuccess();
-        node.call("GET /v1/shards/0").assertBody("{'shard':0,'trimOffset':1,'endOffset':3,'checkpoints':{}}");
+        node.call("GET /v1/shards/0")
+                .assertBody("{'shard':0,'trimOffset':1,'generation':0,'endOffset':3,'checkpoints':{}}");
         assertThat(node.call("GET /v1/shards/0/records?from=0")
                         .assertError(410, "OFFSET_TRIMMED")
                         .get("trimOffset")

@@ -34,9 +34,10 @@ class ReleasedDirectoryTest {
             node.call("GET /v1/ledger/accounts/1").assertBody("{'account':1,'balance':150}");
             node.call("GET /v1/ledger/accounts/4").assertBody("{'account':4,'balance':70}");
             node.call("POST /v1/shards/1/trim", "{'beforeOffset':135}")
-                    .assertBody("{'shard':1,'trimOffset':2,'endOffset':135,'checkpoints':{'ledger-relay':2}}");
+                    .assertBody(
+                            "{'shard':1,'trimOffset':2,'generation':0,'endOffset':135,'checkpoints':{'ledger-relay':2}}");
             node.call("DELETE /v1/shards/1/consumers/ledger-relay")
-                    .assertBody("{'shard':1,'trimOffset':2,'endOffset':135,'checkpoints':{}}");
+                    .assertBody("{'shard':1,'trimOffset':2,'generation':0,'endOffset':135,'checkpoints':{}}");
         }
     }
 

@@ -1,0 +1,19 @@
+package io.fencelog.protocol;
+
+/** The values of a {@link Reply.Failure} that a caller needs in order to continue. */
+public sealed interface FailureDetails {
+    /** The code and the message say everything. */
+    record None() implements FailureDetails {}
+
+    /** For {@code OFFSET_TRIMMED}. */
+    record RetainedRecords(long firstRetainedOffset) implements FailureDetails {}
+
+    /**
+     * For {@code STATE_FULL} and {@code HISTORY_LOST}: the failure applies to all sequences of the request but the first
+     * {@code leadingCount} and the last {@code trailingCount}, which the caller sends again.
+     */
+    record RefusedSequences(int leadingCount, int trailingCount) implements FailureDetails {}
+
+    /** For {@code HISTORY_LOST} of a read or a checkpoint: the shard's generation, and the first lost offset. */
+    record SurvivingHistory(long generation, long survivingOffset) implements FailureDetails {}
+}

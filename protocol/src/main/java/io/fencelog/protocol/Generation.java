@@ -1,0 +1,63 @@
+package io.fencelog.protocol;
+
+import io.fencelog.api.Limits;
+
+/**
+ * The arithmetic of generations. A cluster starts in generation 0, and each operator action that may discard history
+ * starts a later one. The discarded history may contain generations too, so only the wall clock can exceed them.
+ *
+ * <p>A generation forms the high bits of the counters that must not repeat a discarded value: epochs, the terms of an
+ * affected shard, and metadata versions. They all stay below 2^53, which JSON parsers represent exactly.
+ */
+public final class Generation {
+    /** The generation of a reader that has not seen a page. */
+    public static final long UNSPECIFIED = -1;
+
+    public static final long MAX = (1L << 31) - 1;
+
+    /** The lowest generation after 0. The counters of generation 0 predate this class, so they get more bits. */
+    public static final long MIN = 1L << 20;
+
+    private static final int COUNTER_BITS = 22;
+
+    /** 2020-01-01T00:00:00Z, from which {@link #MAX} seconds reach the year 2088. */
+    private static final long ORIGIN_MILLIS = 1_577_836_800_000L;
+
+    private Generation() {}
+
+    /**
+     * Returns a generation above {@code previous} and above the current second. The caller waits for {@link
+     * #getWaitMillis} before it uses the result, so that a later action gets a higher one without knowing this one.
+     */
+    public static long chooseNext(long previous, long wallMillis) {
+        long generation = Math.max(Math.max(MIN, previous + 1), (wallMillis - ORIGIN_MILLIS) / 1000 + 1);
+        Limits.checkRange("generation from the wall clock", generation, MIN, MAX);
+        return generation;
+    }
+
+    /** Returns the time from {@code wallMillis} until the next second. */
+    public static long getWaitMillis(long wallMillis) {
+        return 1000L - Math.floorMod(wallMillis, 1000);
+    }
+
+    /** Returns the wall-clock time at which {@code generation} began. */
+    public static long getStartMillis(long generation) {
+        return ORIGIN_MILLIS + generation * 1000;
+    }
+
+    /** Returns the first term or metadata version of {@code generation}. Its first epoch is one higher. */
+    public static long getBase(long generation) {
+        return generation << COUNTER_BITS;
+    }
+
+    /** Returns the generation of an epoch, a term or a metadata version. */
+    public static long of(long counter) {
+        long generation = counter >> COUNTER_BITS;
+        return generation < MIN ? 0 : generation;
+    }
+
+    /** Throws {@link IllegalArgumentException} unless a caller's {@code generation} is one, or {@link #UNSPECIFIED}. */
+    public static void checkRange(long generation) {
+        Limits.checkRange("generation", generation, UNSPECIFIED, MAX);
+    }
+}
