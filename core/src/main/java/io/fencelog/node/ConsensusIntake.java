@@ -3,6 +3,7 @@ package io.fencelog.node;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.ShardLeader;
+import io.fencelog.raft.PeerProbes;
 import io.fencelog.replica.Replica;
 import java.util.List;
 import java.util.Set;
@@ -46,11 +47,11 @@ final class ConsensusIntake {
         replica.onMessage(senderId, message);
     }
 
-    void onStartupAnswer(int senderId, RaftMessage.ProbeReply answer, long ageMillis) {
-        checkDiskPosition(answer.observedDiskPosition());
-        Replica replica = replicas.find(answer.shard());
+    void adoptProbes(int shard, PeerProbes probes) {
+        probes.getAnswers().values().forEach(answer -> checkDiskPosition(answer.observedDiskPosition()));
+        Replica replica = replicas.find(shard);
         if (replica != null) {
-            replica.onStartupAnswer(senderId, answer, ageMillis);
+            replica.adoptProbes(probes);
         }
     }
 

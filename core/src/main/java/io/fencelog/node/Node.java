@@ -128,12 +128,13 @@ public final class Node {
     /** Takes over from the {@code monitor} that ran during the construction. Precedes every other input. */
     public void finishStartup(StartupMonitor monitor) {
         state.clock.skipElapsedTime();
-        monitor.copyObservationsTo(state.peers, consensus);
+        monitor.passProbesTo(consensus);
     }
 
     public void onPeerMessage(int senderId, PeerMessage message) {
         if (StartupMonitor.STARTUP_POLL.equals(message)) {
-            state.peers.onStartupPoll(senderId);
+            // The peer is not alive yet: until it has loaded its replicas, it discards what it receives.
+            replicas.getAll().forEach(replica -> replica.onPeerLoading(senderId));
         } else if (StartupMonitor.isFromRunningNode(message)) {
             state.peers.onMessage(senderId);
         }

@@ -28,7 +28,6 @@ final class PeerTable implements Peers {
     private static final class Peer {
         PeerMessage.@Nullable Heartbeat heartbeat;
         boolean connected;
-        boolean starting;
         long messageMillis;
         long contactStartMillis;
         long heartbeatMillis;
@@ -49,7 +48,6 @@ final class PeerTable implements Peers {
             peer.contactStartMillis = clock.getAsLong();
         }
         peer.connected = true;
-        peer.starting = false;
         peer.messageMillis = clock.getAsLong();
     }
 
@@ -57,15 +55,6 @@ final class PeerTable implements Peers {
     List<ShardLeader> getAnnouncedLeaders(int nodeId) {
         PeerMessage.Heartbeat heartbeat = getPeer(nodeId).heartbeat;
         return heartbeat == null ? List.of() : heartbeat.leaders();
-    }
-
-    /** Does not make the peer alive: until it has loaded its replicas, it discards what it receives. */
-    void onStartupPoll(int nodeId) {
-        getPeer(nodeId).starting = true;
-    }
-
-    void setSilenceMillis(int nodeId, long silenceMillis) {
-        getPeer(nodeId).messageMillis = clock.getAsLong() - silenceMillis;
     }
 
     void onHeartbeat(int nodeId, PeerMessage.Heartbeat heartbeat) {
@@ -115,11 +104,6 @@ final class PeerTable implements Peers {
     @Override
     public long getSilenceMillis(int nodeId) {
         return clock.getAsLong() - getPeer(nodeId).messageMillis;
-    }
-
-    @Override
-    public boolean isStarting(int nodeId) {
-        return getPeer(nodeId).starting;
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.TrafficClass;
+import io.fencelog.raft.PeerProbes;
 import io.fencelog.replica.PeerNetwork;
 import java.util.List;
 import java.util.Set;
@@ -12,7 +13,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * Probes a node's peers while it loads its replicas, so that recovery has their answers, or has waited for them, when
+ * Runs the {@link PeerProbes} of a node's replicas while it loads them, so that recovery has the answers, or has waited for them, when
  * the load ends. It belongs to the event loop, and shares no state with the {@link Node} under construction.
  */
 public final class StartupMonitor {
@@ -24,17 +25,10 @@ public final class StartupMonitor {
     private final PeerNetwork network;
     private final LoopClock clock;
     private final Interval pollInterval = new Interval(100);
-    private final SortedMap<Integer, Long> messageMillisByPeer = new TreeMap<>();
-    private final Set<Integer> startingPeerIds = new TreeSet<>();
+    private final Set<Integer> peerIds = new TreeSet<>();
+    private final SortedMap<Integer, Shard> shards = new TreeMap<>();
 
-    /** The placement of the shards that this node holds. */
-    private final SortedMap<Integer, List<Integer>> placement;
-
-    /** A nonce is this value plus the send time, which excludes answers to an earlier boot. */
-    private final long nonceBase;
-
-    private final SortedMap<Integer, SortedMap<Integer, RaftMessage.ProbeReply>> answersByPeerAndShard =
-            new TreeMap<>();
+    private record Shard(List<Integer> peerIds, PeerProbes probes) {}
 
     /** Must precede the construction of the {@link Node}, because it reads the stored metadata. */
     public StartupMonitor(int nodeId, ClusterMetadata seedMetadata, NodeEnvironment environment) {
@@ -42,29 +36,28 @@ public final class StartupMonitor {
         clock = new LoopClock(environment.time());
         ClusterMetadata metadata = NodeState.loadMetadata(environment.storage(), seedMetadata);
         environment.metadataListener().accept(metadata);
-        nonceBase = environment.random().nextLong();
-        placement = new TreeMap<>(metadata.placement());
-        placement.values().removeIf(nodeIds -> !nodeIds.contains(nodeId));
-        placement.values().stream()
-                .flatMap(List::stream)
-                .filter(peerId -> peerId != nodeId)
-                .forEach(peerId -> messageMillisByPeer.put(peerId, 0L));
+        long nonceBase = environment.random().nextLong();
+        metadata.placement().forEach((shard, nodeIds) -> {
+            if (nodeIds.contains(nodeId)) {
+                List<Integer> otherIds =
+                        nodeIds.stream().filter(peerId -> peerId != nodeId).toList();
+                peerIds.addAll(otherIds);
+                shards.put(shard, new Shard(otherIds, new PeerProbes(shard, nonceBase, clock)));
+            }
+        });
     }
 
-    /** Notes that the sender is starting or running. Any message but the answer to a probe is lost, which peers tolerate. */
+    /** Notes that the sender is loading or running. Any message but the answer to a probe is lost, which peers tolerate. */
     public void onPeerMessage(int senderId, PeerMessage message) {
         if (STARTUP_POLL.equals(message)) {
-            startingPeerIds.add(senderId);
-        } else if (isFromRunningNode(message)) {
-            startingPeerIds.remove(senderId);
-            messageMillisByPeer.replace(senderId, clock.getAsLong());
-        }
-        if (message instanceof RaftMessage.ProbeReply answer
-                && getAgeMillis(answer) >= 0
-                && getAgeMillis(answer) <= clock.getAsLong()) {
-            answersByPeerAndShard
-                    .computeIfAbsent(senderId, peerId -> new TreeMap<>())
-                    .put(answer.shard(), answer);
+            shards.values().forEach(shard -> shard.probes().onPeerLoading(senderId));
+        } else if (message instanceof PeerMessage.Heartbeat) {
+            shards.values().forEach(shard -> shard.probes().onPeerLoaded(senderId));
+        } else if (message instanceof RaftMessage.ProbeReply answer) {
+            Shard shard = shards.get(answer.shard());
+            if (shard != null) {
+                shard.probes().onAnswer(senderId, answer);
+            }
         }
     }
 
@@ -72,12 +65,12 @@ public final class StartupMonitor {
     public void tick() {
         clock.advance();
         if (pollInterval.tryRestart(clock.getAsLong())) {
-            for (int peerId : messageMillisByPeer.keySet()) {
+            for (int peerId : peerIds) {
                 network.send(peerId, TrafficClass.CONTROL, STARTUP_POLL);
                 // Opens this connection too, so that the copy of a peer's log does not wait for a handshake.
                 network.send(peerId, TrafficClass.REPLICATION, STARTUP_POLL);
             }
-            placement.forEach(this::sendProbes);
+            shards.values().forEach(this::sendProbes);
         }
     }
 
@@ -86,24 +79,15 @@ public final class StartupMonitor {
         return !STARTUP_POLL.equals(message) && !(message instanceof RaftMessage.Probe probe && probe.term() == 0);
     }
 
-    void copyObservationsTo(PeerTable peers, ConsensusIntake consensus) {
-        messageMillisByPeer.forEach(
-                (peerId, messageMillis) -> peers.setSilenceMillis(peerId, clock.getAsLong() - messageMillis));
-        startingPeerIds.forEach(peers::onStartupPoll);
-        answersByPeerAndShard.forEach((peerId, answers) ->
-                answers.values().forEach(answer -> consensus.onStartupAnswer(peerId, answer, getAgeMillis(answer))));
+    void passProbesTo(ConsensusIntake consensus) {
+        shards.forEach((number, shard) -> consensus.adoptProbes(number, shard.probes()));
     }
 
-    private void sendProbes(int shard, List<Integer> nodeIds) {
-        for (int peerId : nodeIds) {
-            if (messageMillisByPeer.containsKey(peerId) && !startingPeerIds.contains(peerId)) {
-                network.send(
-                        peerId, TrafficClass.CONTROL, new RaftMessage.Probe(shard, 0, nonceBase + clock.getAsLong()));
-            }
-        }
-    }
-
-    private long getAgeMillis(RaftMessage.ProbeReply answer) {
-        return clock.getAsLong() - (answer.nonce() - nonceBase);
+    /** Term 0 changes no peer's term, and tells the peer that this node is still loading. */
+    private void sendProbes(Shard shard) {
+        List<Integer> loadedIds = shard.peerIds().stream()
+                .filter(peerId -> !shard.probes().isLoading(peerId))
+                .toList();
+        shard.probes().sendProbes(loadedIds, 0, (peerId, probe) -> network.send(peerId, TrafficClass.CONTROL, probe));
     }
 }

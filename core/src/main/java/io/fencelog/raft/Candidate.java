@@ -11,15 +11,16 @@ import java.util.List;
  * disturb a working leader (Raft dissertation section 9.6).
  */
 final class Candidate implements Role {
-    /** The least wait before a new election once a rival is known. */
+    /** The least wait before a new election once another candidate is known. */
     static final long SPLIT_VOTE_MILLIS = 20;
 
     static final long PRE_VOTE_EXPIRY_MILLIS = 1000;
     static final long MAX_RESEND_MILLIS = 100;
-    private static final long MAX_RIVAL_WAIT_MILLIS = 250;
+    private static final long MAX_PRECEDENCE_WAIT_MILLIS = 250;
     private static final long NO_MAJORITY = Long.MAX_VALUE;
 
-    private final Raft raft;
+    private final ShardContext context;
+    private final RoleTransitions roles;
     private final boolean preVote;
     private final boolean transfer;
     /** Excludes replies to an earlier round, or to an earlier boot with another log. */
@@ -31,17 +32,20 @@ final class Candidate implements Role {
     private long resendMillis;
     private long majorityMillis = NO_MAJORITY;
 
-    Candidate(Raft raft, boolean preVote, boolean transfer) {
-        this.raft = raft;
+    Candidate(ShardContext context, RoleTransitions roles, boolean preVote, boolean transfer) {
+        this.context = context;
+        this.roles = roles;
         this.preVote = preVote;
         this.transfer = transfer;
-        nonce = raft.context.random().nextLong();
-        startMillis = raft.context.getNowMillis();
+        nonce = context.node().random().nextLong();
+        startMillis = context.getNowMillis();
         deadlineMillis = startMillis
-                + (preVote ? PRE_VOTE_EXPIRY_MILLIS : raft.drawTimeoutMillis(raft.context.electionTimeoutMillis()));
-        missingVoters = new ArrayList<>(raft.log.getMembership().voters());
-        if (preVote || raft.canVoteIn(raft.getTerm())) {
-            missingVoters.remove(Integer.valueOf(raft.context.nodeId()));
+                + (preVote
+                        ? PRE_VOTE_EXPIRY_MILLIS
+                        : roles.drawTimeoutMillis(context.node().electionTimeoutMillis()));
+        missingVoters = new ArrayList<>(context.log().getMembership().voters());
+        if (preVote || roles.getRecovery().canVoteIn(context.getTerm())) {
+            missingVoters.remove(Integer.valueOf(context.getNodeId()));
         } else {
             shortenDeadline();
         }
@@ -54,13 +58,18 @@ final class Candidate implements Role {
 
     /** Asks again soon at first, because voters detect a leader's failure a few milliseconds apart. */
     void requestVotes() {
-        long nowMillis = raft.context.getNowMillis();
+        long nowMillis = context.getNowMillis();
         resendMillis = nowMillis + Math.min((nowMillis - startMillis) / 2, MAX_RESEND_MILLIS);
         RaftMessage request = new RaftMessage.VoteRequest(
-                raft.shard, raft.getTerm(), nonce, preVote, raft.log.getLastIndex(), raft.log.getLastTerm());
+                context.shard(),
+                context.getTerm(),
+                nonce,
+                preVote,
+                context.log().getLastIndex(),
+                context.log().getLastTerm());
         for (int voterId : missingVoters) {
-            if (voterId != raft.context.nodeId()) {
-                raft.send(voterId, request);
+            if (voterId != context.getNodeId()) {
+                context.send(voterId, request);
             }
         }
         countVotes();
@@ -80,42 +89,43 @@ final class Candidate implements Role {
 
     @Override
     public void tick() {
-        if (raft.isAwaitingHardState()) {
+        if (context.state().isAwaitingFsync()) {
             // The requests have not left yet, so a slow disk must not use up the timeout.
-            deadlineMillis = Math.max(deadlineMillis, 3 * raft.context.getNowMillis() - 2 * startMillis);
-        } else if (majorityMillis != NO_MAJORITY && isRivalWaitOver()) {
-            raft.startElection(false);
-        } else if (majorityMillis == NO_MAJORITY && raft.context.getNowMillis() >= deadlineMillis) {
-            raft.startPreVote(!preVote);
-        } else if (raft.context.getNowMillis() >= resendMillis) {
+            deadlineMillis = Math.max(deadlineMillis, 3 * context.getNowMillis() - 2 * startMillis);
+        } else if (majorityMillis != NO_MAJORITY && isPrecedenceWaitOver()) {
+            roles.startElection(false);
+        } else if (majorityMillis == NO_MAJORITY && context.getNowMillis() >= deadlineMillis) {
+            roles.startPreVote(!preVote);
+        } else if (context.getNowMillis() >= resendMillis) {
             requestVotes();
         }
     }
 
     private void shortenDeadline() {
-        long nowMillis = raft.context.getNowMillis();
+        long nowMillis = context.getNowMillis();
         deadlineMillis = Math.min(
-                deadlineMillis, nowMillis + (nowMillis - startMillis) + raft.drawTimeoutMillis(SPLIT_VOTE_MILLIS));
+                deadlineMillis, nowMillis + (nowMillis - startMillis) + roles.drawTimeoutMillis(SPLIT_VOTE_MILLIS));
     }
 
     private void countVotes() {
-        Membership membership = raft.log.getMembership();
+        Membership membership = context.log().getMembership();
         if (membership.voters().size() - missingVoters.size() < membership.getMajority()) {
             return;
         }
         if (!preVote) {
-            raft.becomeLeader(transfer);
+            roles.becomeLeader(transfer);
             return;
         }
-        majorityMillis = Math.min(majorityMillis, raft.context.getNowMillis());
-        if (isRivalWaitOver()) {
-            raft.startElection(false);
+        majorityMillis = Math.min(majorityMillis, context.getNowMillis());
+        if (isPrecedenceWaitOver()) {
+            roles.startElection(false);
         }
     }
 
-    /** Leaves each preferred rival about two round trips, which the duration of this PreVote bounds, to ask for votes. */
-    private boolean isRivalWaitOver() {
-        long waitMillis = Math.min(2 * (majorityMillis - startMillis) + SPLIT_VOTE_MILLIS, MAX_RIVAL_WAIT_MILLIS);
-        return raft.context.getNowMillis() >= majorityMillis + waitMillis * raft.rivals.countPreferred(majorityMillis);
+    /** Leaves each preferred candidate about two round trips, which the duration of this PreVote bounds, to ask for votes. */
+    private boolean isPrecedenceWaitOver() {
+        long waitMillis = Math.min(2 * (majorityMillis - startMillis) + SPLIT_VOTE_MILLIS, MAX_PRECEDENCE_WAIT_MILLIS);
+        return context.getNowMillis()
+                >= majorityMillis + waitMillis * roles.getPreVoteGrants().countPreferred(majorityMillis);
     }
 }

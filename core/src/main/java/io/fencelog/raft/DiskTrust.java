@@ -1,11 +1,19 @@
 package io.fencelog.raft;
 
-/** What is known about a replica's stored data, from best to worst. Storage lowers it; only recovery raises it. */
+/**
+ * Whether a replica's stored data is trusted and, if not, why. The constants run from best to worst. An untrusted
+ * replica becomes a voter only through a committed Rejoin.
+ */
 public enum DiskTrust {
-    /** No evidence of loss: the replica may recover from a majority of its peers. */
+    /** There is no evidence of loss. */
     INTACT,
-    /** The directory was copied or restored: recovery without a leader needs an answer from every peer. */
+    /** The directory was copied or restored, so it is consistent but may be old. */
     COPIED,
-    /** Votes or acknowledged entries may be missing: only a committed Rejoin makes the replica a voter. */
-    LOST
+    /** The directory was empty or damaged, or a peer saw writes that it lacks. */
+    LOST;
+
+    /** Returns whether the replica may recover from its peers, without a leader. */
+    public boolean isTrusted() {
+        return this == INTACT;
+    }
 }

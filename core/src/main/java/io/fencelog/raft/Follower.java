@@ -11,7 +11,9 @@ final class Follower implements Role {
 
     private static final long LEARNER_ELECTION_DELAY_MILLIS = 2000;
 
-    private final Raft raft;
+    private final ShardContext context;
+    private final RoleTransitions roles;
+    private final Recovery recovery;
     private final RaftLog log;
     private int leaderId = NodeInfo.NO_NODE;
     private long contactMillis;
@@ -24,9 +26,11 @@ final class Follower implements Role {
     private boolean replyDue;
     private boolean preVoteGranted;
 
-    Follower(Raft raft) {
-        this.raft = raft;
-        log = raft.log;
+    Follower(ShardContext context, RoleTransitions roles, Recovery recovery) {
+        this.context = context;
+        this.roles = roles;
+        this.recovery = recovery;
+        log = context.log();
     }
 
     @Override
@@ -37,7 +41,7 @@ final class Follower implements Role {
     void onLeaderContact(int leaderId) {
         this.leaderId = leaderId;
         preVoteGranted = false;
-        contactMillis = raft.context.getNowMillis();
+        contactMillis = context.getNowMillis();
     }
 
     void onAppendEntries(RaftMessage.AppendEntries append) {
@@ -46,7 +50,7 @@ final class Follower implements Role {
         if (verifyPrefix(append.previousIndex(), append.previousTerm())) {
             long truncatedCount = log.merge(append.entries());
             if (truncatedCount > 0) {
-                raft.owner.onTruncated(truncatedCount);
+                context.owner().onTruncated(truncatedCount);
             }
             verifiedIndex = Math.max(
                     verifiedIndex, append.previousIndex() + append.entries().size());
@@ -57,7 +61,7 @@ final class Follower implements Role {
     void onSnapshotRequired(RaftMessage.SnapshotRequired required) {
         replyDue = true;
         if (!verifyPrefix(required.baseIndex(), required.baseTerm())) {
-            raft.owner.fetchSnapshot(leaderId);
+            context.owner().fetchSnapshot(leaderId);
         }
     }
 
@@ -67,7 +71,7 @@ final class Follower implements Role {
     }
 
     void dropLeader(String reason) {
-        LOG.info("shard={} term={}: lost leader={} because {}", raft.shard, raft.getTerm(), leaderId, reason);
+        LOG.info("shard={} term={}: lost leader={} because {}", context.shard(), context.getTerm(), leaderId, reason);
         leaderId = NodeInfo.NO_NODE;
         electionMillis = 0;
         deferElection(0);
@@ -80,27 +84,27 @@ final class Follower implements Role {
      */
     void onVoteGranted(boolean preVote) {
         if (!preVote) {
-            deferElection(raft.drawTimeoutMillis(raft.context.electionTimeoutMillis()));
+            deferElection(roles.drawTimeoutMillis(context.node().electionTimeoutMillis()));
         } else if (!preVoteGranted) {
             preVoteGranted = true;
-            deferElection(raft.drawTimeoutMillis(Candidate.SPLIT_VOTE_MILLIS));
+            deferElection(roles.drawTimeoutMillis(Candidate.SPLIT_VOTE_MILLIS));
         }
     }
 
     void deferElection(long delayMillis) {
-        electionMillis = Math.max(electionMillis, raft.context.getNowMillis() + delayMillis);
+        electionMillis = Math.max(electionMillis, context.getNowMillis() + delayMillis);
     }
 
     @Override
     public void tick() {
-        long nowMillis = raft.context.getNowMillis();
+        long nowMillis = context.getNowMillis();
         if (leaderId != NodeInfo.NO_NODE) {
-            if (nowMillis - contactMillis > raft.context.peers().getFailureTimeoutMillis(leaderId)) {
+            if (nowMillis - contactMillis > context.getPeers().getFailureTimeoutMillis(leaderId)) {
                 dropLeader("its heartbeats for this shard stopped");
             }
-        } else if ((raft.canCampaign() || canCampaignAsLearner(nowMillis))
-                && nowMillis >= electionMillis + raft.owner.getElectionDelayMillis()) {
-            raft.startPreVote(false);
+        } else if ((roles.canCampaign() || canCampaignAsLearner(nowMillis))
+                && nowMillis >= electionMillis + context.owner().getElectionDelayMillis()) {
+            roles.startPreVote(false);
         }
     }
 
@@ -119,8 +123,8 @@ final class Follower implements Role {
      */
     private boolean canCampaignAsLearner(long nowMillis) {
         return nowMillis >= electionMillis + LEARNER_ELECTION_DELAY_MILLIS
-                && !raft.isRecovering()
-                && log.getMembership().learners().contains(raft.context.nodeId());
+                && recovery.isFinished()
+                && log.getMembership().learners().contains(context.getNodeId());
     }
 
     /** Returns whether the log contains the given entry. If not, sends a hint that skips all conflicting terms. */
@@ -136,18 +140,18 @@ final class Follower implements Role {
 
     private void sendReply(boolean accepted, long index, long indexTerm) {
         replyDue = false;
-        raft.send(
+        context.send(
                 leaderId,
                 new RaftMessage.AppendReply(
-                        raft.shard,
-                        raft.getTerm(),
-                        raft.bootId,
+                        context.shard(),
+                        context.getTerm(),
+                        context.bootId(),
                         accepted,
                         index,
                         indexTerm,
                         readRound,
-                        raft.isRecovering(),
-                        raft.isRejoinRequested(),
-                        raft.owner.isHistoryComplete()));
+                        !recovery.isFinished(),
+                        recovery.isRejoinRequested(),
+                        context.owner().isHistoryComplete()));
     }
 }

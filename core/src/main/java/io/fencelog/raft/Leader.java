@@ -14,7 +14,8 @@ public final class Leader implements Role, Leadership {
     /** A follower that stores what was committed this long ago counts as caught up. */
     private static final long CAUGHT_UP_MILLIS = 50;
 
-    private final Raft raft;
+    private final ShardContext context;
+    private final RoleTransitions roles;
     private final RaftLog log;
     private final boolean transferred;
     private final long startMillis;
@@ -38,11 +39,12 @@ public final class Leader implements Role, Leadership {
     private long transferDeadlineMillis;
     private long nextTransferMillis;
 
-    Leader(Raft raft, boolean transferred) {
-        this.raft = raft;
+    Leader(ShardContext context, RoleTransitions roles, boolean transferred) {
+        this.context = context;
+        this.roles = roles;
         this.transferred = transferred;
-        startMillis = raft.context.getNowMillis();
-        log = raft.log;
+        startMillis = context.getNowMillis();
+        log = context.log();
         flushedIndex = log.getLastIndex();
         updateFollowers();
         fenceIndex = appendBarrier();
@@ -50,7 +52,7 @@ public final class Leader implements Role, Leadership {
 
     @Override
     public int getLeaderId() {
-        return raft.context.nodeId();
+        return context.getNodeId();
     }
 
     /** Returns whether the previous leader transferred its role to this one. */
@@ -95,7 +97,8 @@ public final class Leader implements Role, Leadership {
     @Override
     public void changeMembership(Membership membership) {
         if (!canChangeMembership()) {
-            throw new InvariantViolationError("changeMembership: shard=" + raft.shard + " has a change in progress");
+            throw new InvariantViolationError(
+                    "changeMembership: shard=" + context.shard() + " has a change in progress");
         }
         append(LogEntry.Kind.MEMBERSHIP, membership.encode());
         updateFollowers();
@@ -105,7 +108,7 @@ public final class Leader implements Role, Leadership {
     public boolean isCaughtUp(int nodeId) {
         Progress follower = findFollower(nodeId);
         return follower != null
-                && raft.context.peers().isAlive(nodeId)
+                && context.getPeers().isAlive(nodeId)
                 && follower.isInContact()
                 && follower.isHistoryComplete()
                 && follower.getCountedIndex() >= Math.max(fenceIndex, caughtUpIndex);
@@ -113,7 +116,7 @@ public final class Leader implements Role, Leadership {
 
     @Override
     public boolean transferTo(int nodeId) {
-        long nowMillis = raft.context.getNowMillis();
+        long nowMillis = context.getNowMillis();
         if (nowMillis < nextTransferMillis
                 || !isCaughtUp(nodeId)
                 || !log.getMembership().voters().contains(nodeId)) {
@@ -121,8 +124,8 @@ public final class Leader implements Role, Leadership {
         }
         transferTarget = findFollower(nodeId);
         timeoutNowSent = false;
-        transferDeadlineMillis = nowMillis + raft.context.quorumTimeoutMillis();
-        nextTransferMillis = nowMillis + 4L * raft.context.quorumTimeoutMillis();
+        transferDeadlineMillis = nowMillis + context.node().quorumTimeoutMillis();
+        nextTransferMillis = nowMillis + 4L * context.node().quorumTimeoutMillis();
         return true;
     }
 
@@ -153,7 +156,7 @@ public final class Leader implements Role, Leadership {
 
     @Override
     public void tick() {
-        long nowMillis = raft.context.getNowMillis();
+        long nowMillis = context.getNowMillis();
         for (Progress follower : followers) {
             follower.tick();
         }
@@ -166,11 +169,11 @@ public final class Leader implements Role, Leadership {
             }
         }
         if (transferTarget != null
-                && (nowMillis >= transferDeadlineMillis || !raft.context.peers().isAlive(transferTarget.nodeId))) {
+                && (nowMillis >= transferDeadlineMillis || !context.getPeers().isAlive(transferTarget.nodeId))) {
             transferTarget = null;
         }
         if (getMajorityValue(1, follower -> follower.isInContact() ? 1 : 0) == 0) {
-            raft.stepDown("a majority of the voters stopped replying");
+            roles.stepDown("a majority of the voters stopped replying");
         }
     }
 
@@ -191,7 +194,7 @@ public final class Leader implements Role, Leadership {
         }
         // A lagging follower gains one chunk per flush, so its backlog never occupies the event loop for long.
         long budgetBytes = log.getBytesBetween(Math.max(flushedIndex, log.getBaseIndex()), log.getLastIndex())
-                + raft.context.chunkBytes();
+                + context.node().chunkBytes();
         flushedIndex = log.getLastIndex();
         for (Progress follower : followers) {
             follower.flush(readRound, budgetBytes);
@@ -200,7 +203,7 @@ public final class Leader implements Role, Leadership {
                 && !timeoutNowSent
                 && Math.min(transferTarget.getCountedIndex(), log.getCommitIndex()) == log.getLastIndex()) {
             timeoutNowSent = true;
-            raft.send(transferTarget.nodeId, new RaftMessage.TimeoutNow(raft.shard, raft.getTerm()));
+            context.send(transferTarget.nodeId, new RaftMessage.TimeoutNow(context.shard(), context.getTerm()));
         }
     }
 
@@ -222,7 +225,7 @@ public final class Leader implements Role, Leadership {
     }
 
     private long append(LogEntry.Kind kind, byte[] data) {
-        log.append(new LogEntry(log.getLastIndex() + 1, raft.getTerm(), kind, data));
+        log.append(new LogEntry(log.getLastIndex() + 1, context.getTerm(), kind, data));
         return log.getLastIndex();
     }
 
@@ -233,9 +236,9 @@ public final class Leader implements Role, Leadership {
         voterValues = new long[voters.length];
         for (int i = 0; i < members.size(); i++) {
             int nodeId = members.get(i);
-            if (nodeId != raft.context.nodeId()) {
+            if (nodeId != context.getNodeId()) {
                 Progress existing = findFollower(nodeId);
-                Progress follower = existing == null ? new Progress(raft, nodeId) : existing;
+                Progress follower = existing == null ? new Progress(context, nodeId) : existing;
                 retained.add(follower);
                 if (i < voters.length) {
                     voters[i] = follower;

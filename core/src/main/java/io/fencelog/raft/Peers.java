@@ -12,9 +12,6 @@ public interface Peers {
     /** Returns the time since the last message of any shard from {@code nodeId}. */
     long getSilenceMillis(int nodeId);
 
-    /** Returns whether the last message of {@code nodeId} showed that it was loading its replicas. */
-    boolean isStarting(int nodeId);
-
     /** Returns the silence after which {@code nodeId} counts as failed. */
     long getFailureTimeoutMillis(int nodeId);
 

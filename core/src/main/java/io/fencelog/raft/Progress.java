@@ -21,17 +21,16 @@ final class Progress {
 
     final int nodeId;
 
-    private final Raft raft;
+    private final ShardContext context;
     private final RaftLog log;
     /** The last reply, whose flags describe the follower's current boot. */
     private RaftMessage.@Nullable AppendReply lastReply;
 
     private long matchIndex;
     private long sentIndex;
-    /** While probing, {@code sentIndex} is a guess at the follower's log end, and no entries are sent. */
-    private boolean probing;
+    private State state = State.REPLICATE;
     /** Set from when the follower falls behind the entries in memory until it has been sent all of them. */
-    private @Nullable EvictedLog evictedLog;
+    private @Nullable DiskCatchUp diskCatchUp;
 
     private long confirmedReadRound;
     private long sentReadRound;
@@ -44,10 +43,19 @@ final class Progress {
     private boolean replyRequired = true;
     private boolean commitNoticeDue;
 
-    Progress(Raft raft, int nodeId) {
-        this.raft = raft;
+    private enum State {
+        /** {@code sentIndex} is a guess at the follower's log end, and no entries are sent. */
+        PROBE,
+        /** Entries are sent without waiting for replies, up to a byte limit. */
+        REPLICATE,
+        /** The follower is told to fetch a snapshot, until it reports a log that reaches the stored entries. */
+        SNAPSHOT
+    }
+
+    Progress(ShardContext context, int nodeId) {
+        this.context = context;
         this.nodeId = nodeId;
-        log = raft.log;
+        log = context.log();
         sentIndex = log.getLastIndex();
     }
 
@@ -59,20 +67,20 @@ final class Progress {
             rejoinIndex = 0;
         }
         lastReply = reply;
-        exchangeMillis = raft.context.getNowMillis();
+        exchangeMillis = context.getNowMillis();
         awaitingSinceMillis = NOT_AWAITING;
         confirmedReadRound = Math.max(confirmedReadRound, reply.readRound());
         if (reply.accepted()) {
             matchIndex = Math.max(matchIndex, reply.index());
             if (matchIndex >= sentIndex) {
                 sentIndex = matchIndex;
-                probing = false;
+                state = State.REPLICATE;
             }
         } else if (reply.index() >= matchIndex) {
             long guessIndex = Math.max(matchIndex, log.findLastIndexWithTermAtMost(reply.index(), reply.indexTerm()));
             if (guessIndex < sentIndex) {
                 sentIndex = guessIndex;
-                probing = true;
+                state = State.PROBE;
                 replyRequired = true;
             }
         }
@@ -86,7 +94,7 @@ final class Progress {
         if (rejoinIndex == 0) {
             rejoinIndex = leader.appendBarrier();
         } else if (rejoinIndex <= Math.min(matchIndex, log.getCommitIndex())) {
-            raft.send(nodeId, new RaftMessage.RejoinGranted(raft.shard, raft.getTerm(), lastReply.bootId()));
+            context.send(nodeId, new RaftMessage.RejoinGranted(context.shard(), context.getTerm(), lastReply.bootId()));
         }
     }
 
@@ -96,21 +104,21 @@ final class Progress {
 
     /** Schedules an empty message that reveals lost entries or replies, or that carries the commit index. */
     void tick() {
-        long nowMillis = raft.context.getNowMillis();
+        long nowMillis = context.getNowMillis();
         replyRequired |= nowMillis - exchangeMillis >= getCheckIntervalMillis();
         commitNoticeDue = sentCommitIndex < log.getCommitIndex()
                 && nowMillis - sendMillis >= COMMIT_NOTICE_MILLIS
                 && matchIndex == log.getLastIndex();
-        if (evictedLog != null
+        if (diskCatchUp != null
                 && ((matchIndex >= log.getBaseIndex() && sentIndex == log.getLastIndex())
-                        || raft.context.peers().getSilenceMillis(nodeId) >= BACKLOG_EXPIRY_MILLIS)) {
-            evictedLog = null;
+                        || context.getPeers().getSilenceMillis(nodeId) >= BACKLOG_EXPIRY_MILLIS)) {
+            diskCatchUp = null;
         }
     }
 
     private long getCheckIntervalMillis() {
         if (awaitingSinceMillis != NOT_AWAITING) {
-            return evictedLog == null && raft.context.peers().isAlive(nodeId) ? UNANSWERED_RETRY_MILLIS : RETRY_MILLIS;
+            return diskCatchUp == null && context.getPeers().isAlive(nodeId) ? UNANSWERED_RETRY_MILLIS : RETRY_MILLIS;
         }
         boolean idle = isActive() && matchIndex == log.getLastIndex() && confirmedReadRound == sentReadRound;
         return idle ? IDLE_CHECK_MILLIS : RETRY_MILLIS;
@@ -119,10 +127,10 @@ final class Progress {
     /** Sends up to about {@code budgetBytes} of entries, or an empty message if one is due. */
     void flush(long readRound, long budgetBytes) {
         boolean messageDue = replyRequired || commitNoticeDue || readRound > sentReadRound;
-        Peers peers = raft.context.peers();
+        Peers peers = context.getPeers();
         if ((!messageDue && sentIndex == log.getLastIndex())
                 || peers.isCongested(nodeId)
-                || raft.owner.isDiskStalled()) {
+                || context.owner().isDiskStalled()) {
             if (replyRequired) {
                 startAwaiting();
             }
@@ -134,11 +142,14 @@ final class Progress {
             return;
         }
         long windowBytes =
-                raft.context.maxInFlightBytes() - log.getBytesBetween(Math.max(matchIndex, baseIndex), sentIndex);
-        long remainingBytes = probing || !peers.isAlive(nodeId) ? 0 : Math.min(budgetBytes, windowBytes);
+                context.node().maxInFlightBytes() - log.getBytesBetween(Math.max(matchIndex, baseIndex), sentIndex);
+        long remainingBytes =
+                state != State.REPLICATE || !peers.isAlive(nodeId) ? 0 : Math.min(budgetBytes, windowBytes);
         while (messageDue || (remainingBytes > 0 && sentIndex < log.getLastIndex())) {
-            List<LogEntry> entries =
-                    log.getEntries(sentIndex, log.getLastIndex(), Math.min(remainingBytes, raft.context.chunkBytes()));
+            List<LogEntry> entries = log.getEntries(
+                    sentIndex,
+                    log.getLastIndex(),
+                    Math.min(remainingBytes, context.node().chunkBytes()));
             remainingBytes -= log.getBytesBetween(sentIndex, sentIndex + entries.size());
             sendEntries(log.getTerm(sentIndex), entries, readRound);
             messageDue = false;
@@ -146,24 +157,25 @@ final class Progress {
     }
 
     private void flushEvicted(long readRound) {
-        EvictedLog evicted = evictedLog == null ? new EvictedLog(raft) : evictedLog;
-        evictedLog = evicted;
-        if (sentIndex < evicted.snapshotRequest.baseIndex()) {
+        DiskCatchUp evicted = diskCatchUp == null ? new DiskCatchUp(context) : diskCatchUp;
+        diskCatchUp = evicted;
+        if (sentIndex < evicted.getSnapshotRequest().baseIndex()) {
+            state = State.SNAPSHOT;
             if (replyRequired) {
-                send(evicted.snapshotRequest);
+                send(evicted.getSnapshotRequest());
             }
             return;
         }
         boolean entriesDue = evicted.updateWindow(matchIndex, sentIndex)
-                && !probing
-                && raft.context.peers().isAlive(nodeId);
+                && state == State.REPLICATE
+                && context.getPeers().isAlive(nodeId);
         List<LogEntry> stored = entriesDue || replyRequired ? evicted.pollEntries(sentIndex) : null;
         if (stored == null) {
             return;
         }
         if (stored.size() < 2) {
             // The entries were compacted or lie in a gap, so the follower needs a later snapshot.
-            evictedLog = null;
+            diskCatchUp = null;
         } else if (entriesDue) {
             sendEntries(stored.get(0).term(), stored.subList(1, stored.size()), readRound);
             evicted.recordSent(sentIndex);
@@ -174,13 +186,13 @@ final class Progress {
 
     private void sendEntries(long previousTerm, List<LogEntry> entries, long readRound) {
         if (matchIndex == sentIndex && confirmedReadRound == sentReadRound) {
-            exchangeMillis = raft.context.getNowMillis();
+            exchangeMillis = context.getNowMillis();
         }
         sentCommitIndex = log.getCommitIndex();
         sentReadRound = readRound;
         send(new RaftMessage.AppendEntries(
-                raft.shard,
-                raft.getTerm(),
+                context.shard(),
+                context.getTerm(),
                 sentIndex,
                 previousTerm,
                 sentCommitIndex,
@@ -202,16 +214,16 @@ final class Progress {
     /** Returns whether the follower counts for CheckQuorum. One that has not replied yet gets the timeout to do so. */
     boolean isInContact() {
         long timeoutMillis = Math.max(
-                raft.context.quorumTimeoutMillis(), raft.context.peers().getFailureTimeoutMillis(nodeId));
+                context.node().quorumTimeoutMillis(), context.getPeers().getFailureTimeoutMillis(nodeId));
         return (lastReply == null || isActive())
-                && raft.context.peers().getSilenceMillis(nodeId) <= timeoutMillis
-                && raft.context.getNowMillis() - awaitingSinceMillis <= timeoutMillis;
+                && context.getPeers().getSilenceMillis(nodeId) <= timeoutMillis
+                && context.getNowMillis() - awaitingSinceMillis <= timeoutMillis;
     }
 
     /** Notes if this follower takes part in the shard but has not stored {@code caughtUpIndex}. */
     void sampleLag(long caughtUpIndex) {
         if (matchIndex < caughtUpIndex && isActive() && isInContact()) {
-            lastLagMillis = raft.context.getNowMillis();
+            lastLagMillis = context.getNowMillis();
         }
     }
 
@@ -228,17 +240,17 @@ final class Progress {
     }
 
     private void send(RaftMessage message) {
-        sendMillis = raft.context.getNowMillis();
+        sendMillis = context.getNowMillis();
         if (replyRequired) {
             exchangeMillis = sendMillis;
             startAwaiting();
         }
         replyRequired = false;
         commitNoticeDue = false;
-        raft.send(nodeId, message);
+        context.send(nodeId, message);
     }
 
     private void startAwaiting() {
-        awaitingSinceMillis = Math.min(awaitingSinceMillis, raft.context.getNowMillis());
+        awaitingSinceMillis = Math.min(awaitingSinceMillis, context.getNowMillis());
     }
 }

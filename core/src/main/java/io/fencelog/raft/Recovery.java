@@ -3,326 +3,274 @@ package io.fencelog.raft;
 import io.fencelog.protocol.Membership;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.RaftMessage;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * The state of a replica from its start until it may vote. A replica cannot always know that its disk is old, so it
- * first obtains whatever an earlier boot may have acknowledged, in one of two ways.
+ * Takes a replica from its start until it may vote, through the {@link RecoveryState}s. A replica cannot always know that
+ * its disk is old, so it first obtains whatever an earlier boot may have acknowledged, in one of two ways.
  *
  * <ol>
  *   <li>Rejoin: a leader commits an entry without this replica's help, and this replica stores the log through it.
- *   <li>From peers, when there is no leader and no evidence of loss: it skips a term, and copies the most up-to-date
- *       log among the answers of enough peers.
+ *   <li>From peers, when there is no leader and the replica is trusted: it skips a term, and copies the most up-to-date
+ *       log that its peers report after they moved to that term.
  * </ol>
  */
 final class Recovery {
-    private static final long PROBE_INTERVAL_MILLIS = 100;
+    private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+
+    /** How long a leader that peers report may take to contact this replica. */
     private static final long LEADER_WAIT_MILLIS = 1000;
-    /** A peer that is silent for this long counts as a fault. */
-    private static final long ALL_PEERS_WAIT_MILLIS = 2000;
 
-    /** Nodes that start together load at different speeds, so the faster ones wait for the others even after that. */
-    private static final long STARTING_PEER_WAIT_MILLIS = 1000;
+    /** A voter that answers no probe for this long, while a majority is in contact, counts as a fault. */
+    private static final long VOTER_TIMEOUT_MILLIS = 1000;
 
-    /** A chunk is overdue once its donor answers a probe that was sent this long after the fetch, however slow the link. */
-    private static final long DONOR_TIMEOUT_MILLIS = 1000;
-
-    /** Round trips are compared in these units, so that jitter does not select the donor. */
-    private static final long ROUND_TRIP_UNIT_MILLIS = 50;
-
-    private static final Comparator<RaftMessage.ProbeReply> LOG_END_ORDER = Comparator.comparingLong(
-                    RaftMessage.ProbeReply::lastTerm)
-            .thenComparingLong(RaftMessage.ProbeReply::lastIndex);
-
-    private final Raft raft;
+    private final ShardContext context;
     private final RaftLog log;
-    private final SortedMap<Integer, RaftMessage.ProbeReply> answers = new TreeMap<>();
-    private final Map<Integer, Long> answerMillisByPeer = new HashMap<>();
-    private final Map<Integer, Long> roundTripMillisByPeer = new HashMap<>();
-    private final long startMillis;
+    private final RoleTransitions roles;
+    private PeerProbes probes;
+    private LogCopier copier;
+    private RecoveryState state = RecoveryState.PROBING;
+    private final long storedTerm;
     private long leaderContactMillis;
-    private long nextProbeMillis;
-
-    /** Before this time, the answers of a mere majority are not enough. */
-    private long allPeersDeadlineMillis;
-    /** The voters whose answers the last skipped term was based on; empty if a leader has been seen since. */
-    private List<Integer> termSkippedFor = List.of();
-
     private long leaderContactTerm;
-    private @Nullable Copy copy;
 
-    private record Copy(int donorId, RaftMessage.LogFetch fetch, long sendMillis) {}
+    /** When this replica, once loaded, first had the answers of a majority. */
+    private long majorityLoadedMillis = Long.MAX_VALUE;
 
-    Recovery(Raft raft) {
-        this.raft = raft;
-        log = raft.log;
-        startMillis = raft.context.getNowMillis();
-        leaderContactMillis = startMillis;
-        allPeersDeadlineMillis = startMillis + ALL_PEERS_WAIT_MILLIS;
+    /**
+     * Invariant: this and earlier boots acknowledged entries only in lower terms, and voted in no higher one. A majority
+     * was in the term of each such leader, and PreVote keeps every candidate within one term of a majority.
+     */
+    private long skippedTerm;
+
+    /** The voters from whose answers {@code skippedTerm} follows. */
+    private List<Integer> probedVoters = List.of();
+
+    /** An earlier boot may have voted in terms through this one, on a disk that has since been lost or rolled back. */
+    private long abstainThroughTerm = Long.MAX_VALUE;
+
+    Recovery(ShardContext context, RoleTransitions roles) {
+        this.context = context;
+        this.roles = roles;
+        log = context.log();
+        probes =
+                new PeerProbes(context.shard(), context.bootId(), context.node().clock());
+        copier = new LogCopier(context, probes);
+        storedTerm = context.getTerm();
+        leaderContactMillis = context.getNowMillis();
     }
 
-    /** A replica that lost data fetches every retained record first. Any other only gives its probes time to return. */
+    boolean isFinished() {
+        return state == RecoveryState.RECOVERED;
+    }
+
+    boolean canVoteIn(long term) {
+        return term > abstainThroughTerm;
+    }
+
+    /** An untrusted replica fetches every retained record first. Any other only gives its probes time to return. */
     boolean isRejoinRequested() {
-        return (raft.getDiskTrust() != DiskTrust.LOST || (log.getLastIndex() > 0 && raft.owner.isHistoryComplete()))
-                && (haveAllAnswered(findMembership())
-                        || raft.context.getNowMillis() - startMillis >= 3 * PROBE_INTERVAL_MILLIS);
+        return state == RecoveryState.REJOINING
+                && (isTrusted() || (log.getLastIndex() > 0 && context.owner().isHistoryComplete()))
+                && (probes.getElapsedMillis() >= 3 * PeerProbes.INTERVAL_MILLIS || haveAllAnswered());
+    }
+
+    /** Continues with the probes that the node sent while it loaded this replica. Precedes every other input. */
+    void adoptProbes(PeerProbes startupProbes) {
+        probes = startupProbes;
+        probes.switchClock(context.node().clock());
+        probes.requestRound();
+        copier = new LogCopier(context, probes);
+        probes.getAnswers().values().forEach(answer -> roles.advanceTerm(answer.term()));
+    }
+
+    void onPeerLoading(int peerId) {
+        probes.onPeerLoading(peerId);
+    }
+
+    void onPeerLoaded(int peerId) {
+        probes.onPeerLoaded(peerId);
     }
 
     void onLeaderContact() {
-        leaderContactMillis = raft.context.getNowMillis();
-        leaderContactTerm = raft.getTerm();
-        termSkippedFor = List.of();
-        copy = null;
+        leaderContactMillis = context.getNowMillis();
+        leaderContactTerm = context.getTerm();
+        if (!isFinished() && state != RecoveryState.REJOINING) {
+            enterState(RecoveryState.REJOINING);
+        }
     }
 
     void onMessage(int senderId, RaftMessage message) {
         if (message instanceof RaftMessage.ProbeReply answer) {
-            onProbeReply(senderId, answer);
-        } else if (message instanceof RaftMessage.LogChunk chunk
-                && copy != null
-                && chunk.nonce() == copy.fetch().nonce()) {
-            onLogChunk(copy, chunk);
+            probes.onAnswer(senderId, answer);
+        } else if (message instanceof RaftMessage.LogChunk chunk) {
+            copier.onLogChunk(chunk);
         } else if (message instanceof RaftMessage.RejoinGranted grant
-                && grant.bootId() == raft.bootId
+                && grant.bootId() == context.bootId()
                 && isRejoinRequested()) {
             // A majority was in the grant's term after this boot, and PreVote keeps every candidate within one term of
             // a majority. A forgotten vote in the next term is ruled out only if no peer has reached that term.
-            boolean nextTermUnused = haveAllAnswered(findMembership()) && raft.getTerm() == grant.term();
-            raft.finishRecovery(true, nextTermUnused ? grant.term() : grant.term() + 1);
+            boolean nextTermUnused = haveAllAnswered() && context.getTerm() == grant.term();
+            abstainThroughTerm = nextTermUnused ? grant.term() : grant.term() + 1;
+            enterState(RecoveryState.RECOVERED);
         }
     }
 
     void tick() {
-        long nowMillis = raft.context.getNowMillis();
+        if (isFinished()) {
+            return;
+        }
         Membership membership = findMembership();
-        if (nowMillis >= nextProbeMillis) {
-            nextProbeMillis = nowMillis + PROBE_INTERVAL_MILLIS;
+        if (hasMajorityAnswered(membership, 0)) {
+            majorityLoadedMillis = Math.min(majorityLoadedMillis, context.getNowMillis());
+        }
+        copier.checkDonor();
+        for (RecoveryState next = findNextState(membership); next != state; next = findNextState(membership)) {
+            enterState(next);
+        }
+        if (!isFinished() && probes.tryStartRound()) {
             sendProbes(membership);
-            if (copy != null) {
-                raft.send(copy.donorId(), copy.fetch());
-            }
+            copier.resendFetch();
         }
-        if (copy != null) {
-            if (getAnswerMillis(copy.donorId()) >= copy.sendMillis() + DONOR_TIMEOUT_MILLIS
-                    || nowMillis >= getSilenceDeadlineMillis(copy.donorId())) {
-                abandonDonor(copy.donorId());
-            } else if (isDonorSuperseded(copy)) {
-                copy = null;
-            }
-        } else if (canRecoverFromPeers(membership)) {
-            recoverFromPeers(membership);
-        } else if (canCopyWithoutQuorum(membership)) {
-            findDonor().ifPresent(this::copyWithoutQuorum);
+        if (canCopy(membership) && !copier.isComplete()) {
+            // The copy may replace entries that this boot has acknowledged to a leader.
+            roles.advanceTerm(leaderContactTerm + 1);
+            copier.startFetch();
         }
     }
 
-    /** A nonce is the boot ID plus the send time, so a delayed answer cannot make a failed donor look alive. */
-    private void onProbeReply(int senderId, RaftMessage.ProbeReply answer) {
-        long probeMillis = answer.nonce() - raft.bootId;
-        if (probeMillis > answerMillisByPeer.getOrDefault(senderId, -1L)
-                && probeMillis <= raft.context.getNowMillis()) {
-            addAnswer(senderId, answer, probeMillis);
+    /** The transitions that no single message causes. Returns the current state if none is due. */
+    private RecoveryState findNextState(Membership membership) {
+        return switch (state) {
+            case PROBING -> canSkipTerm(membership) ? RecoveryState.FENCING : state;
+            case REJOINING -> roles.getRole().getLeaderId() == NodeInfo.NO_NODE ? RecoveryState.PROBING : state;
+            case FENCING, COPYING -> {
+                if (!membership.voters().equals(probedVoters) || !isTrusted()) {
+                    yield RecoveryState.PROBING;
+                }
+                // A peer below skippedTerm can still accept an entry that an earlier boot acknowledged, and so commit
+                // it.
+                if (!areAnswersSufficient(membership, skippedTerm)) {
+                    yield RecoveryState.FENCING;
+                }
+                yield state == RecoveryState.COPYING && copier.isComplete()
+                        ? RecoveryState.RECOVERED
+                        : RecoveryState.COPYING;
+            }
+            case RECOVERED -> state;
+        };
+    }
+
+    private void enterState(RecoveryState next) {
+        RecoveryState previous = state;
+        if (!previous.getSuccessors().contains(next)) {
+            throw new InvariantViolationError("enterState: the recovery of shard=%d cannot change from %s to %s"
+                    .formatted(context.shard(), previous, next));
+        }
+        state = next;
+        if (next == RecoveryState.REJOINING) {
+            copier.cancelFetch();
+        } else if (next == RecoveryState.FENCING && previous == RecoveryState.PROBING) {
+            skipTerm();
+        } else if (next == RecoveryState.RECOVERED) {
+            becomeVoter(previous == RecoveryState.REJOINING);
         }
     }
 
-    /** Requires that the probe was sent by this boot, at {@code probeMillis}. */
-    void addAnswer(int senderId, RaftMessage.ProbeReply answer, long probeMillis) {
-        answers.put(senderId, answer);
-        answerMillisByPeer.put(senderId, probeMillis);
-        roundTripMillisByPeer.put(senderId, raft.context.getNowMillis() - probeMillis);
+    private void skipTerm() {
+        probedVoters = findMembership().voters();
+        skippedTerm = Math.max(probes.getMaxFirstTerm(), Math.max(storedTerm, leaderContactTerm)) + 1;
+        roles.advanceTerm(skippedTerm);
+        probes.requestRound();
+    }
+
+    private void becomeVoter(boolean rejoined) {
+        LOG.info(
+                "shard={} term={}: recovered {} at index={}",
+                context.shard(),
+                context.getTerm(),
+                rejoined ? "through a Rejoin" : "from peers",
+                log.getLastIndex());
+        if (!rejoined) {
+            abstainThroughTerm = skippedTerm;
+        }
+        // Writes are ordered, so this one also holds back votes until the copied entries are durable.
+        context.state().saveTrust(DiskTrust.INTACT);
+        if (roles.getRole() instanceof Follower follower) {
+            follower.onRecovered();
+        }
+        context.owner().onRecovered(rejoined);
     }
 
     private void sendProbes(Membership membership) {
         Set<Integer> peerIds = new TreeSet<>(membership.getMembers());
-        peerIds.addAll(raft.owner.getPlacement());
-        peerIds.remove(raft.context.nodeId());
-        for (int peerId : peerIds) {
-            raft.send(
-                    peerId,
-                    new RaftMessage.Probe(raft.shard, raft.getTerm(), raft.bootId + raft.context.getNowMillis()));
-        }
+        peerIds.addAll(context.owner().getPlacement());
+        peerIds.remove(context.getNodeId());
+        probes.sendProbes(peerIds, context.getTerm(), context::send);
     }
 
-    private boolean canRecoverFromPeers(Membership membership) {
-        if (raft.getDiskTrust() == DiskTrust.LOST
-                || membership.voters().isEmpty()
-                || raft.getLeaderId() != NodeInfo.NO_NODE) {
-            return false;
-        }
-        if (isLeaderReported() && !isLeaderWaitOver()) {
-            return false;
-        }
-        return haveAllAnswered(membership)
-                || (raft.getDiskTrust() == DiskTrust.INTACT
-                        && countAnswers(membership) >= membership.getMajority()
-                        && membership.voters().stream().allMatch(voterId -> hasAnswered(voterId) || isFaulty(voterId)));
+    private boolean canSkipTerm(Membership membership) {
+        return isTrusted() && (!isLeaderReported() || isLeaderWaitOver()) && areAnswersSufficient(membership, 0);
+    }
+
+    /**
+     * A copy while probing overlaps the wait for silent voters. It may also reveal a membership of which the answers are
+     * a majority, while a voter of the known one has deleted its replica and never answers.
+     */
+    private boolean canCopy(Membership membership) {
+        return switch (state) {
+            case PROBING ->
+                isTrusted()
+                        && !isLeaderReported()
+                        && (isLeaderWaitOver() || (leaderContactTerm == 0 && hasMajorityAnswered(membership, 0)));
+            case FENCING, COPYING -> true;
+            case REJOINING, RECOVERED -> false;
+        };
+    }
+
+    private boolean isTrusted() {
+        return context.state().getTrust().isTrusted();
     }
 
     private boolean isLeaderWaitOver() {
-        return raft.context.getNowMillis() - leaderContactMillis >= LEADER_WAIT_MILLIS;
-    }
-
-    /** The silence of a node includes the time for which this one polled it while loading its replicas. */
-    private boolean isFaulty(int voterId) {
-        long nowMillis = raft.context.getNowMillis();
-        Peers peers = raft.context.peers();
-        return nowMillis >= allPeersDeadlineMillis
-                || (peers.getSilenceMillis(voterId) >= ALL_PEERS_WAIT_MILLIS
-                        && (!peers.isStarting(voterId) || nowMillis - startMillis >= STARTING_PEER_WAIT_MILLIS));
-    }
-
-    private void recoverFromPeers(Membership membership) {
-        if (!termSkippedFor.equals(membership.voters())) {
-            // The current term is the highest reported one, and a forgotten vote is at most one term above it.
-            termSkippedFor = membership.voters();
-            raft.skipTerm();
-        }
-        findDonor().ifPresentOrElse(this::startCopy, () -> raft.finishRecovery(false, 0));
-    }
-
-    /** Unless this boot has had a leader, the copy overlaps the wait for silent peers. */
-    private boolean canCopyWithoutQuorum(Membership membership) {
-        return raft.getDiskTrust() != DiskTrust.LOST
-                && raft.getLeaderId() == NodeInfo.NO_NODE
-                && (isLeaderWaitOver()
-                        || (leaderContactTerm == 0 && countAnswers(membership) >= membership.getMajority()))
-                && !isLeaderReported();
-    }
-
-    /**
-     * The donor's tail may hold a membership of which the answers are a majority, while a voter of the known one has
-     * deleted its replica and never answers. The copy alone does not end recovery.
-     */
-    private void copyWithoutQuorum(Map.Entry<Integer, RaftMessage.ProbeReply> donor) {
-        if (leaderContactTerm == raft.getTerm()) {
-            // The copy may replace entries that this boot has acknowledged to the leader of this term.
-            raft.skipTerm();
-        }
-        startCopy(donor);
+        return context.getNowMillis() - leaderContactMillis >= LEADER_WAIT_MILLIS;
     }
 
     private boolean isLeaderReported() {
-        return answers.entrySet().stream()
-                .anyMatch(answer -> answer.getValue().leaderKnown() && !hasStoppedAnswering(answer.getKey()));
+        return probes.getAnswers().entrySet().stream()
+                .anyMatch(answer -> answer.getValue().leaderKnown() && !probes.hasStoppedAnswering(answer.getKey()));
     }
 
-    /** Compares with the other peers, so that a delay of all answers does not count. */
-    private boolean hasStoppedAnswering(int peerId) {
-        return Collections.max(answerMillisByPeer.values()) - getAnswerMillis(peerId) >= 3 * PROBE_INTERVAL_MILLIS;
-    }
-
-    /**
-     * Returns the fastest peer whose log is ahead of this one. Recovery ends only when there is none, so a slow peer
-     * supplies just the entries that no faster one holds.
-     */
-    private Optional<Map.Entry<Integer, RaftMessage.ProbeReply>> findDonor() {
-        return answers.entrySet().stream()
-                .filter(answer -> log.compareEnd(
-                                answer.getValue().lastIndex(), answer.getValue().lastTerm())
-                        < 0)
-                .max(Map.Entry.<Integer, RaftMessage.ProbeReply>comparingByKey(
-                                Comparator.comparingLong(this::getLatencyRank).reversed())
-                        .thenComparing(Map.Entry.comparingByValue(LOG_END_ORDER))
-                        .thenComparingLong(answer -> getSilenceDeadlineMillis(answer.getKey())));
-    }
-
-    private long getLatencyRank(int peerId) {
-        return hasStoppedAnswering(peerId) ? Long.MAX_VALUE : getRoundTripMillis(peerId) / ROUND_TRIP_UNIT_MILLIS;
-    }
-
-    /** Returns the send time of the latest probe that {@code peerId} answered. */
-    private long getAnswerMillis(int peerId) {
-        return answerMillisByPeer.getOrDefault(peerId, startMillis);
-    }
-
-    private long getRoundTripMillis(int peerId) {
-        return roundTripMillisByPeer.getOrDefault(peerId, 0L);
+    /** Returns whether a majority has answered in {@code minTerm} or later, and every other voter counts as a fault. */
+    private boolean areAnswersSufficient(Membership membership, long minTerm) {
+        return hasMajorityAnswered(membership, minTerm)
+                && membership.voters().stream()
+                        .allMatch(voterId -> hasAnswered(voterId, minTerm) || isFaulty(voterId, membership));
     }
 
     /**
-     * An overdue chunk need not be awaited if a faster peer is ahead too. One with an earlier last term does not
-     * qualify, because the two copies could truncate each other forever.
+     * Silence counts only while a majority is in contact, because otherwise the fault may be this replica's own. Nodes that
+     * start together load at different speeds, so the timeout of a loading voter starts when a majority has loaded.
      */
-    private boolean isDonorSuperseded(Copy current) {
-        long waitedMillis = raft.context.getNowMillis() - current.sendMillis();
-        return findDonor()
-                .filter(best -> getLatencyRank(best.getKey()) < getLatencyRank(current.donorId())
-                        && best.getValue().lastTerm() >= current.fetch().lastTerm()
-                        && waitedMillis >= 2 * getRoundTripMillis(best.getKey()) + PROBE_INTERVAL_MILLIS)
-                .isPresent();
-    }
-
-    private void startCopy(Map.Entry<Integer, RaftMessage.ProbeReply> donor) {
-        RaftMessage.ProbeReply answer = donor.getValue();
-        // After a crash, logs usually differ in their last few entries only.
-        long guessIndex = Math.min(log.getLastIndex(), answer.lastIndex() - 1);
-        fetchAfter(donor.getKey(), Math.max(log.getCommitIndex(), guessIndex), answer.lastIndex(), answer.lastTerm());
-    }
-
-    private void onLogChunk(Copy current, RaftMessage.LogChunk chunk) {
-        if (chunk.snapshotRequired()) {
-            raft.owner.fetchSnapshot(current.donorId());
-            copy = null;
-        } else if (chunk.entries().isEmpty() || chunk.previousIndex() < log.getCommitIndex()) {
-            abandonDonor(current.donorId());
-        } else if (!log.contains(chunk.previousIndex(), chunk.previousTerm())) {
-            if (chunk.previousIndex() == log.getCommitIndex()) {
-                abandonDonor(current.donorId());
-            } else {
-                fetchAfter(
-                        current.donorId(),
-                        log.getCommitIndex(),
-                        current.fetch().lastIndex(),
-                        current.fetch().lastTerm());
-            }
-        } else {
-            raft.owner.onTruncated(log.merge(chunk.entries()));
-            copy = null;
-            long copiedIndex = chunk.previousIndex() + chunk.entries().size();
-            if (copiedIndex < current.fetch().lastIndex()) {
-                fetchAfter(
-                        current.donorId(),
-                        copiedIndex,
-                        current.fetch().lastIndex(),
-                        current.fetch().lastTerm());
-            }
-        }
-    }
-
-    private void fetchAfter(int donorId, long previousIndex, long lastIndex, long lastTerm) {
-        RaftMessage.LogFetch fetch = new RaftMessage.LogFetch(
-                raft.shard, raft.getTerm(), raft.context.random().nextLong(), previousIndex, lastIndex, lastTerm);
-        copy = new Copy(donorId, fetch, raft.context.getNowMillis());
-        raft.send(donorId, fetch);
-    }
-
-    /** Returns when {@code peerId} counts as a fault unless it answers again. */
-    private long getSilenceDeadlineMillis(int peerId) {
-        return getAnswerMillis(peerId) + ALL_PEERS_WAIT_MILLIS;
-    }
-
-    /** The donor gets time to answer again: the remaining answers may lack what an old disk has lost. */
-    private void abandonDonor(int donorId) {
-        allPeersDeadlineMillis = Math.max(allPeersDeadlineMillis, getSilenceDeadlineMillis(donorId));
-        answers.remove(donorId);
-        copy = null;
+    private boolean isFaulty(int voterId, Membership membership) {
+        int ownVoteCount = membership.voters().contains(context.getNodeId()) ? 1 : 0;
+        long timeoutMillis = Math.max(VOTER_TIMEOUT_MILLIS, context.getPeers().getFailureTimeoutMillis(voterId));
+        return probes.getAnswerAgeMillis(voterId) >= timeoutMillis
+                && probes.getContactMillis(membership.voters(), membership.getMajority() - ownVoteCount)
+                        >= timeoutMillis
+                && Math.max(probes.getLoadingAgeMillis(voterId), context.getNowMillis() - majorityLoadedMillis)
+                        >= timeoutMillis;
     }
 
     /** Returns this log's membership, unless a peer has committed a later one. */
     private Membership findMembership() {
         Membership membership = log.getMembership();
         long index = Math.max(log.getMembershipIndex(), log.getCommitIndex());
-        for (RaftMessage.ProbeReply answer : answers.values()) {
+        for (RaftMessage.ProbeReply answer : probes.getAnswers().values()) {
             if (answer.commitIndex() > index) {
                 index = answer.commitIndex();
                 membership = answer.committedMembership();
@@ -331,15 +279,19 @@ final class Recovery {
         return membership;
     }
 
-    private boolean haveAllAnswered(Membership membership) {
-        return countAnswers(membership) == membership.voters().size();
+    private boolean haveAllAnswered() {
+        return findMembership().voters().stream().allMatch(voterId -> hasAnswered(voterId, 0));
     }
 
-    private long countAnswers(Membership membership) {
-        return membership.voters().stream().filter(this::hasAnswered).count();
+    private boolean hasMajorityAnswered(Membership membership, long minTerm) {
+        return membership.voters().stream()
+                        .filter(voterId -> hasAnswered(voterId, minTerm))
+                        .count()
+                >= membership.getMajority();
     }
 
-    private boolean hasAnswered(int voterId) {
-        return voterId == raft.context.nodeId() || answers.containsKey(voterId);
+    private boolean hasAnswered(int voterId, long minTerm) {
+        RaftMessage.ProbeReply answer = probes.getAnswers().get(voterId);
+        return voterId == context.getNodeId() || (answer != null && answer.term() >= minTerm);
     }
 }

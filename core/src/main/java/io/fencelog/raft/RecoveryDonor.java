@@ -1,7 +1,6 @@
 package io.fencelog.raft;
 
 import io.fencelog.protocol.LogEntry;
-import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.RaftMessage;
 import java.util.List;
 
@@ -9,22 +8,22 @@ import java.util.List;
 final class RecoveryDonor {
     private RecoveryDonor() {}
 
-    static RaftMessage answerProbe(Raft raft, int senderId, RaftMessage.Probe probe) {
-        RaftLog log = raft.log;
+    static RaftMessage answerProbe(ShardContext context, int senderId, RaftMessage.Probe probe, boolean leaderKnown) {
+        RaftLog log = context.log();
         return new RaftMessage.ProbeReply(
-                raft.shard,
-                raft.getTerm(),
+                context.shard(),
+                context.getTerm(),
                 probe.nonce(),
                 log.getLastIndex(),
                 log.getLastTerm(),
                 log.getCommitIndex(),
-                raft.context.peers().getObservedDiskPosition(senderId),
-                raft.getLeaderId() != NodeInfo.NO_NODE,
+                context.getPeers().getObservedDiskPosition(senderId),
+                leaderKnown,
                 log.getMembershipAt(log.getCommitIndex()));
     }
 
-    static RaftMessage answerLogFetch(Raft raft, RaftMessage.LogFetch fetch) {
-        RaftLog log = raft.log;
+    static RaftMessage answerLogFetch(ShardContext context, RaftMessage.LogFetch fetch) {
+        RaftLog log = context.log();
         long previousIndex = fetch.previousIndex();
         boolean snapshotRequired = previousIndex < log.getBaseIndex();
         List<LogEntry> entries = List.of();
@@ -34,9 +33,16 @@ final class RecoveryDonor {
                 && log.contains(fetch.lastIndex(), fetch.lastTerm())) {
             previousTerm = log.getTerm(previousIndex);
             // Entries that were appended since the probe would otherwise cost another round trip.
-            entries = log.getEntries(previousIndex, log.getLastIndex(), raft.context.chunkBytes());
+            entries = log.getEntries(
+                    previousIndex, log.getLastIndex(), context.node().chunkBytes());
         }
         return new RaftMessage.LogChunk(
-                raft.shard, raft.getTerm(), fetch.nonce(), previousIndex, previousTerm, snapshotRequired, entries);
+                context.shard(),
+                context.getTerm(),
+                fetch.nonce(),
+                previousIndex,
+                previousTerm,
+                snapshotRequired,
+                entries);
     }
 }

@@ -11,11 +11,11 @@ import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
-import io.fencelog.raft.DiskTrust;
 import io.fencelog.raft.HardState;
 import io.fencelog.raft.Leader;
 import io.fencelog.raft.Leadership;
 import io.fencelog.raft.LogBase;
+import io.fencelog.raft.PeerProbes;
 import io.fencelog.raft.Raft;
 import io.fencelog.raft.RaftLog;
 import io.fencelog.replica.state.EntryBuilder;
@@ -96,11 +96,16 @@ public final class Replica {
         catchUp.onMessage(senderId, message);
     }
 
-    public void onStartupAnswer(int senderId, RaftMessage.ProbeReply answer, long ageMillis) {
+    /** Continues with the probes that this process sent while it loaded the replica. Precedes every other input. */
+    public void adoptProbes(PeerProbes probes) {
         if (haltReason == null) {
-            raft.onStartupAnswer(senderId, answer, ageMillis);
+            raft.adoptProbes(probes);
             onRaftInput();
         }
+    }
+
+    public void onPeerLoading(int nodeId) {
+        raft.onPeerLoading(nodeId);
     }
 
     public void onLeaderHeartbeat(int leaderId, long term) {
@@ -222,9 +227,9 @@ public final class Replica {
         return log.getLastIndex() == 0;
     }
 
-    /** Returns whether this replica has recovered, or knows that its disk has lost data. */
+    /** Returns whether this replica has recovered, or does not trust its disk. */
     public boolean isDiskVerified() {
-        return !raft.isRecovering() || raft.getDiskTrust() == DiskTrust.LOST;
+        return !raft.isRecovering() || !raft.getDiskTrust().isTrusted();
     }
 
     /** Records evidence that the disk was rolled back. */

@@ -71,9 +71,10 @@ final class ReplicaStatusCollector {
         }
         return switch (raft.getDiskTrust()) {
             case INTACT -> "no leader with a majority is reachable";
-            case COPIED -> "the data directory was copied or restored; waiting for a leader or for every peer";
+            case COPIED ->
+                "the data directory was copied or restored, so the replica is untrusted; it waits for the leader of a trusted majority";
             case LOST ->
-                "the replica is new or has lost data, and waits for a leader; if a majority has lost data, see `fencelog unsafe-recover`";
+                "the replica is new or has lost data, so it is untrusted; it waits for the leader of a trusted majority; if a majority has lost data, see `fencelog unsafe-recover`";
         };
     }
 }

@@ -190,11 +190,6 @@ final class RaftGroup {
         }
 
         @Override
-        public boolean isStarting(int peerId) {
-            return false;
-        }
-
-        @Override
         public boolean isDiskStalled() {
             return false;
         }

@@ -84,6 +84,8 @@ class RecoveryScenarioTest extends Scenario {
         crashNodes(List.of(donorId.join()));
         events.runFor(600);
 
+        assertThat(getLog(5).getLastIndex()).isEqualTo(cluster.getLog(SHARD).getLastIndex());
+        events.runFor(600);
         assertThat(isRecovering(5)).isFalse();
     }
 
@@ -188,17 +190,18 @@ class RecoveryScenarioTest extends Scenario {
     }
 
     @Test
-    void copiedDirectoryNeedsAnAnswerFromEveryPeer() {
-        restrictCandidates(List.of());
-        crashNodes(List.of(1, 3));
-        cluster.getNode(3).replaceDirectory(copyDirectory(3, false));
-        startNodes(List.of(3));
-        events.runFor(10_000);
-        assertThat(isRecovering(3)).isTrue();
-
+    void copiedDirectoryVotesOnlyAfterARejoinAlthoughEveryPeerAnswers() {
+        ActiveFault election = restrictCandidates(List.of());
+        cluster.getNode(1).replaceDirectory(copyDirectory(1, false));
         startNodes(List.of(1));
+        events.runFor(10_000);
+        assertThat(isRecovering(1)).isTrue();
+        assertThat(getReplica(1).getStatus().problem()).contains("copied or restored", "trusted majority");
 
-        simulation.waitUntil("node-3-recovers", () -> !isRecovering(3));
+        election.heal();
+        simulation.waitUntil("node-1-rejoins", () -> !isRecovering(1));
+
+        assertThat(getCount(ReplicaMetrics.Event.REJOINS)).isPositive();
     }
 
     @Test

@@ -23,7 +23,8 @@ class SlowPeerScenarioTest extends Scenario {
         events.runFor(1000);
         assertThat(getLog(1).getLastIndex()).isGreaterThan(getLog(2).getLastIndex());
         delayLinks(1, 512);
-        startNodes(List.of(4));
+        // The first answer of node 1 arrives during the load.
+        cluster.getNode(4).startWithLoadTime(1500);
 
         simulation.waitUntil("node-4-recovers", () -> !getReplica(4).getRaft().isRecovering());
 

@@ -8,7 +8,6 @@ import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Setting;
 import io.fencelog.raft.DiskTrust;
 import io.fencelog.storage.disk.MemoryDisk;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -29,22 +28,22 @@ class StartupScenarioTest extends Scenario {
         crashNodes(List.of(1, 2, 3));
         cluster.getNode(3).startWithLoadTime(500);
 
-        assertThat(measureRecoveryMillis()).isBetween(2000L, 2200L);
+        assertThat(measureRecoveryMillis()).isBetween(1000L, 1200L);
     }
 
     @Test
-    void peerThatWasHeardDuringTheLoadButReportedNoLogGetsTheWholeWait() {
-        network.dropPackets(packet -> packet.message() instanceof RaftMessage.ProbeReply && packet.senderId() == 2);
-        crashNodes(List.of(1, 3));
+    void silenceCountsOnlyOnceAMajorityIsInContact() {
+        crashNodes(List.of(1, 2, 3));
+        ActiveFault partition = network.partitionNodes(List.of(3));
         cluster.getNode(3).startWithLoadTime(LOAD_MILLIS);
-        events.runFor(2500);
-        crashNodes(List.of(2));
+        events.runFor(2 * LOAD_MILLIS);
+        partition.heal();
 
-        assertThat(measureRecoveryMillis()).isBetween(1950L, 2200L);
+        assertThat(measureRecoveryMillis()).isBetween(1000L, 1200L);
     }
 
     @Test
-    void peerThatReportedItsLogDuringTheLoadIsNotAwaited() {
+    void peerThatReportedItsLogInALaterTermDuringTheLoadIsNotAwaited() {
         crashNodes(List.of(1, 3));
         cluster.getNode(3).startWithLoadTime(LOAD_MILLIS);
         events.runFor(2500);
@@ -54,25 +53,14 @@ class StartupScenarioTest extends Scenario {
     }
 
     @Test
-    void answersToAnEarlierBootDoNotCountDuringTheLoad() {
+    void peerThatAnsweredOnlyBeforeTheSkippedTermGetsTheWholeWait() {
+        restrictCandidates(List.of());
         crashNodes(List.of(1, 3));
-        List<PeerMessage> oldAnswers = new ArrayList<>();
-        ActiveFault recording = network.observePackets((packet, delivery) -> {
-            if (packet.message() instanceof RaftMessage.ProbeReply answer && packet.senderId() == 2) {
-                oldAnswers.add(answer);
-            }
-        });
-        cluster.getNode(3).startWithLoadTime(LOAD_MILLIS);
-        events.runFor(500);
-        recording.heal();
-        assertThat(oldAnswers).isNotEmpty();
-        crashNodes(List.of(2, 3));
         cluster.getNode(3).startWithLoadTime(LOAD_MILLIS);
         events.runFor(2500);
+        crashNodes(List.of(2));
 
-        oldAnswers.forEach(answer -> cluster.getNode(3).getProcess().deliverPeerMessage(2, answer));
-
-        assertThat(measureRecoveryMillis()).isBetween(1950L, 2200L);
+        assertThat(measureRecoveryMillis()).isBetween(900L, 1100L);
     }
 
     @Test
@@ -135,7 +123,7 @@ class StartupScenarioTest extends Scenario {
         events.runFor(2900);
         pause.heal();
 
-        assertThat(measureRecoveryMillis()).isBetween(1950L, 2200L);
+        assertThat(measureRecoveryMillis()).isBetween(950L, 1200L);
     }
 
     @Test

@@ -12,11 +12,11 @@ import org.jspecify.annotations.Nullable;
  * and gets the later entries from storage. Requiring a snapshot at the current base instead would restart the transfer
  * forever if the base moves faster than a snapshot is sent.
  */
-final class EvictedLog {
+final class DiskCatchUp {
     /** Names the base at which the follower fell behind. Any snapshot that it fetches afterwards covers that base. */
-    final RaftMessage.SnapshotRequired snapshotRequest;
+    private final RaftMessage.SnapshotRequired snapshotRequest;
 
-    private final Raft raft;
+    private final ShardContext context;
     /** The last index of each unacknowledged message. */
     private final Queue<Long> inFlightIndexes = new ArrayDeque<>();
 
@@ -24,11 +24,15 @@ final class EvictedLog {
     private long readIndex;
     private boolean reading;
 
-    EvictedLog(Raft raft) {
-        this.raft = raft;
-        long baseIndex = raft.log.getBaseIndex();
-        snapshotRequest =
-                new RaftMessage.SnapshotRequired(raft.shard, raft.getTerm(), baseIndex, raft.log.getTerm(baseIndex));
+    DiskCatchUp(ShardContext context) {
+        this.context = context;
+        long baseIndex = context.log().getBaseIndex();
+        snapshotRequest = new RaftMessage.SnapshotRequired(
+                context.shard(), context.getTerm(), baseIndex, context.log().getTerm(baseIndex));
+    }
+
+    RaftMessage.SnapshotRequired getSnapshotRequest() {
+        return snapshotRequest;
     }
 
     /** Returns the result of {@link RaftOwner#readAppliedEntries}, or null until the read that this starts has ended. */
@@ -39,7 +43,7 @@ final class EvictedLog {
         if (entries == null && !reading) {
             reading = true;
             readIndex = previousIndex;
-            raft.owner.readAppliedEntries(previousIndex, result -> {
+            context.owner().readAppliedEntries(previousIndex, result -> {
                 reading = false;
                 readEntries = result;
             });
@@ -50,7 +54,8 @@ final class EvictedLog {
     /** Forgets the messages that were acknowledged or rejected, and returns whether another may be sent. */
     boolean updateWindow(long matchIndex, long sentIndex) {
         inFlightIndexes.removeIf(index -> index <= matchIndex || index > sentIndex);
-        return (long) inFlightIndexes.size() * raft.context.chunkBytes() < raft.context.maxInFlightBytes();
+        return (long) inFlightIndexes.size() * context.node().chunkBytes()
+                < context.node().maxInFlightBytes();
     }
 
     void recordSent(long lastIndex) {
