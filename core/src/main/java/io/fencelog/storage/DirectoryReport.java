@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * What a data directory holds, as a node that started on it would find it.
  *
- * @param bootCount how often the directory was opened for writing
+ * @param bootCount the boot generation, which rises each time the directory is opened for writing
  * @param walBytes the part of the WAL that start-up reads
  * @param damage one description per fault; empty if every checksum is right and no needed file is missing
  */

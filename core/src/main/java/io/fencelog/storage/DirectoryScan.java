@@ -4,21 +4,33 @@ import io.fencelog.protocol.LogEntry;
 import io.fencelog.raft.DiskTrust;
 import io.fencelog.raft.HardState;
 import io.fencelog.storage.disk.Disk;
+import io.fencelog.storage.disk.DiskFile;
+import io.fencelog.storage.file.FileBytes;
 import io.fencelog.storage.file.FileName;
-import io.fencelog.storage.file.StorageContext;
 import io.fencelog.storage.segment.SyncPoint;
 import io.fencelog.storage.wal.WalLayout;
 import io.fencelog.storage.wal.WalReader;
 import io.fencelog.storage.wal.WalRecord;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Lists a data directory, replays its WAL and judges how far it can be trusted. It changes nothing. */
 final class DirectoryScan {
+    private static final long GENERATION_ORIGIN_SECONDS = 1_600_000_000;
+
+    /** Leaves room for further boots, whatever the clock says. */
+    private static final int MAX_CLOCK_GENERATION = 2_000_000_000;
+
     final WalLayout layout;
     final SortedMap<Integer, byte[]> nodeValues;
     final List<String> damage;
@@ -29,27 +41,101 @@ final class DirectoryScan {
     /** The limit that this scan has applied to the trust of every shard. */
     final DiskTrust trust;
 
-    /** The identity file whose fingerprint the WAL holds. */
-    final int recordedIdentityCopy;
+    /** The files that are newer than the backup which was restored over them. They are no part of any other result. */
+    final List<FileName> leftoverFiles = new ArrayList<>();
+
+    final List<FileName> markers;
+
+    /** The identity file that stays unchanged until this boot is recorded: a valid one, or the fingerprinted one. */
+    final int retainedIdentityCopy;
 
     /** Exceeds the generation in every file ID, even if the identity files were lost. */
-    final int nextGeneration;
+    private final int minNextGeneration;
 
     DirectoryScan(Disk disk, Identity identity) throws IOException {
-        List<FileName> files = FileName.listFiles(disk);
+        List<FileName> allFiles = FileName.listFiles(disk);
+        markers = allFiles.stream()
+                .filter(name -> name.kind() == FileName.Kind.MARKER)
+                .toList();
+        // A restore replaces the identity files, so the files of a later boot than theirs are not from the backup.
+        Map<Boolean, List<FileName>> filesByIsNewer = allFiles.stream()
+                .collect(Collectors.partitioningBy(
+                        name -> name.kind() != FileName.Kind.MARKER && name.getGeneration() > identity.generation()));
+        List<FileName> files = new ArrayList<>(filesByIsNewer.getOrDefault(false, List.of()));
+        List<FileName> newerFiles = filesByIsNewer.getOrDefault(true, List.of());
         WalReplay replay = new WalReplay();
-        layout = WalReader.readLog(disk, files, identity.getFrameFormat(), replay);
+        WalLayout found = WalReader.readLog(disk, files, identity.getFrameFormat(), replay);
+        if (!newerFiles.isEmpty() && (found.liveFiles().isEmpty() || found.generation() > identity.generation())) {
+            // The identity files are lost or older than the WAL, so they say nothing about the other files.
+            files.addAll(newerFiles);
+            newerFiles = List.of();
+            replay = new WalReplay();
+            found = WalReader.readLog(disk, files, identity.getFrameFormat(), replay);
+        }
+        layout = found;
         nodeValues = replay.nodeValues;
         damage = replay.damage;
-        WalRecord boot = replay.bootRecord;
-        recordedIdentityCopy = boot == null ? 0 : boot.key();
-        trust = boot == null || !layout.isIntact() ? DiskTrust.LOST : checkFingerprint(disk, boot);
+        WalRecord origin = replay.originRecord;
+        retainedIdentityCopy = selectRetainedIdentityCopy(disk, origin);
+        trust = origin == null || !layout.isIntact()
+                ? DiskTrust.LOST
+                : MarkerFile.isOriginal(disk, markers, origin) ? DiskTrust.INTACT : DiskTrust.COPIED;
+        // Without a restore, the newer files belong to another program and are never touched.
+        if (trust != DiskTrust.INTACT) {
+            leftoverFiles.addAll(findSegmentsSealedLater(disk, files, replay));
+            files.removeAll(leftoverFiles);
+            leftoverFiles.addAll(newerFiles);
+        }
+        minNextGeneration = 1
+                + Stream.concat(files.stream(), leftoverFiles.stream())
+                        .mapToInt(FileName::getGeneration)
+                        .reduce(Math.max(identity.generation(), layout.generation()), Math::max);
+        assignFiles(files, replay);
+    }
 
+    /**
+     * A directory without a trusted past takes its generation from the clock. That orders its files after those of the
+     * backups that it knows nothing about, in case one of them is restored over it.
+     */
+    int selectNextGeneration(long wallMillis) {
+        long clockGeneration = Math.min(MAX_CLOCK_GENERATION, wallMillis / 1000 - GENERATION_ORIGIN_SECONDS);
+        return trust == DiskTrust.INTACT ? minNextGeneration : (int) Math.max(minNextGeneration, clockGeneration);
+    }
+
+    private static int selectRetainedIdentityCopy(Disk disk, @Nullable WalRecord origin) throws IOException {
+        if (origin != null && origin.type() == WalRecord.Type.BOOT) {
+            return origin.key();
+        }
+        return Identity.read(disk, 0).isPresent() ? 0 : 1;
+    }
+
+    /** Sealing is a rename, so a segment has both names only if a restore has brought back the open one. */
+    private static List<FileName> findSegmentsSealedLater(Disk disk, List<FileName> files, WalReplay replay)
+            throws IOException {
+        Map<Long, Long> syncedLengthsByFileId = new HashMap<>();
+        replay.manifests.values().stream()
+                .flatMap(manifest -> Stream.of(
+                        manifest.syncPoint().appended(), manifest.syncPoint().imported()))
+                .forEach(prefix -> syncedLengthsByFileId.put(prefix.fileId(), prefix.length()));
+        Set<Long> openFileIds = new HashSet<>();
+        for (FileName name : files) {
+            if (name.kind() == FileName.Kind.OPEN) {
+                try (DiskFile file = FileBytes.openExisting(disk, name)) {
+                    if (file.getSize() >= syncedLengthsByFileId.getOrDefault(name.getFileId(), Long.MAX_VALUE)) {
+                        openFileIds.add(name.getFileId());
+                    }
+                }
+            }
+        }
+        return files.stream()
+                .filter(name -> name.kind() == FileName.Kind.SEGMENT && openFileIds.contains(name.getFileId()))
+                .toList();
+    }
+
+    private void assignFiles(List<FileName> files, WalReplay replay) {
         SortedMap<Integer, List<FileName>> filesByShard = new TreeMap<>();
         replay.manifests.keySet().forEach(shard -> filesByShard.put(shard, new ArrayList<>()));
-        int generation = identity.generation();
         for (FileName name : files) {
-            generation = Math.max(generation, (int) (name.getFileId() >> StorageContext.FILE_COUNTER_BITS));
             if (name.isReplicaFile()) {
                 filesByShard
                         .computeIfAbsent(name.getShard(), shard -> new ArrayList<>())
@@ -61,21 +147,10 @@ final class DirectoryScan {
                 releasedArchiveIds.add(name.getFileId());
             }
         }
-        nextGeneration = Math.max(generation, layout.generation()) + 1;
         if (layout.liveFiles().isEmpty() && !filesByShard.isEmpty()) {
             damage.add("no valid WAL file exists");
         }
         filesByShard.forEach((shard, shardFiles) -> addShard(shard, shardFiles, replay));
-    }
-
-    private static DiskTrust checkFingerprint(Disk disk, WalRecord boot) throws IOException {
-        try {
-            return disk.getFingerprint(Identity.getFileName(boot.key())) == boot.index()
-                    ? DiskTrust.INTACT
-                    : DiskTrust.COPIED;
-        } catch (NoSuchFileException e) {
-            return DiskTrust.LOST;
-        }
     }
 
     private void addShard(int shard, List<FileName> files, WalReplay replay) {

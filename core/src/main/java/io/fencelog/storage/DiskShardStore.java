@@ -100,7 +100,10 @@ final class DiskShardStore implements ShardStore {
         unrecoveredFiles = List.of();
         needsCleanUp = true;
         long appliedIndex = history.getAppliedIndex();
-        if (!isSnapshotLost && appliedIndex == manifest.syncPoint().index()) {
+        // The cluster of a copy may have lost the later entries, and the segments would hide their replacements.
+        if (!isSnapshotLost
+                && appliedIndex == manifest.syncPoint().index()
+                && (manifest.hardState().trust() != DiskTrust.COPIED || history.tryRemoveUnappliedEntries())) {
             return new RecoveredLog(manifest.hardState(), log.getTail());
         }
         LOGGER.warn("shard={} keeps its log only through index={}", replica.shard(), appliedIndex);

@@ -15,6 +15,7 @@ import io.fencelog.storage.wal.WriteAheadLog;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
@@ -36,7 +37,8 @@ public final class DiskStorage implements Storage, AutoCloseable {
     private final StorageContext context;
     private final Closeable lock;
     private final long directoryId;
-    private final WalRecord bootRecord;
+    private final MarkerFile marker;
+    private final LeftoverFiles leftoverFiles;
     private final WriteAheadLog wal;
     private final SegmentResources segmentResources;
     final NavigableMap<Integer, DiskShardStore> shards = new TreeMap<>();
@@ -59,8 +61,13 @@ public final class DiskStorage implements Storage, AutoCloseable {
         segmentResources = new SegmentResources(context);
         space = new SpaceManager(context, segmentResources, shards);
         wal = new WriteAheadLog(context, identity.getFrameFormat(), identity.generation(), scan.layout, space);
+        // The old generation in the identity files is what tells the leftover files, so they are renamed first.
+        leftoverFiles = new LeftoverFiles(context, shards.values(), scan.leftoverFiles);
+        marker = new MarkerFile(context, wal, identity.generation(), scan.markers);
         // The WAL is fsynced by now. Otherwise a power loss could restore the boot record of the copy rewritten here.
-        bootRecord = rewriteIdentity(context.disk, identity, scan);
+        identity.write(context.disk, 1 - scan.retainedIdentityCopy);
+        // This also makes durable the renames and deletions of a killed process, on which the scan has relied.
+        context.disk.syncDirectory();
         nodeValues = scan.nodeValues;
         checkpointer = new Checkpointer(wal, context.options, shards.values(), this::releaseWalFilesBefore);
         scrubbers = Scrubber.createAll(shards, context.options);
@@ -87,10 +94,11 @@ public final class DiskStorage implements Storage, AutoCloseable {
             Identity stored = Identity.readLatest(disk).orElse(new Identity(clusterId, nodeId, 0, salt));
             stored.checkOwner(disk, clusterId, nodeId);
             DirectoryScan scan = new DirectoryScan(disk, stored);
-            context = new StorageContext(disk, options, executors, time, FileHeader.of(clusterId), scan.nextGeneration);
-            DiskStorage storage = new DiskStorage(
-                    context, lock, new Identity(clusterId, nodeId, scan.nextGeneration, stored.salt()), scan);
-            storage.recordBoot(scan);
+            int generation = scan.selectNextGeneration(time.getWallMillis());
+            context = new StorageContext(disk, options, executors, time, FileHeader.of(clusterId), generation);
+            Identity identity = new Identity(clusterId, nodeId, generation, stored.salt());
+            DiskStorage storage = new DiskStorage(context, lock, identity, scan);
+            storage.recordBoot(identity, scan);
             return storage;
         } catch (IOException | RuntimeException e) {
             try (lock) {
@@ -123,19 +131,8 @@ public final class DiskStorage implements Storage, AutoCloseable {
         return storage;
     }
 
-    /** Also makes durable the renames and deletions of a killed process, on which the scan has relied. */
-    private static WalRecord rewriteIdentity(Disk disk, Identity identity, DirectoryScan scan) throws IOException {
-        int copy = 1 - scan.recordedIdentityCopy;
-        long fingerprint = identity.write(disk, copy);
-        if (scan.layout.liveFiles().isEmpty()) {
-            identity.write(disk, scan.recordedIdentityCopy);
-        }
-        disk.syncDirectory();
-        return WalRecord.ofNumber(WalRecord.Type.BOOT, copy, fingerprint);
-    }
-
-    /** Lowered trust is written before the records that remove its evidence: the new fingerprint and the release. */
-    private void recordBoot(DirectoryScan scan) throws IOException {
+    /** Lowered trust is written before the records that remove its evidence: the marker's record and the release. */
+    private void recordBoot(Identity identity, DirectoryScan scan) throws IOException {
         scan.shards.forEach(this::addShard);
         if (scan.trust != DiskTrust.INTACT && !shards.isEmpty()) {
             LOGGER.warn(
@@ -154,8 +151,19 @@ public final class DiskStorage implements Storage, AutoCloseable {
         wal.runWhenDurable(() -> obsoleteFiles.forEach(context.deleter::deleteLater));
         List<Long> archiveIds = scan.releasedArchiveIds;
         wal.runWhenDurable(() -> space.addStoredArchives(archiveIds));
-        wal.flushAtStartup();
+        if (wal.flushAtStartup()) {
+            finishBoot(identity, scan.retainedIdentityCopy);
+        }
         space.setFreeBytes(context.disk.getFreeBytes());
+    }
+
+    /** Changes the fingerprint of an older format's identity file, so the marker's record must be durable by now. */
+    private void finishBoot(Identity identity, int retainedIdentityCopy) throws IOException {
+        identity.write(context.disk, retainedIdentityCopy);
+        marker.renameAtStartup();
+        List<String> names = new ArrayList<>(List.of(Identity.getFileName(0), Identity.getFileName(1)));
+        FileName.listFiles(context.disk).forEach(name -> names.add(name.toString()));
+        context.disk.restrictAccess(names);
     }
 
     @Override
@@ -235,6 +243,8 @@ public final class DiskStorage implements Storage, AutoCloseable {
             store.tick(nowMillis);
         }
         checkpointer.tick(nowMillis);
+        marker.tick(nowMillis);
+        leftoverFiles.tick();
         wal.tick(nowMillis);
         context.deleter.tick(nowMillis);
         for (Scrubber scrubber : scrubbers) {
@@ -295,7 +305,7 @@ public final class DiskStorage implements Storage, AutoCloseable {
     private void rewriteNodeState() {
         shards.values().forEach(store -> store.log.rewriteManifest());
         nodeValues.forEach(this::appendNodeValue);
-        wal.append(bootRecord);
+        marker.appendRecord();
     }
 
     private void releaseWalFilesBefore(long sequence) {

@@ -17,8 +17,8 @@ import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
- * Whose data a directory holds. There are two copies. Each boot rewrites the one whose fingerprint the WAL does not
- * hold and then records that one, so a crash at any point leaves a recorded fingerprint that still matches.
+ * Whose data a directory holds. There are two copies, which each boot rewrites one after the other, so a crash at any point
+ * leaves a valid one.
  *
  * <pre>
  * file header, int32 nodeId, int32 generation, int64 salt, clusterId (UTF-8), int32 CRC32C of all earlier bytes
@@ -26,13 +26,13 @@ import java.util.stream.Stream;
  *
  * Every format version keeps the header and the final checksum, so that a newer directory is never taken for damage.
  *
- * @param generation counts boots
+ * @param generation rises with each boot, before that boot creates a file
  * @param formatVersion the version of the whole directory. Its other files keep the version in {@link FileHeader}, because
  *     peers of any release exchange their contents
  */
 record Identity(String clusterId, int nodeId, int generation, long salt, int formatVersion) {
-    /** Version 2 only adds to version 1, so a boot migrates a directory by rewriting its identity. */
-    static final int FORMAT_VERSION = 2;
+    /** Each version only adds to the previous one, so a boot migrates a directory by rewriting its identity. */
+    static final int FORMAT_VERSION = 3;
 
     private static final int FIXED_BYTES = FileHeader.BYTES + 20;
     private static final int MAX_BYTES = 1 << 16;
@@ -107,8 +107,8 @@ record Identity(String clusterId, int nodeId, int generation, long salt, int for
         return new FrameFormat(FileHeader.of(clusterId), salt);
     }
 
-    /** Overwrites one copy in place, which needs no free space, and returns its new fingerprint. */
-    long write(Disk disk, int copy) throws IOException {
+    /** Overwrites one copy in place, which needs no free space. */
+    void write(Disk disk, int copy) throws IOException {
         byte[] name = clusterId.getBytes(StandardCharsets.UTF_8);
         ByteBuffer output = LittleEndian.wrap(new byte[FIXED_BYTES + name.length]);
         output.put(FileHeader.of(clusterId).encode())
@@ -123,6 +123,5 @@ record Identity(String clusterId, int nodeId, int generation, long salt, int for
             file.truncate(output.limit());
             file.syncMetadata();
         }
-        return disk.getFingerprint(getFileName(copy));
     }
 }

@@ -23,8 +23,9 @@ final class WalReplay implements WalReader.Listener {
     final SortedMap<Integer, byte[]> nodeValues = new TreeMap<>();
     final List<String> damage = new ArrayList<>();
 
+    /** The last record that tells the directory from its copies. */
     @Nullable
-    WalRecord bootRecord;
+    WalRecord originRecord;
 
     private Map<Integer, ReplayedEntries> entriesByShard = new HashMap<>();
 
@@ -44,7 +45,7 @@ final class WalReplay implements WalReader.Listener {
             }
             case DELETE_SHARD -> removeShard(key);
             case NODE_VALUE -> nodeValues.put(key, record.data());
-            case BOOT -> bootRecord = record;
+            case BOOT, MARKER_FILE -> originRecord = record;
             case MARKER, RELEASE -> {}
         }
     }
@@ -55,6 +56,11 @@ final class WalReplay implements WalReader.Listener {
             entriesBeforeDamage = entriesByShard;
         }
         entriesByShard = new HashMap<>();
+        damage.add(description);
+    }
+
+    @Override
+    public void onReadError(String description) {
         damage.add(description);
     }
 

@@ -37,7 +37,9 @@ class DamageTest {
     @Property(tries = 400, seed = "1", shrinking = ShrinkingMode.OFF)
     void bitFlipIsHarmlessOrReported(@ForAll long seed) throws IOException {
         StorageFixture damaged = copyNode(seed);
-        List<String> files = damaged.disk.listFiles();
+        List<String> files = damaged.disk.listFiles().stream()
+                .filter(file -> damaged.disk.getFileBytes(file) > 0)
+                .toList();
         String name = files.get(damaged.random.nextInt(files.size()));
         int position = damaged.random.nextInt(damaged.disk.getFileBytes(name));
         // Most of a WAL page is padding, so half of the flips hit the start of a page.

@@ -9,15 +9,21 @@ import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.TimeSource;
 import io.fencelog.raft.DiskTrust;
 import io.fencelog.raft.HardState;
+import io.fencelog.storage.disk.Disk;
+import io.fencelog.storage.disk.DiskFile;
 import io.fencelog.storage.disk.LocalDisk;
+import io.fencelog.storage.disk.RestoreTool;
+import io.fencelog.storage.disk.UncachedFiles;
 import io.fencelog.storage.file.FileBytes;
 import io.fencelog.storage.file.FileHeader;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -27,6 +33,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Uses the real file system. */
 class LocalDirectoryTest {
@@ -55,12 +63,12 @@ class LocalDirectoryTest {
     void refusesOtherFormatVersion() throws IOException {
         Path identity = directory.resolve("identity_0");
         byte[] bytes = Files.readAllBytes(identity);
-        LittleEndian.putInt(bytes, FileHeader.VERSION_FIELD, 3);
+        LittleEndian.putInt(bytes, FileHeader.VERSION_FIELD, 4);
         LittleEndian.putInt(
                 bytes, bytes.length - 4, FileBytes.computeChecksum(ByteBuffer.wrap(bytes), 0, bytes.length - 4));
         Files.write(identity, bytes);
         assertThatThrownBy(() -> recoverLog(directory, entry -> {}))
-                .hasMessageContaining("expected formatVersion=1..2, found 3");
+                .hasMessageContaining("expected formatVersion=1..3, found 4");
     }
 
     @Test
@@ -80,6 +88,74 @@ class LocalDirectoryTest {
         assertThat(recoverLog(Files.move(directory, other.resolve("moved")), entry -> {})
                         .hardState())
                 .isEqualTo(TRUSTED);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void recognizesRestoreOverDirectory(RestoreTool tool, @TempDir Path backup) throws Exception {
+        // rsync compares modification times in whole seconds.
+        runShell("touch -d yesterday \"$0\"/identity_* \"$0\"/wal_* && cp -a \"$0\"/. \"$1\"", directory, backup);
+        try (DiskStorage storage = DiskStorage.openOffline(new LocalDisk(directory), "east", 1)) {
+            storage.getShards()
+                    .get(0)
+                    .appendEntry(TestEntries.createApplied(1, 1).entry());
+        }
+
+        runShell(tool.getShellCommand(), backup, directory);
+
+        ShardStore.RecoveredLog log = recoverLog(directory, entry -> {});
+        assertThat(log.hardState().trust()).isEqualTo(DiskTrust.COPIED);
+        assertThat(log.tail()).isEmpty();
+    }
+
+    @Test
+    void changedPermissionsOwnerAndLinkCountKeepTrust(@TempDir Path links) throws Exception {
+        runShell("chmod -R a+rw \"$0\" && chown -R \"$(id -u)\" \"$0\" && cp -al \"$0\"/. \"$1\"", directory, links);
+
+        assertThat(recoverLog(directory, entry -> {}).hardState()).isEqualTo(TRUSTED);
+        assertOwnerOnly(directory);
+    }
+
+    @Test
+    void createsDirectoryAndFilesForOwnerOnly(@TempDir Path parent) throws IOException {
+        LocalDisk disk = new LocalDisk(parent.resolve("data"));
+        disk.lock().close();
+        disk.open("file", Disk.Mode.WRITE).close();
+
+        assertOwnerOnly(parent.resolve("data"));
+    }
+
+    @Test
+    void ignoresForeignNamesThatResembleDataFiles() throws IOException {
+        List<Path> foreignPaths = List.of(
+                Files.createDirectory(directory.resolve("archive_20260101")),
+                Files.createDirectory(directory.resolve("wal_20260101120000")),
+                Files.writeString(directory.resolve("archive_20260102"), "notes"),
+                Files.writeString(directory.resolve("snapshot_2026_01_01"), "notes"),
+                Files.writeString(directory.resolve("snapshot_2026_11_11"), "notes"));
+
+        try (DiskStorage storage = DiskStorage.openOffline(new LocalDisk(directory), "east", 1)) {
+            storage.finishOfflineWork();
+        }
+
+        assertThat(recoverLog(directory, entry -> {}).hardState()).isEqualTo(TRUSTED);
+        assertThat(foreignPaths).allMatch(Files::exists);
+    }
+
+    @Test
+    void uncachedReadsReturnAnyRange() throws IOException {
+        byte[] bytes = TestEntries.createBytes(1, 5 * Disk.PAGE_BYTES + 100);
+        Files.write(directory.resolve("file"), bytes);
+        try (DiskFile file = new UncachedFiles(new LocalDisk(directory), 2 * Disk.PAGE_BYTES).openForReading("file")) {
+            for (int position : List.of(0, 4095, 10, 4096, bytes.length - 1, bytes.length)) {
+                for (int length : List.of(1, 4096, 9000, 30_000)) {
+                    ByteBuffer range = ByteBuffer.allocate(length);
+                    file.read(range, position);
+                    assertThat(range.flip())
+                            .isEqualTo(ByteBuffer.wrap(bytes, position, Math.min(length, bytes.length - position)));
+                }
+            }
+        }
     }
 
     @Test
@@ -125,5 +201,24 @@ class LocalDirectoryTest {
         try (DiskStorage storage = DiskStorage.openOffline(new LocalDisk(path), "east", 1)) {
             return storage.getShards().get(0).recover((base, state) -> {}, replay);
         }
+    }
+
+    private static void assertOwnerOnly(Path path) throws IOException {
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+                .isEqualTo("rwx------");
+        try (Stream<Path> files = Files.list(path)) {
+            for (Path file : files.toList()) {
+                assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+                        .isEqualTo("rw-------");
+            }
+        }
+    }
+
+    private static void runShell(String command, Path first, Path second) throws Exception {
+        Process process = new ProcessBuilder("sh", "-c", command, first.toString(), second.toString())
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        assertThat(process.waitFor()).as(output).isZero();
     }
 }

@@ -41,6 +41,8 @@ final class StorageFixture implements TimeSource {
     /** The size of every payload; if empty, sizes vary. */
     OptionalInt payloadBytes = OptionalInt.empty();
 
+    long wallOffsetMillis;
+
     private final List<Queue<Runnable>> queues = new ArrayList<>();
     private long nowMillis;
 
@@ -81,7 +83,7 @@ final class StorageFixture implements TimeSource {
 
     @Override
     public long getWallMillis() {
-        return nowMillis;
+        return wallOffsetMillis + nowMillis;
     }
 
     void open() throws IOException {

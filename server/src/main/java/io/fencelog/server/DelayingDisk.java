@@ -94,6 +94,16 @@ final class DelayingDisk implements Disk {
     }
 
     @Override
+    public long getInodeId(String name) throws IOException {
+        return disk.getInodeId(name);
+    }
+
+    @Override
+    public void restrictAccess(List<String> names) {
+        disk.restrictAccess(names);
+    }
+
+    @Override
     public long getFingerprint(String name) throws IOException {
         return disk.getFingerprint(name);
     }

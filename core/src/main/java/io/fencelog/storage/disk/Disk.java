@@ -10,23 +10,28 @@ import java.util.List;
  * One flat directory. After a power loss, each creation, rename and deletion since the last {@link #syncDirectory} may
  * or may not have happened; a rename is atomic.
  */
-public interface Disk {
+public interface Disk extends FileSource {
     /** The alignment of direct I/O. A torn write may damage any page that it touches, and no other. */
     int PAGE_BYTES = 4096;
 
     /** Excludes other processes until the result is closed; throws if the directory is in use. */
     Closeable lock() throws IOException;
 
-    /** Returns the file names in ascending order. */
+    /** Returns the file names in ascending order, without subdirectories. */
     List<String> listFiles() throws IOException;
 
     /**
      * Opens a file. The write modes create a missing file and keep the contents of an existing one.
      *
-     * @throws java.nio.file.NoSuchFileException in mode {@link Mode#READ} if the file is missing
+     * @throws java.nio.file.NoSuchFileException in a read mode if the file is missing
      * @throws DiskFullException if there is no space to create it
      */
     DiskFile open(String name, Mode mode) throws IOException;
+
+    @Override
+    default DiskFile openForReading(String name) throws IOException {
+        return open(name, Mode.READ);
+    }
 
     /** Renames a file, replacing {@code targetName} if it exists. Open files stay usable. */
     void rename(String sourceName, String targetName) throws IOException;
@@ -40,10 +45,16 @@ public interface Disk {
     long getFreeBytes() throws IOException;
 
     /**
-     * Returns a value that differs in any copy of the file, and that survives a restart or power loss once {@link
-     * DiskFile#syncMetadata} has returned, as long as the file is neither written nor renamed.
+     * Returns a value that differs in any copy of an empty file. Once {@link DiskFile#syncMetadata} has returned, it
+     * survives power losses, renames, and changes of the owner or the permissions.
      */
+    long getInodeId(String name) throws IOException;
+
+    /** Returns what directory formats 1 and 2 stored to recognize a copy. Any change to the file's metadata alters it. */
     long getFingerprint(String name) throws IOException;
+
+    /** Lets only the owner access the directory and the files {@code names}, as for those that this disk creates. */
+    void restrictAccess(List<String> names);
 
     /** Returns a zeroed little-endian buffer for any {@link Mode}; {@code capacity} is a multiple of the page size. */
     default ByteBuffer allocateBuffer(int capacity) {
@@ -58,9 +69,19 @@ public interface Disk {
     /** How a file is opened. */
     enum Mode {
         READ,
+        /** Reads from the device, with the alignment of {@link #WRITE_DIRECT}. */
+        READ_DIRECT,
         /** Reads and writes through the page cache. */
         WRITE,
         /** Bypasses the page cache: positions, lengths and buffer addresses are multiples of {@link #PAGE_BYTES}. */
-        WRITE_DIRECT
+        WRITE_DIRECT;
+
+        boolean isWritable() {
+            return this == WRITE || this == WRITE_DIRECT;
+        }
+
+        boolean isDirect() {
+            return this == READ_DIRECT || this == WRITE_DIRECT;
+        }
     }
 }

@@ -11,17 +11,23 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 
 /** A directory of the local file system. */
 public final class LocalDisk implements Disk {
     private static final String LOCK_FILE = "lock";
+    private static final Set<PosixFilePermission> FILE_PERMISSIONS = PosixFilePermissions.fromString("rw-------");
+    private static final Set<PosixFilePermission> DIRECTORY_PERMISSIONS = PosixFilePermissions.fromString("rwx------");
     private static final OpenOption DIRECT = loadDirectOption();
 
     /**
@@ -42,7 +48,7 @@ public final class LocalDisk implements Disk {
 
     @Override
     public Closeable lock() throws IOException {
-        createDurableDirectory(directory.toAbsolutePath());
+        createDurableDirectory(directory.toAbsolutePath(), PosixFilePermissions.asFileAttribute(DIRECTORY_PERMISSIONS));
         Path realPath = directory.toRealPath();
         if (!LOCKED_DIRECTORIES.add(realPath)) {
             throw createLockedError();
@@ -60,23 +66,27 @@ public final class LocalDisk implements Disk {
     }
 
     /** A new directory survives a power loss only once its parent is fsynced, and so does each new ancestor. */
-    private static void createDurableDirectory(Path path) throws IOException {
+    private static void createDurableDirectory(Path path, FileAttribute<?>... attributes) throws IOException {
         Path parent = path.getParent();
         if (parent != null && !Files.isDirectory(path)) {
             createDurableDirectory(parent);
-            Files.createDirectories(path);
+            Files.createDirectories(path, attributes);
             syncDirectory(parent);
         }
     }
 
     private FileChannel openLockedChannel() throws IOException {
-        FileChannel channel =
-                FileChannel.open(directory.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        FileChannel channel = openChannel(LOCK_FILE, Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE));
         if (channel.tryLock() == null) {
             channel.close();
             throw createLockedError();
         }
         return channel;
+    }
+
+    private FileChannel openChannel(String name, Set<OpenOption> options) throws IOException {
+        return FileChannel.open(
+                directory.resolve(name), options, PosixFilePermissions.asFileAttribute(FILE_PERMISSIONS));
     }
 
     private IOException createLockedError() {
@@ -86,7 +96,8 @@ public final class LocalDisk implements Disk {
     @Override
     public List<String> listFiles() throws IOException {
         try (Stream<Path> paths = Files.list(directory)) {
-            return paths.map(path -> path.getFileName().toString())
+            return paths.filter(path -> !Files.isDirectory(path))
+                    .map(path -> path.getFileName().toString())
                     .filter(name -> !name.equals(LOCK_FILE))
                     .sorted()
                     .toList();
@@ -96,17 +107,17 @@ public final class LocalDisk implements Disk {
     @Override
     public DiskFile open(String name, Mode mode) throws IOException {
         Set<OpenOption> options = new HashSet<>(Set.of(StandardOpenOption.READ));
-        if (mode != Mode.READ) {
+        if (mode.isWritable()) {
             options.add(StandardOpenOption.WRITE);
             options.add(StandardOpenOption.CREATE);
         }
-        if (mode == Mode.WRITE_DIRECT) {
+        if (mode.isDirect()) {
             options.add(DIRECT);
         }
         try {
-            return new LocalFile(name, FileChannel.open(directory.resolve(name), options));
+            return new LocalFile(name, openChannel(name, options), mode);
         } catch (IOException e) {
-            throw mode == Mode.READ ? e : classifyAllocationError(name, e);
+            throw mode.isWritable() ? classifyAllocationError(name, e) : e;
         }
     }
 
@@ -140,13 +151,42 @@ public final class LocalDisk implements Disk {
         return directory.toFile().getUsableSpace();
     }
 
-    /** Combines the inode number with ctime, which no copying tool can set. */
+    /**
+     * Inode numbers are reused, so this adds the birth time, which no copying tool can set. Without one the JDK reports the
+     * modification time, which is equal for a file that was never written.
+     */
+    @Override
+    public long getInodeId(String name) throws IOException {
+        return combineInodeWithTime(name, "unix:creationTime", TimeUnit.MICROSECONDS);
+    }
+
     @Override
     public long getFingerprint(String name) throws IOException {
+        return combineInodeWithTime(name, "unix:ctime", TimeUnit.NANOSECONDS);
+    }
+
+    private long combineInodeWithTime(String name, String timeAttribute, TimeUnit unit) throws IOException {
         Path path = directory.resolve(name);
         long inode = (Long) Files.getAttribute(path, "unix:ino");
-        long changeNanos = ((FileTime) Files.getAttribute(path, "unix:ctime")).to(TimeUnit.NANOSECONDS);
-        return inode * 0x9E3779B97F4A7C15L + changeNanos;
+        return inode * 0x9E3779B97F4A7C15L + ((FileTime) Files.getAttribute(path, timeAttribute)).to(unit);
+    }
+
+    @Override
+    public void restrictAccess(List<String> names) {
+        setPermissions(directory, DIRECTORY_PERMISSIONS);
+        setPermissions(directory.resolve(LOCK_FILE), FILE_PERMISSIONS);
+        names.forEach(name -> setPermissions(directory.resolve(name), FILE_PERMISSIONS));
+    }
+
+    /** Only the owner may do this, and the root of a container's volume often belongs to another user. */
+    private static void setPermissions(Path path, Set<PosixFilePermission> permissions) {
+        try {
+            if (!Files.getPosixFilePermissions(path).equals(permissions)) {
+                Files.setPosixFilePermissions(path, permissions);
+            }
+        } catch (IOException e) {
+            LoggerFactory.getLogger(LocalDisk.class).warn("cannot restrict {} to its owner: {}", path, e.toString());
+        }
     }
 
     @Override
@@ -182,8 +222,10 @@ public final class LocalDisk implements Disk {
     private final class LocalFile implements DiskFile {
         private final String name;
         private final FileChannel channel;
+        private final Mode mode;
 
-        LocalFile(String name, FileChannel channel) {
+        LocalFile(String name, FileChannel channel, Mode mode) {
+            this.mode = mode;
             this.name = name;
             this.channel = channel;
         }
@@ -192,7 +234,8 @@ public final class LocalDisk implements Disk {
         public void read(ByteBuffer destination, long position) throws IOException {
             long origin = position - destination.position();
             int readBytes = 0;
-            while (destination.hasRemaining() && readBytes >= 0) {
+            // A direct read ends inside a page only at the end of the file, and cannot continue from there.
+            while (destination.hasRemaining() && readBytes >= 0 && (!mode.isDirect() || readBytes % PAGE_BYTES == 0)) {
                 readBytes = channel.read(destination, origin + destination.position());
             }
         }

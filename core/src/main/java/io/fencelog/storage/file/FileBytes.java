@@ -1,8 +1,8 @@
 package io.fencelog.storage.file;
 
 import io.fencelog.protocol.LittleEndian;
-import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.DiskFile;
+import io.fencelog.storage.disk.FileSource;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
@@ -21,9 +21,9 @@ public final class FileBytes {
     }
 
     /** Opens a file for reading. Other errors than a missing file, such as the descriptor limit, are not damage. */
-    public static DiskFile openExisting(Disk disk, FileName name) throws IOException {
+    public static DiskFile openExisting(FileSource disk, FileName name) throws IOException {
         try {
-            return disk.open(name.toString(), Disk.Mode.READ);
+            return disk.openForReading(name.toString());
         } catch (NoSuchFileException e) {
             throw new DamagedFileException("the file is missing", e);
         }

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: no file ID is used twice in a directory, so a delayed deletion cannot hit a newer file.
  */
 public record FileName(Kind kind, List<Long> fields) {
+    /** A file ID is the boot generation, which is at least 1, followed by a counter of this many bits. */
+    private static final int FILE_COUNTER_BITS = 32;
+
     /** What a file holds. */
     public enum Kind {
         WAL(1),
@@ -22,6 +25,8 @@ public record FileName(Kind kind, List<Long> fields) {
         ALLOCATING(1),
         /** A WAL file that is kept for as long as segments refer to the entries in it. */
         ARCHIVE(1),
+        /** An empty file that tells the directory from its copies. Its IDs are a sequence of their own. */
+        MARKER(1),
         SNAPSHOT(3),
         /** A segment that still grows. */
         OPEN(3),
@@ -64,7 +69,8 @@ public record FileName(Kind kind, List<Long> fields) {
                 } catch (NumberFormatException e) {
                     return null;
                 }
-                return new FileName(kind, List.of(fields));
+                FileName name = new FileName(kind, List.of(fields));
+                return name.getGeneration() > 0 && name.toString().equals(text) ? name : null;
             }
         }
         return null;
@@ -91,6 +97,15 @@ public record FileName(Kind kind, List<Long> fields) {
 
     public long getFileId() {
         return fields.get(isReplicaFile() ? 2 : 0);
+    }
+
+    /** Returns the boot that allocated the file ID. */
+    public int getGeneration() {
+        return (int) (getFileId() >> FILE_COUNTER_BITS);
+    }
+
+    public static long getFirstFileId(int generation) {
+        return (long) generation << FILE_COUNTER_BITS;
     }
 
     @Override

@@ -5,6 +5,8 @@ import io.fencelog.storage.StorageExecutors;
 import io.fencelog.storage.StorageOptions;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.DiskFile;
+import io.fencelog.storage.disk.FileSource;
+import io.fencelog.storage.disk.UncachedFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Set;
@@ -13,9 +15,6 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** The resources that all files of one open data directory share. Thread-safe unless a method says otherwise. */
 public final class StorageContext {
-    /** A file ID is the boot generation followed by a counter of this many bits. */
-    public static final int FILE_COUNTER_BITS = 32;
-
     /** The load counts as heavy for this long after an entry was archived. */
     private static final int HEAVY_LOAD_MILLIS = 1000;
 
@@ -31,6 +30,9 @@ public final class StorageContext {
 
     /** Holds {@code ioBytes}. Snapshot writer only. */
     public final ByteBuffer snapshotBuffer;
+
+    /** Reader only. */
+    public final FileSource uncachedFiles;
 
     private final AtomicLong lastFileId;
     private final Set<DiskFile> openFiles = ConcurrentHashMap.newKeySet();
@@ -53,7 +55,8 @@ public final class StorageContext {
         reader = new TaskRunner(executors.reader(), executors.eventLoop());
         deleter = new FileDeleter(disk, reader, segmentWriter, options.ioBytes());
         snapshotBuffer = disk.allocateBuffer(options.ioBytes());
-        lastFileId = new AtomicLong((long) generation << FILE_COUNTER_BITS);
+        uncachedFiles = new UncachedFiles(disk, options.ioBytes());
+        lastFileId = new AtomicLong(FileName.getFirstFileId(generation));
     }
 
     public void markLoadHeavy() {

@@ -1,7 +1,7 @@
 package io.fencelog.storage.segment;
 
-import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.DiskFile;
+import io.fencelog.storage.disk.FileSource;
 import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.file.FileBytes;
 import io.fencelog.storage.file.FileName;
@@ -11,12 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads and verifies the data to which blocks refer. It keeps the latest archive open. */
 final class ArchiveReader implements Closeable {
-    private final Disk disk;
+    private final FileSource disk;
     private final ArchivePrefetcher prefetcher;
     private @Nullable DiskFile openFile;
     private long openArchiveId;
 
-    ArchiveReader(Disk disk, ArchivePrefetcher prefetcher) {
+    ArchiveReader(FileSource disk, ArchivePrefetcher prefetcher) {
         this.disk = disk;
         this.prefetcher = prefetcher;
     }

@@ -4,6 +4,7 @@ import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.SessionId;
 import io.fencelog.storage.ShardStore;
+import io.fencelog.storage.disk.FileSource;
 import io.fencelog.storage.file.ReplicaId;
 import io.fencelog.storage.file.StorageContext;
 import java.io.IOException;
@@ -61,6 +62,7 @@ public final class HistoryReader {
     public void scrub(Consumer<Boolean> callback) {
         long fromIndex = scrubIndex;
         read(
+                context.uncachedFiles,
                 view -> {
                     List<Segment> remaining = view.getSegmentsFrom(fromIndex, 0);
                     if (remaining.isEmpty()) {
@@ -68,7 +70,7 @@ public final class HistoryReader {
                     }
                     // Each reference is a separate read, so one block of them occupies the reader for long enough.
                     Segment segment = remaining.get(0);
-                    return view.verifySegment(
+                    return view.scrubSegment(
                             segment, fromIndex, segment.archiveUsage().isEmpty() ? context.options.ioBytes() : 1);
                 },
                 nextIndex -> {
@@ -77,9 +79,9 @@ public final class HistoryReader {
                 });
     }
 
-    HistoryView createView() {
+    HistoryView createView(FileSource source) {
         return new HistoryView(
-                context.disk,
+                source,
                 resources.prefetcher,
                 context.header,
                 replica,
@@ -88,19 +90,23 @@ public final class HistoryReader {
                 catalog.appliedIndex);
     }
 
+    private <T> void read(HistoryRead<T> read, Consumer<T> callback) {
+        read(context.disk, read, callback);
+    }
+
     /**
      * Runs {@code read} on the reader. If it meets damage, the segment becomes a gap and the read starts again. It also
      * starts again if the last gap was filled meanwhile, because the caller would take a missing record for a trimmed one.
      */
-    private <T> void read(HistoryRead<T> read, Consumer<T> callback) {
-        HistoryView view = createView();
+    private <T> void read(FileSource source, HistoryRead<T> read, Consumer<T> callback) {
+        HistoryView view = createView(source);
         boolean hadGap = !catalog.getGaps().isEmpty();
         context.reader.execute(() -> {
             try {
                 T result = read.run(view);
                 context.reader.postCompletion(() -> {
                     if (hadGap && catalog.getGaps().isEmpty()) {
-                        read(read, callback);
+                        read(source, read, callback);
                     } else {
                         callback.accept(result);
                     }
@@ -108,7 +114,7 @@ public final class HistoryReader {
             } catch (DamagedSegmentException e) {
                 Quarantine.logDamage(e.segment.getFileName(replica), e.description);
                 context.reader.postCompletion(
-                        () -> quarantine.quarantineSegment(e.segment, () -> read(read, callback)));
+                        () -> quarantine.quarantineSegment(e.segment, () -> read(source, read, callback)));
             }
         });
     }

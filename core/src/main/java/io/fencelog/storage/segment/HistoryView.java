@@ -3,11 +3,13 @@ package io.fencelog.storage.segment;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.storage.ShardStore;
-import io.fencelog.storage.disk.Disk;
+import io.fencelog.storage.disk.DiskFile;
+import io.fencelog.storage.disk.FileSource;
 import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.file.FileHeader;
 import io.fencelog.storage.file.ReplicaId;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -20,7 +22,7 @@ import java.util.function.IntFunction;
  * @param appliedIndex later entries, stored before a restart, are hidden until they are applied again
  */
 record HistoryView(
-        Disk disk,
+        FileSource disk,
         ArchivePrefetcher prefetcher,
         FileHeader header,
         ReplicaId replica,
@@ -112,6 +114,16 @@ record HistoryView(
             }
             return nextIndex;
         });
+    }
+
+    /** Like {@link #verifySegment}, but reads an open segment through {@link #disk} too, not through its writer's file. */
+    long scrubSegment(Segment segment, long fromIndex, long maxBytes) throws IOException {
+        try (DiskFile file = disk.openForReading(segment.getFileName(replica).toString())) {
+            return verifySegment(segment.withOpenFile(file), fromIndex, maxBytes);
+        } catch (NoSuchFileException e) {
+            // The segment was sealed since this view was created, or its file is missing, which this call reports.
+            return verifySegment(segment, fromIndex, maxBytes);
+        }
     }
 
     /** Passes the stored entries from {@code fromIndex} through {@code toIndex} to {@code consumer}. */

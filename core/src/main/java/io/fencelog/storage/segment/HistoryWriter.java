@@ -84,9 +84,30 @@ final class HistoryWriter {
      * caller passes the same segment until then, or until this throws.
      */
     boolean continueRewrite(Segment planned) throws IOException {
+        return continueRewrite(planned, Long.MAX_VALUE);
+    }
+
+    /** Durably removes all entries after {@code lastIndex}. Start-up only. */
+    void removeEntriesAfter(long lastIndex) throws IOException {
+        deleteSegments(extent -> extent.firstIndex() > lastIndex);
+        while (!segments.isEmpty() && segments.lastEntry().getValue().extent().lastIndex() > lastIndex) {
+            // A rewrite seals only the segment of applied entries.
+            sealSegment(Source.IMPORTED);
+            continueRewrite(segments.lastEntry().getValue(), lastIndex);
+        }
+        if (!unusedFiles.isEmpty()) {
+            for (FileName name : unusedFiles) {
+                context.disk.delete(name.toString());
+            }
+            unusedFiles.clear();
+            context.disk.syncDirectory();
+        }
+    }
+
+    private boolean continueRewrite(Segment planned, long lastIndex) throws IOException {
         boolean isRunning = false;
         try {
-            isRunning = runRewriteStep(planned);
+            isRunning = runRewriteStep(planned, lastIndex);
             return isRunning;
         } finally {
             if (!isRunning && rewrite != null) {
@@ -99,7 +120,7 @@ final class HistoryWriter {
     }
 
     /** The copy is durable under its sealed name before its source is deleted. */
-    private boolean runRewriteStep(Segment planned) throws IOException {
+    private boolean runRewriteStep(Segment planned, long lastIndex) throws IOException {
         Segment source = findCurrent(planned);
         if (source == null) {
             return false;
@@ -111,7 +132,7 @@ final class HistoryWriter {
         if (rewrite == null) {
             rewrite = new SegmentRewrite(resources, replica, source);
         }
-        if (!rewrite.copyNextBlocks()) {
+        if (!rewrite.copyNextBlocks(lastIndex)) {
             return true;
         }
         putSegment(sealFile(rewrite.writer));

@@ -32,6 +32,18 @@ record Segment(
                 null);
     }
 
+    /** Returns this segment with {@code file} in place of its writer's file, if it is open. */
+    Segment withOpenFile(DiskFile file) {
+        return open == null
+                ? this
+                : new Segment(
+                        fileId,
+                        extent,
+                        fileBytes,
+                        archiveUsage,
+                        new OpenState(file, open.blocks, open.sequences, open.syncedLength));
+    }
+
     /** Returns the size of the file and of the data to which it refers. */
     long getTotalBytes() {
         return fileBytes + archiveUsage.bytes();

@@ -1,8 +1,8 @@
 package io.fencelog.storage.segment;
 
 import io.fencelog.protocol.AppliedEntry;
-import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.DiskFile;
+import io.fencelog.storage.disk.FileSource;
 import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.file.FileBytes;
 import io.fencelog.storage.file.FileHeader;
@@ -23,7 +23,8 @@ final class SegmentReader implements Closeable {
     private final ArchiveReader archives;
     private int nextSequentialBlock = -1;
 
-    SegmentReader(Disk disk, ArchivePrefetcher prefetcher, ReplicaId replica, Segment segment) throws IOException {
+    SegmentReader(FileSource disk, ArchivePrefetcher prefetcher, ReplicaId replica, Segment segment)
+            throws IOException {
         this.segment = segment;
         shard = replica.shard();
         open = segment.open();

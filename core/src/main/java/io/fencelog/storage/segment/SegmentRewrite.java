@@ -51,15 +51,20 @@ final class SegmentRewrite {
         writer = new SegmentWriter(name.getFileId(), file);
     }
 
-    /** Copies about {@code ioBytes}, and returns whether all blocks are copied. */
-    boolean copyNextBlocks() throws IOException {
+    /** Copies about {@code ioBytes} of the entries through {@code lastIndex}, and returns whether all are copied. */
+    boolean copyNextBlocks(long lastIndex) throws IOException {
         if (++stepCount % SegmentWriter.MAX_UNSYNCED_WRITES == 0) {
             file.sync();
         }
         try (SegmentReader reader = new SegmentReader(context.disk, prefetcher, replica, source)) {
             BlockTable table = reader.readBlockTable();
             for (long bytes = 0; bytes < context.options.ioBytes() && nextBlock < table.getBlockCount(); nextBlock++) {
-                List<AppliedEntry> entries = reader.readEntries(table, nextBlock);
+                List<AppliedEntry> entries = reader.readEntries(table, nextBlock).stream()
+                        .filter(applied -> applied.entry().index() <= lastIndex)
+                        .toList();
+                if (entries.isEmpty()) {
+                    return true;
+                }
                 ByteBuffer block = EntryBlocks.encode(replica.shard(), entries);
                 bytes += block.remaining();
                 writer.appendBlock(context.header, block, entries, List.of());

@@ -3,6 +3,7 @@ package io.fencelog.storage.segment;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.storage.ShardStore;
 import io.fencelog.storage.disk.Disk;
+import io.fencelog.storage.disk.DiskFullException;
 import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.file.FileName;
 import io.fencelog.storage.file.ReplicaId;
@@ -84,7 +85,7 @@ public final class ShardHistory {
     }
 
     private void replayThrough(long toIndex, Consumer<LogEntry> replay) throws IOException {
-        HistoryView view = reader.createView();
+        HistoryView view = reader.createView(context.disk);
         for (Segment segment : view.getSegmentsFrom(catalog.appliedIndex + 1, 0)) {
             long fromIndex = catalog.appliedIndex + 1;
             if (fromIndex > toIndex || segment.extent().firstIndex() > fromIndex) {
@@ -96,6 +97,23 @@ public final class ShardHistory {
                 catalog.advanceApplied(replica.shard(), applied);
                 replay.accept(applied.entry());
             });
+        }
+    }
+
+    /**
+     * Removes the stored entries that {@link #recover} did not replay, because other entries may take their indexes.
+     * Returns false if damage or a full disk prevented that. Blocks.
+     */
+    public boolean tryRemoveUnappliedEntries() throws IOException {
+        try {
+            writer.removeEntriesAfter(catalog.appliedIndex);
+            return true;
+        } catch (DamagedFileException | DiskFullException e) {
+            LOGGER.error("shard={} cannot remove the entries after index={}", replica.shard(), catalog.appliedIndex, e);
+            return false;
+        } finally {
+            catalog.segments = List.copyOf(writer.getSegments());
+            catalog.updateGaps();
         }
     }
 

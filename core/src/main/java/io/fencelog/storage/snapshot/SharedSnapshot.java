@@ -2,6 +2,7 @@ package io.fencelog.storage.snapshot;
 
 import io.fencelog.raft.InvariantViolationError;
 import io.fencelog.storage.ShardStore;
+import io.fencelog.storage.disk.FileSource;
 import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.file.StorageContext;
 import java.io.IOException;
@@ -49,22 +50,22 @@ public final class SharedSnapshot {
 
     /** Verifies the next {@code ioBytes}. {@code callback} receives true when a pass is complete. */
     public void scrub(Consumer<Boolean> callback) {
-        readBytes(scrubPosition, context.options.ioBytes(), bytes -> {
+        readBytes(context.uncachedFiles, scrubPosition, context.options.ioBytes(), bytes -> {
             scrubPosition = isDamaged ? 0 : (scrubPosition + bytes.length) % file.fileBytes();
             callback.accept(scrubPosition == 0);
         });
     }
 
-    private void readBytes(long position, int maxBytes, Consumer<byte[]> callback) {
-        context.reader.submit(() -> tryRead(position, maxBytes), bytes -> {
+    private void readBytes(FileSource source, long position, int maxBytes, Consumer<byte[]> callback) {
+        context.reader.submit(() -> tryRead(source, position, maxBytes), bytes -> {
             isDamaged |= bytes.isEmpty();
             callback.accept(isDamaged ? new byte[0] : bytes.orElseThrow());
         });
     }
 
-    private Optional<byte[]> tryRead(long position, int maxBytes) throws IOException {
+    private Optional<byte[]> tryRead(FileSource source, long position, int maxBytes) throws IOException {
         try {
-            return Optional.of(file.readBytes(context.disk, position, maxBytes));
+            return Optional.of(file.readBytes(source, position, maxBytes));
         } catch (DamagedFileException e) {
             LOGGER.error("{} is damaged and will be replaced: {}", file.name(), e.getMessage());
             return Optional.empty();
@@ -84,7 +85,7 @@ public final class SharedSnapshot {
             if (isClosed) {
                 throw new InvariantViolationError("read through a closed pin of " + file.name());
             }
-            readBytes(position, maxBytes, callback);
+            readBytes(context.disk, position, maxBytes, callback);
         }
 
         @Override

@@ -7,6 +7,7 @@ import io.fencelog.raft.LogBase;
 import io.fencelog.storage.ShardStore;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.DiskFile;
+import io.fencelog.storage.disk.FileSource;
 import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.file.FileBytes;
 import io.fencelog.storage.file.FileHeader;
@@ -87,7 +88,7 @@ public record SnapshotFile(FileName name, LogBase base, long endOffset, long fil
     }
 
     /** Returns up to {@code maxBytes} of the file, after verifying the pages that hold them. Blocks. */
-    byte[] readBytes(Disk disk, long position, int maxBytes) throws IOException {
+    byte[] readBytes(FileSource disk, long position, int maxBytes) throws IOException {
         if (position < 0 || position >= fileBytes) {
             return new byte[0];
         }

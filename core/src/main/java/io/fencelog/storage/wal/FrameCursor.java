@@ -9,6 +9,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.BitSet;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Iterates over the valid frames of the latest use of one file, also those after an invalid page. */
@@ -18,11 +20,15 @@ final class FrameCursor implements Closeable {
     private final DiskFile file;
     private final FrameFormat format;
     private final int fileBytes;
+    private final IntConsumer readErrorListener;
+    private final BitSet unreadablePages = new BitSet();
     private ByteBuffer window = ByteBuffer.allocate(0);
     private int windowPosition;
     private FrameFormat.@Nullable Header current;
 
-    FrameCursor(Disk disk, FileName name, FrameFormat format) throws IOException {
+    /** {@code readErrorListener} receives the positions of unreadable pages that may belong to a frame. */
+    FrameCursor(Disk disk, FileName name, FrameFormat format, IntConsumer readErrorListener) throws IOException {
+        this.readErrorListener = readErrorListener;
         this.format = format.forFile(name);
         file = FileBytes.openExisting(disk, name);
         fileBytes = WalFile.getUsableBytes(file);
@@ -78,10 +84,14 @@ final class FrameCursor implements Closeable {
                 readWindowByPage();
             }
         }
+        int unreadablePosition = unreadablePages.nextSetBit(position / Disk.PAGE_BYTES) * Disk.PAGE_BYTES;
+        if (unreadablePosition >= 0 && unreadablePosition < position + length) {
+            readErrorListener.accept(unreadablePosition);
+        }
         return window.slice(position - windowPosition, length).order(ByteOrder.LITTLE_ENDIAN);
     }
 
-    /** An unreadable page becomes zeros, so a bad sector is handled like any other invalid frame. */
+    /** An unreadable page becomes zeros, so the frames around it are still found. */
     private void readWindowByPage() throws IOException {
         for (int start = 0; start < window.limit(); start += Disk.PAGE_BYTES) {
             int length = Math.min(Disk.PAGE_BYTES, window.limit() - start);
@@ -92,6 +102,7 @@ final class FrameCursor implements Closeable {
                                 .array());
             } catch (DamagedFileException e) {
                 window.put(start, new byte[length]);
+                unreadablePages.set((windowPosition + start) / Disk.PAGE_BYTES);
             }
         }
     }

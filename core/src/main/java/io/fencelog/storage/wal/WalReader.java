@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * Reads a log without changing it.
  *
  * <p>A frame is written only after the previous one is fsynced. So invalid bytes before a valid frame are damage, and
- * invalid bytes after the last valid frame are a torn write that was never acknowledged.
+ * invalid bytes after the last valid frame are a torn write that was never acknowledged. A page that cannot be read
+ * is damage wherever a frame could be, because it may hold the newest one.
  */
 public final class WalReader {
     private final Disk disk;
@@ -30,6 +31,7 @@ public final class WalReader {
     private long liveBytes;
     private @Nullable WalRecord partialRecord;
     private int partialBytes;
+    private @Nullable String firstReadError;
 
     /** Receives the contents of the log in order. */
     public interface Listener {
@@ -37,6 +39,11 @@ public final class WalReader {
 
         /** An unknown number of records is missing at this point. */
         void onDamage(String description);
+
+        /** The log may continue beyond the last record. No other call follows. */
+        default void onReadError(String description) {
+            onDamage(description);
+        }
     }
 
     private WalReader(Disk disk, FrameFormat format, Listener listener) {
@@ -67,6 +74,7 @@ public final class WalReader {
                 liveFiles.isEmpty() ? null : findLastFrame(liveFiles.lastEntry().getValue());
         if (last == null) {
             liveFiles.clear();
+            reportReadError();
             return new WalLayout(liveFiles, findSpareFiles(), 0, 0, 1, 0, 0, false);
         }
         while (archiveSequence > last.oldestSequence()) {
@@ -98,7 +106,7 @@ public final class WalReader {
                 headPosition = 0;
             }
         }
-
+        reportReadError();
         return new WalLayout(
                 liveFiles,
                 findSpareFiles(),
@@ -127,7 +135,7 @@ public final class WalReader {
 
     /** Returns the sequence of the file, or 0 if it is unused. */
     private long classifyFile(FileName name) throws IOException {
-        try (FrameCursor cursor = new FrameCursor(disk, name, format)) {
+        try (FrameCursor cursor = openCursor(name)) {
             // Unused files are not read to the end. A longer run of damage shows as a missing sequence or in
             // createLayout.
             FrameFormat.Header first =
@@ -143,7 +151,7 @@ public final class WalReader {
     }
 
     private FrameFormat.@Nullable Header findLastFrame(FileName name) throws IOException {
-        try (FrameCursor cursor = new FrameCursor(disk, name, format)) {
+        try (FrameCursor cursor = openCursor(name)) {
             FrameFormat.Header last = null;
             for (FrameFormat.Header frame = cursor.findNextFrame(); frame != null; frame = cursor.findNextFrame()) {
                 last = frame;
@@ -153,7 +161,7 @@ public final class WalReader {
     }
 
     private void replayFile(FileName name, boolean isLastFile) throws IOException {
-        try (FrameCursor cursor = new FrameCursor(disk, name, format)) {
+        try (FrameCursor cursor = openCursor(name)) {
             int position = 0;
             int expectedFileBytes = 0;
             for (FrameFormat.Header frame = cursor.findNextFrame(); frame != null; frame = cursor.findNextFrame()) {
@@ -194,6 +202,21 @@ public final class WalReader {
             if (partialRecord == null) {
                 listener.onRecord(record);
             }
+        }
+    }
+
+    private FrameCursor openCursor(FileName name) throws IOException {
+        return new FrameCursor(disk, name, format, position -> {
+            if (firstReadError == null) {
+                firstReadError = name + " cannot be read at position=" + position;
+            }
+        });
+    }
+
+    private void reportReadError() {
+        if (firstReadError != null) {
+            isIntact = false;
+            listener.onReadError(firstReadError);
         }
     }
 

@@ -36,10 +36,12 @@ public record WalRecord(Type type, int key, long index, long term, LogEntry.Kind
         RESET,
         DELETE_SHARD,
         NODE_VALUE,
-        /** {@code key} is the identity file that this boot rewrote, and {@code index} is its fingerprint. */
+        /** Before directory format 3: {@code index} is the fingerprint of the identity file {@code key}. */
         BOOT,
         /** Frees the files whose sequence is below {@code index}. */
-        RELEASE
+        RELEASE,
+        /** The marker file has the file ID {@code index} and the inode ID {@code term} in the boot {@code key}. */
+        MARKER_FILE
     }
 
     public WalRecord {
@@ -56,6 +58,10 @@ public record WalRecord(Type type, int key, long index, long term, LogEntry.Kind
 
     public static WalRecord ofNumber(Type type, int key, long number) {
         return new WalRecord(type, key, number, 0, LogEntry.Kind.BARRIER, new byte[0]);
+    }
+
+    public static WalRecord ofMarkerFile(int generation, long fileId, long inodeId) {
+        return new WalRecord(Type.MARKER_FILE, generation, fileId, inodeId, LogEntry.Kind.BARRIER, new byte[0]);
     }
 
     public LogEntry toEntry() {

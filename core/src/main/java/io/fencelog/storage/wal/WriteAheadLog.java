@@ -65,7 +65,7 @@ public final class WriteAheadLog {
         lastWriteId++;
         lastReplicaWriteId = switch (record.type()) {
             case ENTRY, REWRITTEN_ENTRY, MANIFEST, RESET, DELETE_SHARD -> lastWriteId;
-            case MARKER, NODE_VALUE, BOOT, RELEASE -> lastReplicaWriteId;
+            case MARKER, NODE_VALUE, BOOT, RELEASE, MARKER_FILE -> lastReplicaWriteId;
         };
         return lastWriteId;
     }
@@ -85,8 +85,11 @@ public final class WriteAheadLog {
         }
     }
 
-    /** Writes the first records on the calling thread. On a full disk they stay queued, ahead of all later writes. */
-    public void flushAtStartup() throws IOException {
+    /**
+     * Writes the first records on the calling thread, and returns whether they are durable. On a full disk they stay
+     * queued, ahead of all later writes.
+     */
+    public boolean flushAtStartup() throws IOException {
         submitGroup();
         try {
             writeAllFrames();
@@ -94,6 +97,7 @@ public final class WriteAheadLog {
             LoggerFactory.getLogger(WriteAheadLog.class).warn("writes wait for free space: {}", e.getMessage());
         }
         onProgress(writer.getProgress());
+        return !writer.hasQueuedRecords();
     }
 
     /** Completes once all writes are durable. */

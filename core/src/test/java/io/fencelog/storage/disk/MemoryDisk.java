@@ -49,6 +49,15 @@ public final class MemoryDisk implements Disk {
     /** A directory change that gives {@code inode} a new name, or none. */
     private record Link(Inode inode, @Nullable String name) {}
 
+    /** Bytes that the device cannot read. If {@code isCached}, only reads that bypass the page cache fail. */
+    private record BadRange(int fromPosition, int endPosition, boolean isCached) {
+        static final BadRange NONE = new BadRange(0, 0, false);
+
+        boolean failsRead(long position, int length, Mode mode) {
+            return position < endPosition && position + length > fromPosition && (!isCached || mode.isDirect());
+        }
+    }
+
     private static final class Inode {
         final BitSet dirtySectors = new BitSet();
 
@@ -61,6 +70,27 @@ public final class MemoryDisk implements Disk {
         int size;
         int durableSize;
         long fingerprint;
+        long id;
+        int lastWritePosition;
+        BadRange badRange = BadRange.NONE;
+
+        Inode copy() {
+            Inode copy = new Inode();
+            copy.bytes = bytes.clone();
+            copy.durableBytes = bytes.clone();
+            copy.holes.or(holes);
+            copy.size = size;
+            copy.durableSize = size;
+            copy.fingerprint = fingerprint;
+            copy.id = id;
+            return copy;
+        }
+
+        void sync() {
+            persistSectors(sector -> true);
+            unsyncedFilledHoles.clear();
+            durableSize = size;
+        }
 
         void markDirty(int fromPosition, int endPosition) {
             int capacity = (int) Disk.alignToPage(endPosition);
@@ -175,22 +205,67 @@ public final class MemoryDisk implements Disk {
         }
     }
 
-    /** Returns a durable copy of what is visible: a volume snapshot if {@code keepFingerprints}, otherwise {@code cp}. */
-    public MemoryDisk copy(boolean keepFingerprints) {
+    /** Returns a durable copy of what is visible: a volume snapshot if {@code keepInodes}, otherwise {@code cp}. */
+    public MemoryDisk copy(boolean keepInodes) {
         MemoryDisk copy = new MemoryDisk();
         copy.lastFingerprint = lastFingerprint;
-        files.forEach((name, original) -> {
-            Inode inode = new Inode();
-            inode.bytes = original.bytes.clone();
-            inode.durableBytes = original.bytes.clone();
-            inode.holes.or(original.holes);
-            inode.size = original.size;
-            inode.durableSize = original.size;
-            inode.fingerprint = keepFingerprints ? original.fingerprint : ++copy.lastFingerprint;
-            copy.files.put(name, inode);
-        });
-        copy.durableFiles = new TreeMap<>(copy.files);
+        if (keepInodes) {
+            files.forEach((name, original) -> copy.putDurably(name, original.copy()));
+        } else {
+            files.keySet().forEach(name -> copy.copyFile(this, name, false));
+        }
         return copy;
+    }
+
+    /** Does what {@code chmod -R} or {@code chown -R} does to the files' metadata. */
+    public void changePermissions() {
+        files.values().forEach(inode -> inode.fingerprint = ++lastFingerprint);
+    }
+
+    /**
+     * Makes a range of a file unreadable until the result is run. If {@code isCached}, reads through the page cache
+     * still succeed.
+     */
+    public Runnable failReads(String name, int fromPosition, int endPosition, boolean isCached) {
+        Inode inode = files.get(name);
+        inode.badRange = new BadRange(fromPosition, endPosition, isCached);
+        return () -> inode.badRange = BadRange.NONE;
+    }
+
+    /** Returns where the latest write to a file began. */
+    public int getLastWritePosition(String name) {
+        return files.get(name).lastWritePosition;
+    }
+
+    /** Durably deletes all files but {@code names}. */
+    public void retainFiles(List<String> names) {
+        files.keySet().retainAll(names);
+        durableFiles.keySet().retainAll(names);
+    }
+
+    void syncAll() {
+        files.values().forEach(Inode::sync);
+        persistLinks();
+    }
+
+    boolean hasEqualFile(MemoryDisk other, String name) {
+        Inode own = files.get(name);
+        Inode compared = other.files.get(name);
+        return own != null && Arrays.equals(own.bytes, 0, own.size, compared.bytes, 0, compared.size);
+    }
+
+    /** Durably copies a file of {@code source}: into the existing inode if {@code inPlace}, otherwise to a new one. */
+    void copyFile(MemoryDisk source, String name, boolean inPlace) {
+        Inode inode = source.files.get(name).copy();
+        lastFingerprint = Math.max(lastFingerprint, source.lastFingerprint) + 1;
+        inode.fingerprint = lastFingerprint;
+        inode.id = inPlace && files.containsKey(name) ? files.get(name).id : lastFingerprint;
+        putDurably(name, inode);
+    }
+
+    private void putDurably(String name, Inode inode) {
+        files.put(name, inode);
+        durableFiles.put(name, inode);
     }
 
     public void flipBit(String name, long bitIndex) {
@@ -218,12 +293,14 @@ public final class MemoryDisk implements Disk {
 
     @Override
     public DiskFile open(String name, Mode mode) throws IOException {
-        if (mode != Mode.READ && !files.containsKey(name)) {
+        if (mode.isWritable() && !files.containsKey(name)) {
             hook.beforeOperation(Operation.CREATE, name);
             if (getFreeBytes() == 0) {
                 throw new DiskFullException(name, null);
             }
-            changeLink(new Inode(), name);
+            Inode created = new Inode();
+            created.id = ++lastFingerprint;
+            changeLink(created, name);
         }
         return new MemoryFile(name, getInode(name), mode);
     }
@@ -245,6 +322,10 @@ public final class MemoryDisk implements Disk {
     @Override
     public void syncDirectory() throws IOException {
         hook.beforeOperation(Operation.SYNC_DIRECTORY, "");
+        persistLinks();
+    }
+
+    private void persistLinks() {
         durableFiles = new TreeMap<>(files);
         unsyncedLinks.clear();
     }
@@ -252,6 +333,16 @@ public final class MemoryDisk implements Disk {
     @Override
     public long getFreeBytes() {
         return capacityBytes == Long.MAX_VALUE ? capacityBytes : Math.max(0, capacityBytes - getUsedBytes());
+    }
+
+    @Override
+    public long getInodeId(String name) throws IOException {
+        return getInode(name).id;
+    }
+
+    @Override
+    public void restrictAccess(List<String> names) {
+        changePermissions();
     }
 
     @Override
@@ -301,6 +392,9 @@ public final class MemoryDisk implements Disk {
         @Override
         public void read(ByteBuffer destination, long position) throws IOException {
             beginOperation(Operation.READ);
+            if (inode.badRange.failsRead(position, destination.remaining(), mode)) {
+                throw new IOException("Input/output error");
+            }
             if (position < inode.size) {
                 destination.put(
                         inode.bytes, (int) position, (int) Math.min(destination.remaining(), inode.size - position));
@@ -310,7 +404,7 @@ public final class MemoryDisk implements Disk {
         @Override
         public void write(ByteBuffer source, long position) throws IOException {
             beginOperation(Operation.WRITE);
-            if (mode == Mode.READ || (mode == Mode.WRITE_DIRECT && (position | source.remaining()) % PAGE_BYTES != 0)) {
+            if (!mode.isWritable() || (mode.isDirect() && (position | source.remaining()) % PAGE_BYTES != 0)) {
                 throw new IOException(
                         "invalid write: mode=%s, position=%d, length=%d".formatted(mode, position, source.remaining()));
             }
@@ -320,6 +414,7 @@ public final class MemoryDisk implements Disk {
                 inode.markDirty(start, end);
                 source.get(inode.bytes, start, end - start);
                 inode.size = Math.max(inode.size, end);
+                inode.lastWritePosition = start;
                 inode.fingerprint = ++lastFingerprint;
             }
             if (source.hasRemaining()) {
@@ -330,9 +425,7 @@ public final class MemoryDisk implements Disk {
         @Override
         public void sync() throws IOException {
             beginOperation(Operation.SYNC);
-            inode.persistSectors(sector -> true);
-            inode.unsyncedFilledHoles.clear();
-            inode.durableSize = inode.size;
+            inode.sync();
         }
 
         @Override

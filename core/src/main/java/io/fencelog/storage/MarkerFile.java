@@ -1,0 +1,124 @@
+package io.fencelog.storage;
+
+import io.fencelog.storage.disk.Disk;
+import io.fencelog.storage.disk.DiskFile;
+import io.fencelog.storage.disk.DiskFullException;
+import io.fencelog.storage.file.FileName;
+import io.fencelog.storage.file.StorageContext;
+import io.fencelog.storage.wal.WalRecord;
+import io.fencelog.storage.wal.WriteAheadLog;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * An empty file that tells the original directory from a copy. The WAL records its inode and its name, and it is renamed
+ * at each boot and within {@link #INTERVAL_MILLIS} of each write. So a restored WAL names a marker that no longer existed:
+ * the restore has created it with another inode, or has left the newer one. Event loop only, after start-up.
+ *
+ * <p>Invariant: the file has the name in the last durable record, or the next name, so a crash is no evidence.
+ */
+final class MarkerFile {
+    private static final int INTERVAL_MILLIS = 1000;
+    private static final FileName FIRST_NAME = getNextName(0, 1);
+
+    private final StorageContext context;
+    private final WriteAheadLog wal;
+    private final int generation;
+    private final long inodeId;
+
+    /** The other markers of a restored directory. They are evidence until the lowered trust is durable. */
+    private final List<FileName> surplusNames;
+
+    private FileName name;
+    private long recordWriteId;
+
+    /** The writes through this ID were durable before the latest rename. */
+    private long coveredWriteId;
+
+    private long nextRenameMillis;
+
+    /** Adopts the newest of the {@code stored} markers, or creates one. Blocks; the caller syncs the directory. */
+    MarkerFile(StorageContext context, WriteAheadLog wal, int generation, List<FileName> stored) throws IOException {
+        this.context = context;
+        this.wal = wal;
+        this.generation = generation;
+        name = stored.stream()
+                .max(Comparator.comparingLong(FileName::getFileId))
+                .orElse(FIRST_NAME);
+        surplusNames = new ArrayList<>(stored);
+        if (!surplusNames.remove(name)) {
+            try (DiskFile file = context.disk.open(name.toString(), Disk.Mode.WRITE)) {
+                file.syncMetadata();
+            }
+        }
+        inodeId = context.disk.getInodeId(name.toString());
+    }
+
+    /** Returns whether a directory with {@code markers} is the one whose WAL ends with {@code record}, and no copy. */
+    static boolean isOriginal(Disk disk, List<FileName> markers, WalRecord record) throws IOException {
+        try {
+            if (record.type() == WalRecord.Type.BOOT) {
+                // An upgrade that crashed may have created the marker, but has not renamed it.
+                return markers.stream().allMatch(FIRST_NAME::equals)
+                        && disk.getFingerprint(Identity.getFileName(record.key())) == record.index();
+            }
+            return markers.size() == 1
+                    && (markers.get(0).getFileId() == record.index()
+                            || markers.get(0).equals(getNextName(record.index(), record.key())))
+                    && disk.getInodeId(markers.get(0).toString()) == record.term();
+        } catch (NoSuchFileException e) {
+            return false;
+        }
+    }
+
+    void appendRecord() {
+        recordWriteId = wal.append(WalRecord.ofMarkerFile(generation, name.getFileId(), inodeId));
+    }
+
+    /** Makes every earlier copy recognizable before this boot acknowledges a write. The record must be durable. */
+    void renameAtStartup() throws IOException {
+        finishRename(renameFile(name), wal.getProgress().durableWriteId());
+    }
+
+    void tick(long nowMillis) {
+        long durableWriteId = wal.getProgress().durableWriteId();
+        if (nowMillis >= nextRenameMillis
+                && wal.getLastReplicaWriteId() > coveredWriteId
+                && durableWriteId >= recordWriteId) {
+            nextRenameMillis = Long.MAX_VALUE;
+            FileName source = name;
+            context.reader.submit(() -> renameFile(source), target -> finishRename(target, durableWriteId));
+        }
+    }
+
+    /** Returns the new name, or {@code source} if the directory has no space for it. */
+    private FileName renameFile(FileName source) throws IOException {
+        FileName target = getNextName(source.getFileId(), generation);
+        while (!surplusNames.isEmpty()) {
+            context.disk.delete(surplusNames.remove(0).toString());
+        }
+        try {
+            context.disk.rename(source.toString(), target.toString());
+        } catch (DiskFullException e) {
+            target = source;
+        }
+        context.disk.syncDirectory();
+        return target;
+    }
+
+    private void finishRename(FileName target, long durableWriteId) {
+        nextRenameMillis = context.time.getMonotonicMillis() + INTERVAL_MILLIS;
+        if (!target.equals(name)) {
+            name = target;
+            coveredWriteId = durableWriteId;
+            appendRecord();
+        }
+    }
+
+    private static FileName getNextName(long fileId, int generation) {
+        return FileName.of(FileName.Kind.MARKER, Math.max(fileId + 1, FileName.getFirstFileId(generation)));
+    }
+}

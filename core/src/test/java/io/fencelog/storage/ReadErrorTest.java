@@ -1,0 +1,66 @@
+package io.fencelog.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencelog.raft.DiskTrust;
+import io.fencelog.storage.disk.Disk;
+import java.io.IOException;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ReadErrorTest {
+    private final StorageFixture node = StorageFixture.createWithEntries(40);
+
+    ReadErrorTest() throws IOException {}
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, Integer.MAX_VALUE})
+    void unreadableSuffixOfAnyFileIsHarmlessOrReported(int archiveFrameBytes) throws IOException {
+        restartAndWrite(archiveFrameBytes);
+        for (int lastIndex = 71; lastIndex <= 72; lastIndex++) {
+            node.applyEntries(lastIndex, lastIndex);
+            assertUnreadableSuffixesAreHarmlessOrReported(lastIndex);
+        }
+    }
+
+    private void assertUnreadableSuffixesAreHarmlessOrReported(int lastIndex) throws IOException {
+        for (String name : node.disk.listFiles()) {
+            for (int position = 0; position < node.disk.getFileBytes(name); position += Disk.PAGE_BYTES) {
+                StorageFixture damaged = new StorageFixture(node.disk.copy(true), 0);
+                damaged.disk.failReads(name, position, Integer.MAX_VALUE, false);
+
+                DirectoryReport report = DirectoryInspector.inspectDirectory(damaged.disk);
+                StorageFixture.Recovered recovered = damaged.start();
+                if (recovered.hardState().trust() == DiskTrust.LOST) {
+                    assertThat(report.damage()).isNotEmpty();
+                } else {
+                    assertThat(recovered.getLastIndex())
+                            .as("%s from position=%d", name, position)
+                            .isEqualTo(lastIndex);
+                }
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"segment", "open", "archive", "snapshot"})
+    void scrubFindsBadSectorBehindPageCache(String fileKind) throws IOException {
+        restartAndWrite(fileKind.equals("archive") ? 1 : Integer.MAX_VALUE);
+        node.applyEntries(71, 150);
+        node.runMillis(1000);
+        assertThat(node.listFiles(fileKind)).isNotEmpty();
+        node.listFiles(fileKind).forEach(name -> node.disk.failReads(name, 0, Integer.MAX_VALUE, true));
+
+        node.runUntil(() -> fileKind.equals("snapshot")
+                ? node.getStore().getSnapshot() == null
+                : !node.getStore().getGaps().isEmpty());
+    }
+
+    private void restartAndWrite(int archiveFrameBytes) throws IOException {
+        node.saveSnapshot(40);
+        node.stop();
+        node.options = StorageFixture.createOptions(archiveFrameBytes, 8 << 10);
+        node.start();
+        node.applyEntries(41, 70);
+    }
+}
