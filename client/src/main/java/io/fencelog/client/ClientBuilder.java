@@ -3,10 +3,10 @@ package io.fencelog.client;
 import io.fencelog.api.Limits;
 import io.fencelog.api.Routing;
 import io.fencelog.api.TimeoutPolicy;
-import io.fencelog.api.internal.Futures;
 import io.fencelog.client.core.ClientEpoch;
 import io.fencelog.client.core.ClientOptions;
 import io.fencelog.client.core.Replies;
+import io.fencelog.protocol.transport.HostResolver;
 import io.fencelog.protocol.transport.TlsContexts;
 import io.fencelog.protocol.transport.TlsFiles;
 import java.io.IOException;
@@ -33,6 +33,7 @@ public final class ClientBuilder {
     private Routing routing = ClientOptions.DEFAULT.routing();
     private @Nullable TlsFiles tlsFiles;
     private @Nullable Executor callbackExecutor;
+    private HostResolver resolver = HostResolver.SYSTEM;
     private long maxBufferedBytes =
             Math.min(DEFAULT_MAX_BUFFERED_BYTES, Runtime.getRuntime().maxMemory() / 4);
 
@@ -63,7 +64,7 @@ public final class ClientBuilder {
     }
 
     /**
-     * Makes {@link #connect} with a new client ID open a session only on the shards that the client uses. A short-lived
+     * Makes a client with a new client ID open a session only on the shards that it uses. A short-lived
      * process then leaves far less permanent state. It is off by default, because the first use of each shard takes one
      * more commit and needs the ID's home shard. See journal/state-limit.md.
      */
@@ -124,7 +125,7 @@ public final class ClientBuilder {
     /**
      * Blocks until the client has a new epoch, which is open on every reachable shard.
      *
-     * @throws io.fencelog.api.FencelogException if no server accepts the connection, or the epoch is not granted before the deadline
+     * @throws io.fencelog.api.FencelogException if no server accepts the connection, the epoch is not granted before the deadline, or the thread is interrupted
      */
     public FencelogClient connect() {
         String id = clientId;
@@ -132,18 +133,13 @@ public final class ClientBuilder {
             throw new IllegalArgumentException("clientId is not set; connectTransport() connects without one");
         }
         IoLoop loop = startLoop();
-        try {
-            CompletableFuture<ClientEpoch> epoch = new CompletableFuture<>();
-            loop.submit(core -> core.connectClient(
-                    id,
-                    sessionsOnDemand,
-                    epoch::complete,
-                    failure -> epoch.completeExceptionally(Replies.toException(failure))));
-            return new FencelogClient(loop, Futures.await(epoch), true);
-        } catch (RuntimeException e) {
-            loop.stop();
-            throw e;
-        }
+        CompletableFuture<ClientEpoch> epoch = new CompletableFuture<>();
+        loop.submit(core -> core.connectClient(
+                id,
+                sessionsOnDemand,
+                epoch::complete,
+                failure -> epoch.completeExceptionally(Replies.toException(failure))));
+        return new FencelogClient(loop, loop.awaitConnection(epoch), true);
     }
 
     /**
@@ -152,7 +148,12 @@ public final class ClientBuilder {
      * @throws io.fencelog.api.FencelogException if no server accepts the connection
      */
     public FencelogTransport connectTransport() {
-        return new FencelogTransport(startLoop());
+        return new FencelogTransport(startLoop(), sessionsOnDemand);
+    }
+
+    ClientBuilder resolver(HostResolver resolver) {
+        this.resolver = resolver;
+        return this;
     }
 
     private IoLoop startLoop() {
@@ -162,8 +163,8 @@ public final class ClientBuilder {
         ClientOptions options = new ClientOptions(requestTimeoutMillis, deadlineMillis, timeoutPolicy, routing);
         try {
             TlsContexts tls = tlsFiles == null ? null : TlsContexts.load(tlsFiles);
-            return IoLoop.start(
-                    new TransportConfig(servers, clusterId, options, tls, callbackExecutor, maxBufferedBytes));
+            return IoLoop.start(new TransportConfig(
+                    servers, clusterId, options, tls, callbackExecutor, maxBufferedBytes, resolver));
         } catch (IOException e) {
             throw new IllegalArgumentException(e.getMessage(), e);
         }

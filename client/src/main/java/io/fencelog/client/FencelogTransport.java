@@ -12,8 +12,11 @@ import java.util.function.Consumer;
  * FencelogClient}s can share it.
  */
 public final class FencelogTransport extends LogOperations implements AutoCloseable {
-    FencelogTransport(IoLoop loop) {
+    private final boolean sessionsOnDemand;
+
+    FencelogTransport(IoLoop loop, boolean sessionsOnDemand) {
         super(loop);
+        this.sessionsOnDemand = sessionsOnDemand;
     }
 
     /** Connects as {@link ClientBuilder#connect} does. Closing the client leaves this transport open. */
@@ -22,7 +25,10 @@ public final class FencelogTransport extends LogOperations implements AutoClosea
         return PendingCall.start(
                 loop,
                 (core, call) -> core.connectClient(
-                        clientId, epoch -> call.complete(new FencelogClient(loop, epoch, false)), call::fail));
+                        clientId,
+                        sessionsOnDemand,
+                        epoch -> call.complete(new FencelogClient(loop, epoch, false)),
+                        call::fail));
     }
 
     /** Blocks until every client of this transport is closed, then fails the remaining calls and drops the connections. */

@@ -15,8 +15,8 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -32,12 +32,11 @@ final class IoLoop {
     /** Bounds the time between two socket reads when producers are faster than this thread. */
     private static final int MAX_TASKS_PER_ITERATION = 8192;
 
-    private static final int CALLBACK_THREAD_COUNT = 16;
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(ClientCore.TICK_MILLIS);
 
     private final TransportConfig config;
     private final AppendBudget budget;
-    private final Executor callbackExecutor;
+
     private final Thread thread;
     private final ManualIoEventLoop eventLoop;
     private final SocketNetwork network;
@@ -46,9 +45,8 @@ final class IoLoop {
     /** Bounded by {@link #budget} and {@link #pendingCallCount}. */
     private final Queue<Consumer<ClientCore>> tasks = new ConcurrentLinkedQueue<>();
 
-    /** Starts no thread unless it is the callback executor. */
-    private final ForkJoinPool callbackPool =
-            new ForkJoinPool(CALLBACK_THREAD_COUNT, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
+    /** Starts no thread if the application has set an executor. */
+    private final CallbackPools callbackPools = new CallbackPools();
 
     private final AtomicInteger pendingCallCount = new AtomicInteger();
     private final AtomicBoolean wakeupPending = new AtomicBoolean();
@@ -60,7 +58,7 @@ final class IoLoop {
     private IoLoop(TransportConfig config) {
         this.config = config;
         budget = new AppendBudget(config.maxBufferedBytes());
-        callbackExecutor = Objects.requireNonNullElse(config.callbackExecutor(), callbackPool);
+
         thread = new DefaultThreadFactory("fencelog-client", true).newThread(this::run);
         eventLoop = new ManualIoEventLoop(thread, NioIoHandler.newFactory());
         network = new SocketNetwork(eventLoop, config);
@@ -70,8 +68,22 @@ final class IoLoop {
     static IoLoop start(TransportConfig config) {
         IoLoop loop = new IoLoop(config);
         loop.thread.start();
-        Futures.await(loop.connected);
+        loop.awaitConnection(loop.connected);
         return loop;
+    }
+
+    /** Blocks until a step of connecting is done. If it fails or this thread is interrupted, the loop stops. */
+    <T> T awaitConnection(CompletableFuture<T> step) {
+        try {
+            return step.get();
+        } catch (ExecutionException e) {
+            stop();
+            return Futures.await(step);
+        } catch (InterruptedException e) {
+            stop();
+            Thread.currentThread().interrupt();
+            throw new FencelogException(ErrorCode.UNAVAILABLE, "the thread was interrupted while it connected");
+        }
     }
 
     ClusterMetadata getMetadata() {
@@ -108,13 +120,18 @@ final class IoLoop {
         return true;
     }
 
-    /** Runs application code on the callback executor. */
-    void dispatch(Runnable callback) {
-        try {
-            callbackExecutor.execute(callback);
-        } catch (RejectedExecutionException e) {
-            callback.run(); // Otherwise its future would never complete.
-        }
+    /** Returns where the application code runs that depends on a call which the current thread starts. */
+    Executor createCallbackExecutor() {
+        Executor executor = config.callbackExecutor();
+        return executor == null
+                ? callbackPools.createExecutor()
+                : callback -> {
+                    try {
+                        executor.execute(callback);
+                    } catch (RejectedExecutionException e) {
+                        callback.run(); // Otherwise its future would never complete.
+                    }
+                };
     }
 
     /** Blocks until {@code future} completes, except on the I/O thread, where that would be a deadlock. */
@@ -169,6 +186,7 @@ final class IoLoop {
             if (nowMillis >= nextTickMillis) {
                 nextTickMillis = nowMillis + ClientCore.TICK_MILLIS;
                 network.tick(nowMillis);
+                callbackPools.checkProgress(nowMillis);
             }
             connectDeadlineMillis =
                     Math.min(connectDeadlineMillis, nowMillis + getOptions().deadlineMillis());
@@ -213,7 +231,7 @@ final class IoLoop {
         network.close();
         runTasks(Integer.MAX_VALUE);
         network.flush();
-        callbackPool.shutdown();
+        callbackPools.shutDown();
         eventLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
         while (!eventLoop.isTerminated()) {
             eventLoop.runNow();

@@ -6,6 +6,7 @@ import io.fencelog.client.core.ClientCore;
 import io.fencelog.client.core.Replies;
 import io.fencelog.protocol.Reply;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -16,10 +17,12 @@ final class PendingCall<T> {
     static final int MAX_PENDING_CALLS = 1 << 18;
 
     private final IoLoop loop;
+    private final Executor callbackExecutor;
     private final CompletableFuture<T> future = new CompletableFuture<>();
 
     private PendingCall(IoLoop loop) {
         this.loop = loop;
+        callbackExecutor = loop.createCallbackExecutor();
     }
 
     /** Runs {@code operation} on the I/O thread. It must complete or fail its call exactly once. */
@@ -45,7 +48,7 @@ final class PendingCall<T> {
 
     /** Completes with a value that is decoded off the I/O thread. */
     void completeWith(Supplier<T> decoder) {
-        loop.dispatch(() -> {
+        callbackExecutor.execute(() -> {
             loop.getPendingCallCount().decrementAndGet();
             try {
                 future.complete(decoder.get());

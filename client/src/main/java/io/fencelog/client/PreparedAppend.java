@@ -9,6 +9,7 @@ import io.fencelog.client.core.ClientEpoch;
 import io.fencelog.client.core.Replies;
 import io.fencelog.protocol.Reply;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import java.util.function.Consumer;
 
@@ -72,6 +73,8 @@ public final class PreparedAppend {
 
     /** Runs on the I/O thread. The budget is released on the executor, so that it bounds that queue too. */
     private final class Submission implements Consumer<ClientCore>, AppendListener {
+        private final Executor callbackExecutor = loop.createCallbackExecutor();
+
         @Override
         public void accept(ClientCore core) {
             epoch.send(id, key, payload, this);
@@ -80,7 +83,7 @@ public final class PreparedAppend {
         @Override
         public void onOutcome(Outcome outcome) {
             if (outcome instanceof Unknown) {
-                loop.dispatch(() -> future.complete(outcome));
+                callbackExecutor.execute(() -> future.complete(outcome));
             } else {
                 finish(outcome);
             }
@@ -93,14 +96,14 @@ public final class PreparedAppend {
 
         @Override
         public void onFailure(Reply.Failure failure) {
-            loop.dispatch(() -> {
+            callbackExecutor.execute(() -> {
                 releaseBudget();
                 future.completeExceptionally(Replies.toException(failure));
             });
         }
 
         private void finish(Outcome outcome) {
-            loop.dispatch(() -> {
+            callbackExecutor.execute(() -> {
                 releaseBudget();
                 future.complete(outcome);
             });

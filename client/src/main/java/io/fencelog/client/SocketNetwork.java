@@ -45,7 +45,7 @@ final class SocketNetwork implements ClientNetwork {
     SocketNetwork(EventLoop eventLoop, TransportConfig config) {
         clusterId = config.clusterId();
         this.config = config;
-        dialer = new Dialer(eventLoop, config.tls());
+        dialer = new Dialer(eventLoop, config.tls(), config.resolver());
         core = new ClientCore(
                 config.options(), this, TimeSource.SYSTEM, new SplittableRandom(new SecureRandom().nextLong()));
     }

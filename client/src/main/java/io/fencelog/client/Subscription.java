@@ -44,7 +44,7 @@ public final class Subscription implements AutoCloseable {
 
     void fetchPage() {
         // Dispatching keeps the listener off the subscribing thread, and the stack flat, if the page is there already.
-        pageSource.fetchPage(nextOffset, generation).whenCompleteAsync(this::onPage, loop::dispatch);
+        pageSource.fetchPage(nextOffset, generation).whenCompleteAsync(this::onPage, loop.createCallbackExecutor());
     }
 
     private void onPage(@Nullable RecordPage page, @Nullable Throwable failure) {

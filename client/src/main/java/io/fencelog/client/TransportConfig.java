@@ -1,6 +1,7 @@
 package io.fencelog.client;
 
 import io.fencelog.client.core.ClientOptions;
+import io.fencelog.protocol.transport.HostResolver;
 import io.fencelog.protocol.transport.TlsContexts;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -13,4 +14,5 @@ record TransportConfig(
         ClientOptions options,
         @Nullable TlsContexts tls,
         @Nullable Executor callbackExecutor,
-        long maxBufferedBytes) {}
+        long maxBufferedBytes,
+        HostResolver resolver) {}

@@ -18,6 +18,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.TreeMap;
@@ -27,7 +28,6 @@ import java.util.stream.IntStream;
 
 /** A mock of a one-node cluster on a loopback socket. It acknowledges appends without storing them. */
 final class AcknowledgingNode implements AutoCloseable {
-    private static final String HOST = "127.0.0.1";
 
     /** Whether calls get no reply. Pings are still echoed. */
     volatile boolean ignoringCalls;
@@ -36,9 +36,16 @@ final class AcknowledgingNode implements AutoCloseable {
 
     private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     private final int shardCount;
+    private final String host;
     private final int port;
 
     AcknowledgingNode(int shardCount) {
+        this(shardCount, "127.0.0.1", new InetSocketAddress(NetUtil.LOCALHOST4, 0));
+    }
+
+    /** Listens on {@code address}, and advertises {@code host}. */
+    AcknowledgingNode(int shardCount, String host, InetSocketAddress address) {
+        this.host = host;
         this.shardCount = shardCount;
         Channel listener = new ServerBootstrap()
                 .group(group)
@@ -49,14 +56,18 @@ final class AcknowledgingNode implements AutoCloseable {
                         new Connection().accept(channel);
                     }
                 })
-                .bind(HOST, 0)
+                .bind(address)
                 .syncUninterruptibly()
                 .channel();
         port = ((InetSocketAddress) listener.localAddress()).getPort();
     }
 
+    int getPort() {
+        return port;
+    }
+
     String getAddress() {
-        return HOST + ":" + port;
+        return host + ":" + port;
     }
 
     @Override
@@ -82,7 +93,7 @@ final class AcknowledgingNode implements AutoCloseable {
 
         @Override
         public void onHello(Message.Hello hello) {
-            List<NodeInfo> nodes = List.of(new NodeInfo(1, HOST, port, port, port, "", false));
+            List<NodeInfo> nodes = List.of(new NodeInfo(1, host, port, port, port, "", false));
             messages.send(new Message.Topology(
                     new ClusterMetadata("mock", 1, shardCount, 1, "log", nodes, new TreeMap<>(), new TreeMap<>())));
             messages.send(new Message.Leaders(IntStream.range(0, shardCount)

@@ -10,15 +10,25 @@ import io.fencelog.api.Outcome;
 import io.fencelog.api.RecordPage;
 import io.fencelog.api.Unknown;
 import io.fencelog.api.internal.Futures;
+import io.fencelog.protocol.Command;
+import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.Request;
 import java.time.Duration;
 import java.util.List;
+import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Threads, memory limits and life cycle of the socket transport. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -133,6 +143,57 @@ class TransportTest {
         assertThatThrownBy(builder::connect)
                 .isInstanceOf(FencelogException.class)
                 .hasMessageContainingAll(node.getAddress(), "refused");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void completesBlockingCallbacksOnFewThreads(boolean nestsCalls) {
+        Set<Thread> threads = ConcurrentHashMap.newKeySet();
+        try (FencelogClient client =
+                builder.requestTimeout(Duration.ofSeconds(10)).connect()) {
+            PreparedAppend first = client.prepare(KEY, KEY);
+            List<CompletableFuture<Outcome>> appends = IntStream.range(0, 5000)
+                    .mapToObj(index -> client.append(KEY, KEY))
+                    .toList();
+            CompletableFuture<Outcome> last = client.append(KEY, KEY);
+            List<CompletableFuture<Outcome>> callbacks = appends.stream()
+                    .map(append -> append.thenApply(outcome -> {
+                        threads.add(Thread.currentThread());
+                        return (nestsCalls
+                                        ? client.append(KEY, KEY).thenCompose(inner -> client.append(KEY, KEY))
+                                        : last)
+                                .join();
+                    }))
+                    .toList();
+            first.send();
+
+            assertThat(Futures.collectResults(callbacks).join()).hasOnlyElementsOfType(Committed.class);
+            assertThat(threads.size()).isLessThan(100);
+        }
+    }
+
+    @Test
+    void opensSessionsOnDemandOnASharedTransport() {
+        Function<Request, Reply> responder = node.responder;
+        Queue<Request> requests = new ConcurrentLinkedQueue<>();
+        node.responder = request -> {
+            requests.add(request);
+            return responder.apply(request);
+        };
+        try (FencelogTransport transport = builder.sessionsOnDemand(true).connectTransport()) {
+            transport.connectClient("engine").join();
+            assertThat(requests).isNotEmpty().noneMatch(Command.Open.class::isInstance);
+        }
+    }
+
+    @Test
+    void stopsConnectingWhenInterrupted() {
+        node.ignoringCalls = true;
+        Thread.currentThread().interrupt();
+        assertThatThrownBy(builder::connect)
+                .isInstanceOf(FencelogException.class)
+                .hasMessageContaining("interrupted");
+        assertThat(Thread.interrupted()).isTrue();
     }
 
     @Test

@@ -1,0 +1,135 @@
+package io.fencelog.client;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.Deque;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The default threads on which futures complete. Thread-safe.
+ *
+ * <p>Callbacks may block on other futures of the client, so one bounded pool could deadlock. A call made by a callback
+ * that is still running therefore completes in the pool of the next nesting depth. For any other dependency, a pool
+ * that makes no progress gets spare threads, at growing intervals. See journal/client-callbacks.md.
+ */
+final class CallbackPools {
+    private static final int THREADS_PER_DEPTH = 16;
+    private static final int MAX_DEPTH = 4;
+    private static final int STARVATION_MILLIS = 100;
+    private static final ThreadLocal<@Nullable Callback> RUNNING_CALLBACK = new ThreadLocal<>();
+
+    private final Map<Integer, Pool> poolsByDepth = new ConcurrentHashMap<>();
+
+    /** Returns the executor for the results of a call that the current thread starts. */
+    Executor createExecutor() {
+        Callback caller = RUNNING_CALLBACK.get();
+        return task -> {
+            Callback parent = caller;
+            while (parent != null && parent.finished) {
+                parent = parent.parent;
+            }
+            Callback callback = new Callback(parent);
+            poolsByDepth.computeIfAbsent(callback.depth, depth -> new Pool()).addTask(() -> callback.run(task));
+        };
+    }
+
+    /** Called regularly by one thread. */
+    void checkProgress(long nowMillis) {
+        poolsByDepth.values().forEach(pool -> pool.checkProgress(nowMillis));
+    }
+
+    /** Lets the threads end after the queued tasks. */
+    void shutDown() {
+        poolsByDepth.values().forEach(pool -> pool.threads.shutdown());
+    }
+
+    private static final class Callback {
+        /** The callback that may be waiting for this one. */
+        final @Nullable Callback parent;
+
+        final int depth;
+        volatile boolean finished;
+
+        Callback(@Nullable Callback parent) {
+            this.parent = parent;
+            depth = parent == null ? 0 : parent.depth + 1;
+        }
+
+        void run(Runnable task) {
+            Callback outer = RUNNING_CALLBACK.get();
+            RUNNING_CALLBACK.set(depth < MAX_DEPTH ? this : parent);
+            try {
+                task.run();
+            } finally {
+                finished = true;
+                RUNNING_CALLBACK.set(outer);
+            }
+        }
+    }
+
+    private static final class Pool {
+        /** Starts no thread in place of one that blocks. */
+        final ForkJoinPool threads = new ForkJoinPool(
+                THREADS_PER_DEPTH,
+                ForkJoinPool.defaultForkJoinWorkerThreadFactory,
+                null,
+                true,
+                0,
+                THREADS_PER_DEPTH,
+                1,
+                pool -> true,
+                1,
+                TimeUnit.MINUTES);
+
+        private final Deque<Runnable> tasks = new ConcurrentLinkedDeque<>();
+        private volatile boolean progressed = true;
+        private long progressMillis;
+        private int spareCount;
+
+        void addTask(Runnable task) {
+            tasks.add(task);
+            try {
+                threads.execute(this::runOldestTask);
+            } catch (RejectedExecutionException e) {
+                runOldestTask();
+            }
+        }
+
+        void checkProgress(long nowMillis) {
+            if (progressed || tasks.isEmpty()) {
+                progressed = false;
+                progressMillis = nowMillis;
+                spareCount = tasks.isEmpty() ? 0 : spareCount;
+            } else if (nowMillis - progressMillis >= STARVATION_MILLIS * (spareCount + 1L)) {
+                progressMillis = nowMillis;
+                Supplier<@Nullable Runnable> source = spareCount++ % 2 == 0 ? tasks::pollLast : tasks::pollFirst;
+                new DefaultThreadFactory("fencelog-callback", true)
+                        .newThread(() -> runAllTasks(source))
+                        .start();
+            }
+        }
+
+        private void runOldestTask() {
+            if (!progressed) {
+                progressed = true;
+            }
+            Runnable task = tasks.pollFirst();
+            if (task != null) {
+                task.run();
+            }
+        }
+
+        private static void runAllTasks(Supplier<@Nullable Runnable> source) {
+            for (Runnable task = source.get(); task != null; task = source.get()) {
+                task.run();
+            }
+        }
+    }
+}

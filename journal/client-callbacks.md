@@ -1,0 +1,18 @@
+# Threads for the client's callbacks
+
+The default executor was a `ForkJoinPool`, which starts a thread for each one that blocks in `join`. 5,000 callbacks that each
+waited for another call started 4,971 threads, because the results that they waited for were queued behind the other callbacks.
+
+| option | result |
+| --- | --- |
+| Cap the pool | Deadlock: all threads wait for results that only they can deliver |
+| Let a waiting thread run queued tasks | The stack grows with the number of callbacks, and `allOf` cannot be intercepted |
+| Complete futures on the I/O thread | One blocking callback stops the client |
+| One pool per nesting depth | Chosen |
+
+A call remembers the callback that made it. If that callback, or one further up, is still running when the result arrives, the
+result goes to the next pool. A chain of callbacks that never blocks stays in the first one.
+
+Callbacks can also wait for a future that another thread started, which no depth reveals. So a pool with queued tasks and no
+progress gets a spare thread after 100 ms, another 200 ms later, and so on: 34 threads in the first minute. Spare threads take the
+newest and the oldest tasks in turn.
