@@ -20,6 +20,32 @@ public interface StateMachine {
         return Set.of();
     }
 
+    /** Returns the consumers whose checkpoints a shard drops, and ignores from then on, once it can send messages. */
+    default Set<String> getRetiredConsumers() {
+        return Set.of();
+    }
+
+    /** Called once on every replica, at the entry from which {@link RecordView#canSendMessages} holds. It may change state. */
+    default void onMessagesEnabled() {}
+
+    /**
+     * Returns false if {@code record} should wait for a message. The leader then appends it once this returns true, or after a
+     * second regardless, so {@link #apply} must handle both. The record has no offset yet. It must not change state.
+     */
+    default boolean isReady(RecordView record) {
+        return true;
+    }
+
+    /**
+     * Applies an administrator's change, which has a payload but no key, offset or request ID. It may send messages. A caller
+     * that gets no answer sends it again, so it must be idempotent.
+     *
+     * @throws IllegalArgumentException to refuse the change, before any state has changed
+     */
+    default byte[] applyChange(RecordView change) {
+        throw new IllegalArgumentException("this state machine accepts no administrative change");
+    }
+
     /**
      * Applies one committed record. An exception halts this shard, so invalid input must produce a result instead.
      *

@@ -8,6 +8,7 @@ import java.util.Map;
  * The outcome of checking one history.
  *
  * @param operations the recorded writes, Resolves, reads and deliveries
+ * @param credits the cross-shard transfers that were credited during the history
  * @param balances the final balances that were compared with the model
  * @param uncheckedBalances the final balances that the model cannot compute, because a record that could change them
  *     was trimmed unobserved, or was applied while balances were being read
@@ -18,6 +19,7 @@ import java.util.Map;
 public record CheckReport(
         long operations,
         long logRecords,
+        long credits,
         long balances,
         long uncheckedBalances,
         long unsettled,
@@ -35,9 +37,10 @@ public record CheckReport(
     public String formatSummary() {
         StringBuilder text = new StringBuilder(String.format(
                 Locale.ROOT,
-                "checked %,d operations against %,d log records and %,d balances: %,d violations, %,d unsettled",
+                "checked %,d operations against %,d log records, %,d credits and %,d balances: %,d violations, %,d unsettled",
                 operations,
                 logRecords,
+                credits,
                 balances,
                 violations,
                 unsettled));

@@ -1,86 +1,97 @@
 package io.fencelog.checker;
 
+import io.fencelog.checker.history.HistoryFileReader;
 import io.fencelog.checker.history.Operation;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.IntArrayList;
+import java.util.stream.IntStream;
 
-/** Matches each posted credit with the cross-shard transfer that took its pair number. */
+/**
+ * Checks that each posted cross-shard transfer is credited once, to its payee, with its amount. It keeps four bytes per
+ * transfer and per retained credit. Shards may be added concurrently.
+ */
 final class CreditCheck {
-    private final Map<Integer, ShardPairs> shards = new ConcurrentHashMap<>();
+    private final List<ShardCredits> shards;
+    private final Violations violations;
+    /** The shards for which the history holds every transfer from its start until the end of all shards' logs. */
+    private final Set<Integer> completeShards = ConcurrentHashMap.newKeySet();
 
-    /** Returns the collector for one shard, to be filled by one thread. */
-    ShardPairs addShard(ObservedLog log) {
-        boolean complete = log.getUnobservedCount() == 0 && log.getEnd().fromOffset() == log.getEndOffset();
-        ShardPairs pairs = new ShardPairs(complete);
-        shards.put(log.getStart().shard(), pairs);
-        return pairs;
+    CreditCheck(HistoryFileReader history, int shardCount, Violations violations) {
+        this.violations = violations;
+        shards = IntStream.range(0, shardCount)
+                .mapToObj(shard -> new ShardCredits(history, shard, shardCount))
+                .toList();
     }
 
-    /** Runs after every shard was replayed. A credit for a transfer from before the history is not checked. */
-    void checkCredits(Violations violations) {
-        shards.forEach((targetShard, target) -> {
-            for (PostedCredit credit : target.credits) {
-                Operation operation = credit.operation;
-                ShardPairs source = shards.get((int) operation.counterparty());
-                if (source != null && source.contradictsCredit(targetShard, operation)) {
-                    violations.add(
-                            Promise.LEDGER,
-                            "shard=" + targetShard + " posted a credit that matches no transfer of its source shard",
-                            credit);
+    int getShardCount() {
+        return shards.size();
+    }
+
+    ShardCredits getShard(int shard) {
+        return shards.get(shard);
+    }
+
+    /** Adds the credits of a shard's final log, and returns the number of those that were trimmed. */
+    long addCredits(ObservedLog log) {
+        int shard = log.getStart().shard();
+        ShardCredits target = shards.get(shard);
+        if (log.getUnobservedCount() == 0 && log.getEnd().fromOffset() == log.getEndOffset()) {
+            completeShards.add(shard);
+        }
+        for (long offset = log.getEnd().retainedOffset(); offset < log.getEndOffset(); offset++) {
+            RequestState request = log.findRequest(offset);
+            if (request != null && request.isCredit()) {
+                Operation credit = request.getOperation();
+                if (target.getPair((int) credit.counterparty()).addCredit(credit)) {
+                    target.addOwedAmount(credit.account(), -credit.amount());
                 }
             }
-        });
+        }
+        long unobservedCount = target.countUnobservedCredits();
+        long availableCount = Math.max(0, log.countUnexplainedOffsets());
+        if (unobservedCount > availableCount) {
+            violations.add(
+                    Promise.LEDGER,
+                    "%d credits are counted, but missing from the log".formatted(unobservedCount - availableCount),
+                    log.getEnd());
+        }
+        return Math.max(0, Math.min(unobservedCount, availableCount));
     }
 
-    private record PostedCredit(long offset, Operation operation) {}
-
-    /** The cross-shard transfers and the credits that one shard posted. */
-    static final class ShardPairs {
-        /** By target shard: the hashes of each run of consecutively numbered transfers, by its first pair number. */
-        private final Int2ObjectHashMap<NavigableMap<Long, IntArrayList>> transferRuns = new Int2ObjectHashMap<>();
-
-        private final List<PostedCredit> credits = new ArrayList<>();
-
-        /** Whether the history holds every transfer from its start until the end of all shards' logs. */
-        private final boolean complete;
-
-        private ShardPairs(boolean complete) {
-            this.complete = complete;
+    void addTransfer(RequestState request, Operation transfer, int targetShard, long pairNumber) {
+        ShardCredits target = shards.get(targetShard);
+        PairCredits pair = target.getPair(request.session.shard());
+        if (pair.addTransfer(pairNumber, transfer)) {
+            target.addOwedAmount(transfer.counterparty(), transfer.amount());
+        } else if (request.written && pair.isRecorded()) {
+            violations.add(
+                    Promise.LEDGER,
+                    pair.isUncredited(pairNumber)
+                            ? "a posted transfer was never credited"
+                            : "a transfer took a pair number that was credited before",
+                    request);
         }
+    }
 
-        void addTransfer(int targetShard, long pairNumber, Operation transfer) {
-            NavigableMap<Long, IntArrayList> runs = transferRuns.computeIfAbsent(targetShard, shard -> new TreeMap<>());
-            Map.Entry<Long, IntArrayList> last = runs.lastEntry();
-            long firstNumber =
-                    last != null && last.getKey() + last.getValue().size() == pairNumber ? last.getKey() : pairNumber;
-            runs.computeIfAbsent(firstNumber, number -> new IntArrayList())
-                    .addInt(computeHash(transfer.counterparty(), transfer.amount()));
-        }
+    void addTransferWithoutResult(int sourceShard, int targetShard, long creditAccount) {
+        shards.get(targetShard).getPair(sourceShard).addTransferWithoutResult();
+        shards.get(targetShard).addUncertainPayee(creditAccount);
+    }
 
-        void addCredit(long offset, Operation credit) {
-            credits.add(new PostedCredit(offset, credit));
-        }
+    long countCredits() {
+        return shards.stream().mapToLong(ShardCredits::countCredits).sum();
+    }
 
-        private boolean contradictsCredit(int targetShard, Operation credit) {
-            NavigableMap<Long, IntArrayList> runs = transferRuns.get(targetShard);
-            Map.Entry<Long, IntArrayList> run = runs == null ? null : runs.floorEntry(credit.pairNumber());
-            if (run == null) {
-                return false;
-            }
-            long index = credit.pairNumber() - run.getKey();
-            return index < run.getValue().size()
-                    ? run.getValue().getInt((int) index) != computeHash(credit.account(), credit.amount())
-                    : complete;
-        }
-
-        private static int computeHash(long account, long amount) {
-            return Long.hashCode(account * 0x9E3779B97F4A7C15L + amount);
-        }
+    /** Runs after every shard was replayed, and returns the number of balances that depended on trimmed credits. */
+    long checkCredits() {
+        return shards.parallelStream()
+                .mapToLong(target -> {
+                    for (int source = 0; source < shards.size(); source++) {
+                        target.getPair(source).checkObservedCredits(completeShards.contains(source), violations);
+                    }
+                    return target.checkOwedAmounts(violations);
+                })
+                .sum();
     }
 }

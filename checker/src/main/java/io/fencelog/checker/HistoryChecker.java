@@ -25,7 +25,7 @@ public final class HistoryChecker {
     private final Set<Integer> shards;
     private final FaultTimeline faults;
     private final Violations violations = new Violations();
-    private final CreditCheck creditCheck = new CreditCheck();
+    private final CreditCheck creditCheck;
     private final AtomicLong operationCount = new AtomicLong();
     private final AtomicLong logRecordCount = new AtomicLong();
     private final AtomicLong balanceCount = new AtomicLong();
@@ -36,6 +36,7 @@ public final class HistoryChecker {
     private HistoryChecker(HistoryFileReader history) {
         this.history = history;
         shards = history.getShards();
+        creditCheck = new CreditCheck(history, shards.size(), violations);
         faults = new FaultTimeline(history.readAll(Event.NO_SHARD, Event.NodeFault.class));
     }
 
@@ -61,13 +62,18 @@ public final class HistoryChecker {
         } finally {
             pool.shutdownNow();
         }
-        creditCheck.checkCredits(violations);
+        checkedBalanceCount.addAndGet(creditCheck.checkCredits());
+        history.readEach(
+                Event.NO_SHARD,
+                Event.AuditViolation.class,
+                audit -> violations.add(Promise.LEDGER, "the audit found that " + audit.message()));
         long maxStatusMicros = new StatusCheck(faults, violations)
                 .checkProbes(history.readAll(Event.NO_SHARD, Event.StatusProbe.class));
         Map<Promise, Long> counts = violations.getCounts();
         return new CheckReport(
                 operationCount.get(),
                 logRecordCount.get(),
+                creditCheck.countCredits(),
                 checkedBalanceCount.get(),
                 balanceCount.get() - checkedBalanceCount.get(),
                 unsettledCount.get(),
@@ -121,12 +127,15 @@ public final class HistoryChecker {
         int shard = log.getStart().shard();
         log.checkOrder();
 
-        LedgerModel model = new LedgerModel(shards.size(), log, creditCheck.addShard(log), violations);
+        LedgerModel model = new LedgerModel(log, creditCheck, violations);
         model.loadBalances(history);
         ReadCheck readCheck = new ReadCheck(log, reads, model);
         model.replayLog(readCheck::addVersion);
+        balanceCount.addAndGet(history.readEach(
+                shard,
+                Event.FinalBalance.class,
+                balance -> readCheck.setTrimmedAmount(balance.account(), model.checkFinalBalance(balance))));
         readCheck.checkReads(violations);
-        balanceCount.addAndGet(history.readEach(shard, Event.FinalBalance.class, model::checkFinalBalance));
         checkedBalanceCount.addAndGet(model.getCheckedBalanceCount());
 
         SubscriptionCheck subscriptionCheck = new SubscriptionCheck(log, violations);

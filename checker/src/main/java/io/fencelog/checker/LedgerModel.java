@@ -14,7 +14,8 @@ import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Replays one shard's log and compares each result with its own. Where a balance or a pair counter is unknown, the
- * model accepts the logged result, so the uncertainty does not spread to other accounts.
+ * model accepts the logged result, so the uncertainty does not spread to other accounts. A balance leaves out the credits that were trimmed, which
+ * {@link ShardCredits} checks.
  */
 final class LedgerModel {
     /** No balance or pair number is negative. */
@@ -23,7 +24,8 @@ final class LedgerModel {
     private final int shard;
     private final int shardCount;
     private final ObservedLog log;
-    private final CreditCheck.ShardPairs pairs;
+    private final CreditCheck credits;
+    private final long trimmedCreditCount;
     private final Violations violations;
     private final Long2LongHashMap balances = new Long2LongHashMap(UNKNOWN);
     private final long[] nextSentNumbers;
@@ -35,11 +37,12 @@ final class LedgerModel {
         void onBalance(long account, long offset, long balance);
     }
 
-    LedgerModel(int shardCount, ObservedLog log, CreditCheck.ShardPairs pairs, Violations violations) {
+    LedgerModel(ObservedLog log, CreditCheck credits, Violations violations) {
         this.shard = log.getStart().shard();
-        this.shardCount = shardCount;
+        shardCount = credits.getShardCount();
         this.log = log;
-        this.pairs = pairs;
+        this.credits = credits;
+        trimmedCreditCount = credits.addCredits(log);
         this.violations = violations;
         nextSentNumbers = new long[shardCount];
         nextCreditNumbers = new long[shardCount];
@@ -48,7 +51,7 @@ final class LedgerModel {
 
     /** Loads the initial balances, except those that a record at an unknown offset can have changed. */
     void loadBalances(HistoryFileReader history) {
-        if (log.getUnobservedCount() > log.getRequestsWithoutOffset().size()) {
+        if (log.countUnexplainedOffsets() > trimmedCreditCount) {
             return;
         }
         history.readEach(shard, Event.InitialBalance.class, initial -> {
@@ -71,10 +74,21 @@ final class LedgerModel {
     }
 
     void replayLog(BalanceListener listener) {
+        for (RequestState request : log.getRequestsWithoutOffset()) {
+            Operation operation = request.getOperation();
+            if (operation.kind() == Operation.Kind.TRANSFER) {
+                credits.addTransferWithoutResult(shard, getShard(operation.counterparty()), operation.counterparty());
+            }
+        }
+        if (log.getUnobservedCount() > 0) {
+            Arrays.fill(nextCreditNumbers, UNKNOWN);
+        }
         for (long offset = log.getStartOffset(); offset < log.getEndOffset(); offset++) {
             RequestState request = log.findRequest(offset);
             if (request == null) {
-                resetPairNumbers(UNKNOWN);
+                if (log.getUnobservedCount() > trimmedCreditCount) {
+                    resetPairNumbers(UNKNOWN);
+                }
                 continue;
             }
             Operation operation = request.getOperation();
@@ -87,20 +101,36 @@ final class LedgerModel {
                         request);
             }
             if (expected.result() == Result.OK) {
-                postOperation(operation, expected, listener);
+                postOperation(request, operation, expected, listener);
+            } else if (request.isCredit()) {
+                balances.remove(operation.account()); // A later debit pays a held credit.
+            }
+            if (request.isCredit()) {
+                nextCreditNumbers[(int) operation.counterparty()] = operation.pairNumber() + 1;
             }
         }
         invalidateBalances(log.getEnd().fromOffset(), log.getEnd().toOffset());
     }
 
-    void checkFinalBalance(Event.FinalBalance actual) {
+    /** Returns the part of the balance that trimmed credits must explain, or {@link #UNKNOWN}. */
+    long checkFinalBalance(Event.FinalBalance actual) {
         long expected = balances.get(actual.account());
-        if (expected != UNKNOWN) {
-            checkedBalanceCount++;
-            if (expected != actual.balance()) {
-                violations.add(Promise.LEDGER, "expected final balance=" + expected, actual);
-            }
+        if (expected == UNKNOWN) {
+            return UNKNOWN;
         }
+        if (hasTrimmedCredits()) {
+            credits.getShard(shard).addUnobservedAmount(actual.account(), actual.balance() - expected);
+            return Math.max(0, actual.balance() - expected);
+        }
+        checkedBalanceCount++;
+        if (expected != actual.balance()) {
+            violations.add(Promise.LEDGER, "expected final balance=" + expected, actual);
+        }
+        return 0;
+    }
+
+    boolean hasTrimmedCredits() {
+        return trimmedCreditCount > 0;
     }
 
     private Answer computeAnswer(Operation operation, Answer actual) {
@@ -111,12 +141,18 @@ final class LedgerModel {
             case DEPOSIT -> Answer.of(actual.offset(), computeAddResult(operation.account(), operation, actual), 0);
             case TRANSFER -> computeTransferAnswer(operation, actual);
             case CREDIT -> computeCreditAnswer(operation, actual);
+            case CLIENT_CREDIT ->
+                actual.result() == Result.OK ? Answer.of(actual.offset(), Result.ALREADY_CREDITED, 0) : actual;
             case MALFORMED -> Answer.of(actual.offset(), Result.MALFORMED, 0);
         };
     }
 
     private Answer computeTransferAnswer(Operation transfer, Answer actual) {
         long balance = balances.get(transfer.account());
+        if (hasTrimmedCredits() && balance < transfer.amount() && actual.result() != Result.INSUFFICIENT_FUNDS) {
+            balances.remove(transfer.account()); // Trimmed credits may have funded the transfer.
+            balance = UNKNOWN;
+        }
         if (balance == UNKNOWN ? actual.result() == Result.INSUFFICIENT_FUNDS : balance < transfer.amount()) {
             return Answer.of(actual.offset(), Result.INSUFFICIENT_FUNDS, 0);
         }
@@ -132,17 +168,11 @@ final class LedgerModel {
     }
 
     private Answer computeCreditAnswer(Operation credit, Answer actual) {
-        if (credit.counterparty() == shard || credit.counterparty() >= shardCount) {
-            return Answer.of(actual.offset(), Result.MALFORMED, 0);
-        }
         long nextNumber = nextCreditNumbers[(int) credit.counterparty()];
-        if (nextNumber == UNKNOWN) {
-            if (actual.result() == Result.ALREADY_CREDITED || actual.result() == Result.CREDIT_OUT_OF_ORDER) {
-                return actual;
-            }
-        } else if (credit.pairNumber() < nextNumber) {
+        if (credit.pairNumber() < nextNumber) {
             return Answer.of(actual.offset(), Result.ALREADY_CREDITED, 0);
-        } else if (credit.pairNumber() > nextNumber) {
+        }
+        if (nextNumber != UNKNOWN && credit.pairNumber() > nextNumber) {
             return Answer.of(actual.offset(), Result.CREDIT_OUT_OF_ORDER, nextNumber);
         }
         return Answer.of(actual.offset(), computeAddResult(credit.account(), credit, actual), 0);
@@ -155,20 +185,17 @@ final class LedgerModel {
         return overflows ? Result.OVERFLOW : Result.OK;
     }
 
-    private void postOperation(Operation operation, Answer answer, BalanceListener listener) {
+    private void postOperation(RequestState request, Operation operation, Answer answer, BalanceListener listener) {
         if (operation.kind() != Operation.Kind.TRANSFER) {
             addAmount(operation.account(), operation.amount(), answer.offset(), listener);
-            if (operation.kind() == Operation.Kind.CREDIT) {
-                nextCreditNumbers[(int) operation.counterparty()] = operation.pairNumber() + 1;
-                pairs.addCredit(answer.offset(), operation);
-            }
+
             return;
         }
         int targetShard = getShard(operation.counterparty());
         if (targetShard != shard) {
             addAmount(operation.account(), -operation.amount(), answer.offset(), listener);
             nextSentNumbers[targetShard] = answer.pairNumber() + 1;
-            pairs.addTransfer(targetShard, answer.pairNumber(), operation);
+            credits.addTransfer(request, operation, targetShard, answer.pairNumber());
         } else if (operation.account() != operation.counterparty()) {
             addAmount(operation.account(), -operation.amount(), answer.offset(), listener);
             addAmount(operation.counterparty(), operation.amount(), answer.offset(), listener);

@@ -84,12 +84,17 @@ final class ObservedLog {
         return unobservedCount;
     }
 
+    /** Returns the number of trimmed offsets that no recorded request can hold. */
+    long countUnexplainedOffsets() {
+        return unobservedCount - requestsWithoutOffset.size();
+    }
+
     /** Reports offsets that contradict a client's sequence order or real time. */
     void checkOrder() {
         Map<String, RequestState> lastByClient = new HashMap<>();
         RequestState lastInvoked = null;
         for (RequestState request : requests) {
-            if (request == null) {
+            if (request == null || request.isCredit()) {
                 continue;
             }
             RequestState previous = lastByClient.put(request.session.clientId(), request);

@@ -10,7 +10,7 @@ public enum Promise {
     ORDER,
     /** All verdicts on a request agree with each other and with the log. */
     FINAL_VERDICT,
-    /** Results, pair numbers, credits and final balances equal those of the ledger model. */
+    /** Results and final balances equal those of the ledger model, and each posted transfer is credited once. */
     LEDGER,
     /** Every balance read takes effect at one instant between its invocation and its reply. */
     LINEARIZABLE_READ,

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.IntPredicate;
+import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
 
@@ -15,16 +16,24 @@ import org.agrona.collections.LongArrayList;
  * a position: the end offset of the state that it saw. Reads are taken in order of invocation, and each gets the lowest
  * position that has its balance and follows everything that completed before it. The lowest position constrains later
  * reads least, so this finds a linearization whenever one exists.
+ *
+ * <p>The offsets of trimmed credits are unknown, so a read before the retained log may include any part of their sum.
  */
 final class ReadCheck {
     private final ObservedLog log;
     private final List<Event.Read> reads;
     private final Long2ObjectHashMap<Versions> versionsByAccount = new Long2ObjectHashMap<>();
 
+    /** By account, the sum of its trimmed credits. */
+    private final Long2LongHashMap trimmedAmounts = new Long2LongHashMap(LedgerModel.UNKNOWN);
+
+    private final boolean hasTrimmedCredits;
+
     /** Must be created before {@code model} replays the log. */
     ReadCheck(ObservedLog log, List<Event.Read> reads, LedgerModel model) {
         this.log = log;
         this.reads = reads;
+        hasTrimmedCredits = model.hasTrimmedCredits();
         reads.sort(Comparator.comparingLong(Event.Read::invokeMicros));
         for (Event.Read read : reads) {
             long balance = model.getBalance(read.account());
@@ -44,6 +53,12 @@ final class ReadCheck {
         }
     }
 
+    void setTrimmedAmount(long account, long amount) {
+        if (amount != LedgerModel.UNKNOWN && versionsByAccount.containsKey(account)) {
+            trimmedAmounts.put(account, amount);
+        }
+    }
+
     void checkReads(Violations violations) {
         long[] earliestSettledMicros = computeEarliestSettledMicros();
         long[] latestInvokeMicros = computeLatestInvokeMicros();
@@ -53,7 +68,8 @@ final class ReadCheck {
         Object predecessor = log.getStart();
         for (Event.Read read : reads) {
             Versions versions = versionsByAccount.get(read.account());
-            if (versions == null) {
+            long trimmedAmount = hasTrimmedCredits ? trimmedAmounts.get(read.account()) : 0;
+            if (versions == null || trimmedAmount == LedgerModel.UNKNOWN) {
                 continue;
             }
             while (!inFlight.isEmpty() && inFlight.element().read.completeMicros() < read.invokeMicros()) {
@@ -73,7 +89,9 @@ final class ReadCheck {
             long highestPosition = log.getStartOffset()
                     + findFirstIndex(
                             latestInvokeMicros.length, index -> latestInvokeMicros[index] > read.completeMicros());
-            long position = versions.findPosition(read.balance(), lowestPosition, highestPosition);
+            long minBalance = read.balance() - trimmedAmount;
+            long maxBalance = lowestPosition < log.getEnd().retainedOffset() ? read.balance() : minBalance;
+            long position = versions.findPosition(minBalance, maxBalance, lowestPosition, highestPosition);
             if (position >= 0) {
                 inFlight.add(new PositionedRead(read, position));
             } else {
@@ -137,12 +155,12 @@ final class ReadCheck {
             return findFirstIndex(positions.size(), index -> positions.getLong(index) > position) - 1;
         }
 
-        /** Returns the lowest position in the inclusive range at which the account has {@code balance}, or -1. */
-        long findPosition(long balance, long lowestPosition, long highestPosition) {
+        /** Returns the lowest position in the inclusive range at which the balance is within the bounds, or -1. */
+        long findPosition(long minBalance, long maxBalance, long lowestPosition, long highestPosition) {
             for (int index = findIndex(lowestPosition);
                     index < positions.size() && positions.getLong(index) <= highestPosition;
                     index++) {
-                if (balances.getLong(index) == balance) {
+                if (balances.getLong(index) >= minBalance && balances.getLong(index) <= maxBalance) {
                     return Math.max(lowestPosition, positions.getLong(index));
                 }
             }

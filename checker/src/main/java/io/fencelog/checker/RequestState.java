@@ -45,6 +45,11 @@ final class RequestState {
         return written || logged;
     }
 
+    /** Returns whether the cluster delivered this record as the second half of a transfer. */
+    boolean isCredit() {
+        return kind == Operation.Kind.CREDIT;
+    }
+
     Operation getOperation() {
         return new Operation(kind, account, counterparty, amount, pairNumber, checksum);
     }

@@ -11,7 +11,6 @@ import io.fencelog.checker.history.Answer;
 import io.fencelog.checker.history.Answer.Result;
 import io.fencelog.checker.history.Event;
 import io.fencelog.checker.history.Operation;
-import io.fencelog.checker.history.RequestKey;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -21,7 +20,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 class LedgerModelTest {
     private final TestHistory history;
-    private long relaySequence;
 
     LedgerModelTest(@TempDir Path directory) {
         history = new TestHistory(directory);
@@ -62,55 +60,16 @@ class LedgerModelTest {
                 new Event.FinalBalance(0, PAYER, 95),
                 new Event.InitialBalance(0, 6, 3),
                 new Event.FinalBalance(0, 6, 3));
-        assertThat(history.checkHistory()).isEqualTo(new CheckReport(1, 0, 1, 1, 0, 0, 0, 0, Map.of(), List.of()));
+        assertThat(history.checkHistory()).isEqualTo(new CheckReport(1, 0, 0, 1, 1, 0, 0, 0, 0, Map.of(), List.of()));
     }
 
     @Test
     void reportsSkippedPairNumber() throws IOException {
-        appendCrossShardTransfer(2);
+        history.appendRecord(createKey("a", 1), createTransfer(REMOTE_PAYEE, 5), Result.OK, 2);
         history.assertViolation(Promise.LEDGER, "pairNumber=1");
-    }
-
-    @Test
-    void reportsCreditPostedTwice() throws IOException {
-        appendCrossShardTransfer(1);
-        appendCredit(2, 5, Result.CREDIT_OUT_OF_ORDER, 1);
-        appendCredit(1, 5, Result.OK, 0);
-        appendCredit(1, 5, Result.ALREADY_CREDITED, 0);
-        history.addEvents(new Event.FinalBalance(0, PAYER, 95), new Event.FinalBalance(1, REMOTE_PAYEE, 105));
-        history.assertNoViolation();
-        appendCredit(1, 5, Result.OK, 0);
-        history.assertViolation(Promise.LEDGER, "expected result=ALREADY_CREDITED");
-    }
-
-    @Test
-    void reportsCreditWithAnotherAmount() throws IOException {
-        appendCrossShardTransfer(1);
-        appendCredit(1, 6, Result.OK, 0);
-        history.assertViolation(Promise.LEDGER, "matches no transfer");
-    }
-
-    @Test
-    void reportsCreditAfterLastTransfer() throws IOException {
-        appendCrossShardTransfer(1);
-        appendCredit(1, 5, Result.OK, 0);
-        appendCredit(2, 5, Result.OK, 0);
-        history.assertViolation(Promise.LEDGER, "matches no transfer");
     }
 
     private static Operation createDeposit(long account, long amount) {
         return new Operation(Operation.Kind.DEPOSIT, account, 0, amount, 0, 0);
-    }
-
-    private void appendCrossShardTransfer(long pairNumber) {
-        history.appendRecord(createKey("a", 1), createTransfer(REMOTE_PAYEE, 5), Result.OK, pairNumber);
-    }
-
-    private void appendCredit(long pairNumber, long amount, Result result, long resultPairNumber) {
-        history.appendRecord(
-                new RequestKey("relay", 1, 1, ++relaySequence),
-                new Operation(Operation.Kind.CREDIT, REMOTE_PAYEE, 0, amount, pairNumber, 0),
-                result,
-                resultPairNumber);
     }
 }

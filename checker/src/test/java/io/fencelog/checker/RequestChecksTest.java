@@ -36,7 +36,7 @@ class RequestChecksTest {
                 new Event.Write(SECOND, 1, createTransfer(PAYEE, 5), 13, 14, history.appendTransfer(SECOND, 5)),
                 new Event.Resolve(SECOND, 15, 16, createPosted(0)),
                 new Event.FinalBalance(0, PAYEE, 105));
-        assertThat(history.checkHistory()).isEqualTo(new CheckReport(4, 1, 1, 0, 0, 0, 0, 0, Map.of(), List.of()));
+        assertThat(history.checkHistory()).isEqualTo(new CheckReport(4, 1, 0, 1, 0, 0, 0, 0, 0, Map.of(), List.of()));
     }
 
     @Test

@@ -24,7 +24,7 @@ final class TestHistory {
     private final Path file;
     private final List<Event> events = new ArrayList<>();
     private final long[] endOffsets = new long[2];
-    private long retainedOffset;
+    private final long[] retainedOffsets = new long[2];
     private long nextTransferId = 1000;
 
     TestHistory(Path directory) {
@@ -80,8 +80,12 @@ final class TestHistory {
 
     /** Removes the records so far from the final log of shard 0. */
     void trimLog() {
-        events.removeIf(event -> event instanceof Event.Logged && event.shard() == 0);
-        retainedOffset = endOffsets[0];
+        trimLog(0);
+    }
+
+    void trimLog(int shard) {
+        events.removeIf(event -> event instanceof Event.Logged && event.shard() == shard);
+        retainedOffsets[shard] = endOffsets[shard];
     }
 
     CheckReport checkHistory() throws IOException {
@@ -89,8 +93,7 @@ final class TestHistory {
             events.forEach(writer::add);
             for (int shard = 0; shard < endOffsets.length; shard++) {
                 writer.add(new Event.ShardStart(shard, List.of(1, 2, 3, 4, 5), 0, 0));
-                writer.add(new Event.ShardEnd(
-                        shard, shard == 0 ? retainedOffset : 0, endOffsets[shard], endOffsets[shard]));
+                writer.add(new Event.ShardEnd(shard, retainedOffsets[shard], endOffsets[shard], endOffsets[shard]));
             }
         }
         return HistoryChecker.checkFile(file);

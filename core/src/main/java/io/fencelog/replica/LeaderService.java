@@ -15,6 +15,7 @@ final class LeaderService {
     final Leader leader;
     final ProposalQueue proposals;
     final ReadQueue reads;
+    final DeferredAppends deferredAppends;
 
     private final RaftLog log;
     private final ShardState state;
@@ -32,6 +33,7 @@ final class LeaderService {
         proposals = new ProposalQueue(context, leader);
         checkpoints = new CheckpointRequests(applied.state, proposals);
         reads = new ReadQueue(context, applied, leader, log);
+        deferredAppends = new DeferredAppends(context, state);
         opener = new SessionOpener(replica.getShard(), context.host(), proposals, replica::requestFlush);
         sessions = new SessionRequests(context, applied, proposals, opener, new GrowthFilter(replica, context.host()));
     }
@@ -44,7 +46,11 @@ final class LeaderService {
             return;
         }
         if (request instanceof Command.Append append) {
-            sessions.append(append, callback);
+            if (state.isReady(append.batch())) {
+                sessions.append(append, callback);
+            } else {
+                deferredAppends.add(append.batch(), () -> sessions.append(append, callback), callback);
+            }
         } else if (request instanceof Command command && !state.supports(command.getType())) {
             callback.accept(state.createUnsupportedFailure(command.getType()));
         } else if (request instanceof Command.Resolve resolve) {
@@ -68,6 +74,7 @@ final class LeaderService {
 
     /** Answers every waiting request. Proposed commands may still commit under the next leader. */
     void stop(Reply.Failure failure) {
+        deferredAppends.failAll(failure);
         opener.failAll(failure);
         checkpoints.failAll(failure);
         proposals.failAll(failure);

@@ -155,6 +155,7 @@ public final class Replica {
             due = applyCommitted();
             if (service != null) {
                 service.reads.serveConfirmed();
+                service.deferredAppends.releaseDue();
                 due |= service.proposals.isProposalDue();
             }
         }

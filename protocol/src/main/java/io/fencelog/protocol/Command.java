@@ -2,6 +2,7 @@ package io.fencelog.protocol;
 
 import io.fencelog.api.Limits;
 import io.fencelog.api.RequestId;
+import java.util.HexFormat;
 
 /** A request that takes effect through the log. Each record has a constant in {@link CommandType}. */
 public sealed interface Command extends Request {
@@ -143,6 +144,23 @@ public sealed interface Command extends Request {
 
     /** An idempotent change on the metadata shard, without a session or offset; answered with {@link Reply.Value}. */
     record Administer(byte[] change) implements Command {}
+
+    /** A change for {@link io.fencelog.api.StateMachine#applyChange} on a data shard; answered with {@link Reply.Value}. */
+    record ChangeMachine(byte[] change) implements Command {
+        private static final int MAX_CHANGE_BYTES = 256;
+
+        @Override
+        public void checkFields() {
+            Limits.checkRange("change length", change.length, 1, MAX_CHANGE_BYTES);
+        }
+
+        /** Includes the bytes, for the audit log. */
+        @Override
+        public String toString() {
+            return "ChangeMachine[change="
+                    + HexFormat.of().formatHex(change, 0, Math.min(change.length, MAX_CHANGE_BYTES)) + "]";
+        }
+    }
 
     /** Proposed by leaders only: {@code stateHash} is the leader's hash at the previous check, at {@code index}. */
     record CheckHash(long index, long stateHash) implements Command {}

@@ -65,6 +65,15 @@ public sealed interface Event {
      */
     record ShardEnd(int shard, long retainedOffset, long fromOffset, long toOffset) implements Event {}
 
+    /**
+     * The last pair number that a shard had received from {@code sourceShard}: after {@link ShardStart#fromOffset} was read,
+     * and before {@link ShardEnd#fromOffset} was. Every recorded transfer must be credited by then.
+     */
+    record CreditRange(int shard, int sourceShard, long initialCount, long finalCount) implements Event {}
+
+    /** A violation that the ledger's own audit reported at the end. */
+    record AuditViolation(String message) implements Event {}
+
     /** A status request to one node. Each node has at most one in flight. */
     record StatusProbe(int nodeId, long invokeMicros, long completeMicros, boolean answered) implements Event {}
 

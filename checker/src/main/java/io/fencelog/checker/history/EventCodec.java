@@ -102,7 +102,18 @@ record EventCodec<E extends Event>(
                             .put(event.healMicros())
                             .put(event.endMicros()),
                     in -> new Event.NodeFault(
-                            in.getInt(), in.getEffect(), in.getLong(), in.getLong(), in.getLong(), in.getLong())));
+                            in.getInt(), in.getEffect(), in.getLong(), in.getLong(), in.getLong(), in.getLong())),
+            new EventCodec<>(
+                    Event.CreditRange.class,
+                    (event, out) -> out.put(event.shard())
+                            .put(event.sourceShard())
+                            .put(event.initialCount())
+                            .put(event.finalCount()),
+                    in -> new Event.CreditRange(in.getInt(), in.getInt(), in.getLong(), in.getLong())),
+            new EventCodec<>(
+                    Event.AuditViolation.class,
+                    (event, out) -> out.put(event.message()),
+                    in -> new Event.AuditViolation(in.getText())));
 
     static int getTypeCode(Class<? extends Event> type) {
         int code = 0;

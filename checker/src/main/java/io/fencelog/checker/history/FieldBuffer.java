@@ -45,13 +45,16 @@ final class FieldBuffer {
         return this;
     }
 
-    FieldBuffer put(RequestKey request) {
-        String clientId = request.clientId();
-        put(clientId.length());
-        for (int index = 0; index < clientId.length(); index++) {
-            bytes.put((byte) clientId.charAt(index));
+    FieldBuffer put(String text) {
+        put(text.length());
+        for (int index = 0; index < text.length(); index++) {
+            bytes.put((byte) text.charAt(index));
         }
-        return put(request.shard()).put(request.epoch()).put(request.sequence());
+        return this;
+    }
+
+    FieldBuffer put(RequestKey request) {
+        return put(request.clientId()).put(request.shard()).put(request.epoch()).put(request.sequence());
     }
 
     FieldBuffer put(Operation operation) {
@@ -91,10 +94,14 @@ final class FieldBuffer {
         return IntStream.range(0, getInt()).mapToObj(index -> getInt()).toList();
     }
 
+    String getText() {
+        byte[] text = new byte[getInt()];
+        bytes.get(text);
+        return new String(text, StandardCharsets.ISO_8859_1);
+    }
+
     RequestKey getRequest() {
-        byte[] clientId = new byte[getInt()];
-        bytes.get(clientId);
-        return new RequestKey(new String(clientId, StandardCharsets.ISO_8859_1), getInt(), getLong(), getLong());
+        return new RequestKey(getText(), getInt(), getLong(), getLong());
     }
 
     Operation getOperation() {

@@ -13,7 +13,10 @@ public record Operation(Kind kind, long account, long counterparty, long amount,
     public enum Kind {
         DEPOSIT,
         TRANSFER,
+        /** A credit that the cluster delivered. */
         CREDIT,
-        MALFORMED
+        MALFORMED,
+        /** A credit that a client appended, which must move no money. */
+        CLIENT_CREDIT
     }
 }

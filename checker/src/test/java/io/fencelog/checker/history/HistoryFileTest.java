@@ -40,6 +40,8 @@ class HistoryFileTest {
                 new Event.FinalBalance(1, 2, 4),
                 new Event.ShardStart(1, List.of(2, 3), 4, 5),
                 new Event.ShardEnd(1, 2, 3, 4),
+                new Event.CreditRange(1, 2, 3, 4),
+                new Event.AuditViolation("text"),
                 new Event.StatusProbe(1, 2, 3, false),
                 new Event.NodeFault(1, FaultEffect.IMPAIRED, 2, 3, 4, 5));
         assertThat(events).hasSameSizeAs(EventCodec.ALL);

@@ -115,6 +115,11 @@ final class Retention {
         return describe(endOffset);
     }
 
+    void removeConsumers(Set<String> consumers) {
+        checkpoints = new TreeMap<>(checkpoints);
+        checkpoints.keySet().removeAll(consumers);
+    }
+
     long getContentHash() {
         // The hash codes of Map, String and Long are specified, so they are equal on every JVM.
         return Hashing.combine(trimOffset, checkpoints.hashCode());

@@ -1,6 +1,7 @@
 package io.fencelog.replica.state;
 
 import io.fencelog.api.ErrorCode;
+import io.fencelog.api.RecordView;
 import io.fencelog.api.StateMachine;
 import io.fencelog.api.internal.MachineFailures;
 import io.fencelog.api.table.Hashing;
@@ -10,6 +11,7 @@ import io.fencelog.protocol.CommandCursor;
 import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.RecordBatch;
+import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.SessionId;
 import java.io.DataInput;
@@ -18,6 +20,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -187,6 +190,22 @@ public final class ShardState {
         return growing;
     }
 
+    /** Returns whether {@link StateMachine#isReady} holds, or throws, for every record of a valid batch. */
+    public boolean isReady(byte[] records) {
+        view.setContext(records, timestampMillis, versions.getMachineVersion());
+        batch.wrap(records, 0);
+        try {
+            while (batch.next()) {
+                if (!machine.isReady(view.setRecord(-1, batch))) {
+                    return false;
+                }
+            }
+        } catch (Throwable exception) {
+            MachineFailures.rethrowIfFatal(exception);
+        }
+        return true;
+    }
+
     /** See {@link StateMachine#query}. */
     public byte[] query(byte[] query) {
         return machine.query(query);
@@ -305,8 +324,12 @@ public final class ShardState {
             case OPEN -> openSession(((Command.Open) command).session());
             case CLOSE -> closeSession(((Command.Close) command).session());
             case TRIM -> retention.trim(((Command.Trim) command).beforeOffset(), endOffset);
-            case SET_CHECKPOINT -> retention.setCheckpoint((Command.SetCheckpoint) command, endOffset);
-            case ADMINISTER -> applyChange(((Command.Administer) command).change());
+            case SET_CHECKPOINT ->
+                isRetired(((Command.SetCheckpoint) command).consumer())
+                        ? describe()
+                        : retention.setCheckpoint((Command.SetCheckpoint) command, endOffset);
+            case CHANGE_MACHINE -> changeMachine(((Command.ChangeMachine) command).change());
+            case ADMINISTER -> applyChange(((Command.Administer) command).change(), machine::apply);
             case CHECK_HASH -> recordHash((Command.CheckHash) command, index);
             case START_GENERATION -> startGeneration((Command.StartGeneration) command);
             case RAISE_VERSION -> raiseVersions((Command.RaiseVersion) command);
@@ -324,7 +347,12 @@ public final class ShardState {
     }
 
     private Reply raiseVersions(Command.RaiseVersion raise) {
+        int previousFormatVersion = getFormatVersion();
         versions.raise(raise.formatVersion(), raise.machineVersion());
+        if (previousFormatVersion == ReplicatedFormat.V1 && getFormatVersion() > ReplicatedFormat.V1) {
+            retention.removeConsumers(machine.getRetiredConsumers());
+            machine.onMessagesEnabled();
+        }
         return new Reply.Done();
     }
 
@@ -350,10 +378,23 @@ public final class ShardState {
         return new Reply.Done();
     }
 
-    private Reply applyChange(byte[] change) {
+    private boolean isRetired(String consumer) {
+        return getFormatVersion() > ReplicatedFormat.V1
+                && machine.getRetiredConsumers().contains(consumer);
+    }
+
+    private Reply changeMachine(byte[] change) {
+        try {
+            return applyChange(change, machine::applyChange);
+        } catch (IllegalArgumentException refusal) {
+            return new Reply.Failure(ErrorCode.INVALID_REQUEST, String.valueOf(refusal.getMessage()));
+        }
+    }
+
+    private Reply applyChange(byte[] change, Function<RecordView, byte[]> method) {
         view.setContext(change, timestampMillis, versions.getMachineVersion());
         byte[] result =
-                machine.apply(view.setRecord(endOffset, 0, 0, change.length)).clone();
+                method.apply(view.setRecord(endOffset, 0, 0, change.length)).clone();
         hashResults(result, 0, result.length);
         return new Reply.Value(result);
     }
