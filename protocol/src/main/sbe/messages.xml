@@ -28,6 +28,8 @@
     <type name="readerGeneration" primitiveType="int64" presence="optional" nullValue="-1"/>
     <type name="optionalFlag" primitiveType="int8" presence="optional" nullValue="0"/>
     <type name="optionalVersion" primitiveType="int32" presence="optional" nullValue="1"/>
+    <type name="optionalId" primitiveType="int64" presence="optional" nullValue="0"/>
+    <type name="optionalSize" primitiveType="int32" presence="optional" nullValue="0"/>
     <type name="mask" primitiveType="int32" presence="optional" nullValue="0"/>
   </types>
 
@@ -37,6 +39,14 @@
     <field name="nodeId" id="2" type="int32"/>
     <field name="trafficClass" id="3" type="ordinal"/>
     <field name="maxWireVersion" id="5" type="optionalVersion" sinceVersion="3"/>
+    <field name="instanceId" id="6" type="optionalId" sinceVersion="3"/>
+    <field name="foundingHash" id="7" type="optionalId" sinceVersion="3"/>
+    <field name="shardCount" id="8" type="optionalSize" sinceVersion="3"/>
+    <field name="replicaCount" id="9" type="optionalSize" sinceVersion="3"/>
+    <field name="bootId" id="10" type="optionalId" sinceVersion="3"/>
+    <field name="directoryId" id="11" type="optionalId" sinceVersion="3"/>
+    <field name="startedEmpty" id="12" type="optionalFlag" sinceVersion="3"/>
+    <field name="addressCheck" id="13" type="optionalFlag" sinceVersion="3"/>
     <data name="clusterId" id="4" type="text"/>
   </sbe:message>
   <sbe:message name="Call" id="2" description="Followed by one request">

@@ -44,7 +44,9 @@ final class ConsensusIntake {
             checkDiskPosition(answer.observedDiskPosition());
             reconciler.deleteIfRemoved(replica, answer);
         }
-        replica.onMessage(senderId, message);
+        if (!node.enrollment.isPending(message.shard()) || message instanceof RaftMessage.Probe) {
+            replica.onMessage(senderId, message);
+        }
     }
 
     void adoptProbes(int shard, PeerProbes probes) {
@@ -63,7 +65,7 @@ final class ConsensusIntake {
         for (ShardLeader leader : heartbeat.leaders()) {
             directory.update(leader);
             Replica replica = replicas.find(leader.shard());
-            if (replica != null) {
+            if (replica != null && !node.enrollment.isPending(leader.shard())) {
                 replica.onLeaderHeartbeat(senderId, leader.term());
             }
         }

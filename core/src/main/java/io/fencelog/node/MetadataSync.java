@@ -63,7 +63,7 @@ final class MetadataSync {
         }
     }
 
-    private void poll(int nodeId) {
+    void poll(int nodeId) {
         node.environment
                 .network()
                 .send(

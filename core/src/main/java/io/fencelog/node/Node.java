@@ -1,9 +1,11 @@
 package io.fencelog.node;
 
+import io.fencelog.api.ErrorCode;
 import io.fencelog.api.StateMachine;
 import io.fencelog.node.metadata.MetadataMachine;
 import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.ClientMessage;
+import io.fencelog.protocol.ClusterIdentity;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Membership;
@@ -11,6 +13,7 @@ import io.fencelog.protocol.Message;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.RaftMessage;
+import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Setting;
 import io.fencelog.protocol.ShardLeader;
@@ -122,7 +125,9 @@ public final class Node {
                         formatVersion);
             }
         });
-        NodeState.saveMetadata(storage, metadata);
+        NodeState.saveMetadata(
+                storage,
+                formatVersion == ReplicatedFormat.V1 ? metadata : ClusterIdentity.toFoundingMetadata(metadata));
     }
 
     /** Takes over from the {@code monitor} that ran during the construction. Precedes every other input. */
@@ -171,6 +176,10 @@ public final class Node {
 
     /** Subscribes {@code connection} to topology and leader changes. */
     public void onClientConnected(ClientConnection connection) {
+        // The topology of a copy would lead the client to the original cluster.
+        if (refuseIfCopy(connection, Message.CallReply.REJECTION_CALL_ID)) {
+            return;
+        }
         clients.add(connection);
         connection.send(new Message.Topology(state.getMetadata()));
         connection.send(directory.getAll());
@@ -179,7 +188,9 @@ public final class Node {
     /** Handles a client's message. Every call gets exactly one reply. */
     public void onClientMessage(ClientConnection connection, ClientMessage message) {
         if (message instanceof Message.Call call) {
-            intake.onClientCall(connection, call);
+            if (!refuseIfCopy(connection, call.callId())) {
+                intake.onClientCall(connection, call);
+            }
         } else if (message instanceof Message.Ping) {
             connection.send(message);
         }
@@ -205,7 +216,9 @@ public final class Node {
                         state.getMetadata().getSetting(Setting.CATCH_UP_BYTES_PER_SECOND),
                         replicas.countIncompleteHistories());
         for (Replica replica : replicas.getAll()) {
-            replica.tick();
+            if (!state.enrollment.isPending(replica.getShard())) {
+                replica.tick();
+            }
         }
         router.tick();
         grantChecks.tick();
@@ -225,6 +238,7 @@ public final class Node {
             reconciler.probeUnplacedReplicas();
         }
         metadataSync.tick();
+        state.enrollment.tick(metadataSync);
         snapshots.tick();
         replicas.evictLogs(state.tuning.logCacheBytes());
         state.positions.tick(nowMillis, this::isDiskVerified);
@@ -268,8 +282,18 @@ public final class Node {
         return replicas.getAll().stream().allMatch(Replica::isDiskVerified);
     }
 
+    private boolean refuseIfCopy(ClientConnection connection, long callId) {
+        String problem = state.environment.admission().getAddressProblem();
+        if (problem != null) {
+            connection.send(new Message.CallReply(callId, new Reply.Failure(ErrorCode.UNAVAILABLE, problem)));
+        }
+        return problem != null;
+    }
+
     private void adoptMetadata(@Nullable ClusterMetadata metadata) {
-        if (metadata != null && metadata.version() > state.getMetadata().version()) {
+        if (metadata != null
+                && metadata.version() > state.getMetadata().version()
+                && state.enrollment.prepareAdoption(metadata)) {
             state.setMetadata(metadata);
             applyMetadata();
             broadcast(new Message.Topology(metadata));

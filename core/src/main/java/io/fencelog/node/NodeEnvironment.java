@@ -20,6 +20,7 @@ import java.util.random.RandomGenerator;
 public record NodeEnvironment(
         Storage storage,
         PeerNetwork network,
+        PeerAdmission admission,
         TimeSource time,
         RandomGenerator random,
         Supplier<StateMachine> stateMachines,

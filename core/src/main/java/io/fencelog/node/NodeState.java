@@ -21,6 +21,7 @@ final class NodeState {
     final PeerTable peers;
     final ReplicaSet replicas = new ReplicaSet();
     final StateLimit stateLimit;
+    final Enrollment enrollment;
 
     /** Volatile because state machines are created on storage threads too. */
     private volatile ClusterMetadata metadata;
@@ -36,6 +37,7 @@ final class NodeState {
         peers = new PeerTable(tuning, environment.network(), clock, positions);
         stateLimit = new StateLimit(nodeId, tuning.maxStateBytes(), replicas, peers);
         metadata = loadMetadata(environment.storage(), seedMetadata);
+        enrollment = new Enrollment(this);
     }
 
     static ClusterMetadata loadMetadata(Storage storage, ClusterMetadata seedMetadata) {

@@ -11,6 +11,8 @@ final class StatusCollector {
 
     static NodeStatus collect(NodeState node, Set<Integer> peerIds) {
         List<String> problems = new ArrayList<>(node.stateLimit.findProblems());
+        problems.addAll(node.environment.admission().findProblems(node.peers::isAlive));
+        problems.addAll(node.enrollment.findProblems());
         String impairment = node.findImpairment();
         if (impairment != null) {
             problems.add(impairment);

@@ -10,7 +10,7 @@ import java.util.SortedMap;
  * @param version 1 when the cluster is created; 0 on a node that knows only its configuration file and no placement
  * @param stateMachine {@code log}, {@code ledger} or a class name
  * @param placement the target voters of each shard and of {@link #METADATA_SHARD}, in order of leader preference
- * @param settings the dynamic configuration that differs from the defaults
+ * @param settings the dynamic configuration that differs from the defaults, and the keys of {@link ClusterIdentity}
  */
 public record ClusterMetadata(
         String clusterId,
@@ -32,6 +32,11 @@ public record ClusterMetadata(
 
     public Optional<NodeInfo> findNode(int nodeId) {
         return nodes.stream().filter(node -> node.id() == nodeId).findFirst();
+    }
+
+    ClusterMetadata withSettings(SortedMap<String, Long> newSettings) {
+        return new ClusterMetadata(
+                clusterId, version, shardCount, replicaCount, stateMachine, nodes, placement, newSettings);
     }
 
     public long getSetting(Setting setting) {

@@ -14,22 +14,43 @@ public sealed interface Message permits ClientMessage, PeerMessage, Message.Hell
     }
 
     /**
-     * The first message in each direction of a connection. The transport consumes it.
+     * The first message in each direction of a connection. The transport consumes it. A node sends it to its peers
+     * again when it learns the instance ID.
      *
      * @param minWireVersion the lowest {@link WireVersion} that the sender supports
      * @param maxWireVersion the highest one
      * @param clusterId empty from a client that has not learned it yet
      * @param nodeId the sender, or {@link NodeInfo#NO_NODE} for a client
+     * @param addressCheck whether the dialer only asks which boot answers, and sends no message
      */
-    record Hello(int minWireVersion, int maxWireVersion, String clusterId, int nodeId, TrafficClass trafficClass)
+    record Hello(
+            int minWireVersion,
+            int maxWireVersion,
+            String clusterId,
+            int nodeId,
+            TrafficClass trafficClass,
+            NodeIdentity identity,
+            boolean addressCheck)
             implements Message {
         /** Offers every wire version of this release. */
         public Hello(String clusterId, int nodeId, TrafficClass trafficClass) {
-            this(WireVersion.OLDEST, WireVersion.CURRENT, clusterId, nodeId, trafficClass);
+            this(WireVersion.OLDEST, WireVersion.CURRENT, clusterId, nodeId, trafficClass, NodeIdentity.UNKNOWN, false);
         }
 
         public Hello withTrafficClass(TrafficClass newTrafficClass) {
-            return new Hello(minWireVersion, maxWireVersion, clusterId, nodeId, newTrafficClass);
+            return new Hello(
+                    minWireVersion, maxWireVersion, clusterId, nodeId, newTrafficClass, identity, addressCheck);
+        }
+
+        public Hello withIdentity(NodeIdentity newIdentity) {
+            return new Hello(
+                    minWireVersion, maxWireVersion, clusterId, nodeId, trafficClass, newIdentity, addressCheck);
+        }
+
+        /** Applies to a repeated Hello only, since the first one precedes the choice of a version. */
+        @Override
+        public @Nullable Message toWireVersion(int wireVersion) {
+            return wireVersion >= WireVersion.V2 ? this : null;
         }
     }
 
@@ -43,6 +64,9 @@ public sealed interface Message permits ClientMessage, PeerMessage, Message.Hell
 
     /** The only reply to the call with the same {@code callId}. */
     record CallReply(long callId, Reply reply) implements ClientMessage, PeerMessage {
+        /** The {@code callId} of a failure that ends the connection. */
+        public static final long REJECTION_CALL_ID = -1;
+
         @Override
         public Message toWireVersion(int wireVersion) {
             return new CallReply(callId, reply.toWireVersion(wireVersion));

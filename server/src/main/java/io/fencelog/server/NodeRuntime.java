@@ -4,6 +4,7 @@ import io.fencelog.api.ErrorCode;
 import io.fencelog.api.StateMachine;
 import io.fencelog.node.Node;
 import io.fencelog.node.NodeEnvironment;
+import io.fencelog.node.PeerAdmission;
 import io.fencelog.node.StartupMonitor;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Reply;
@@ -108,16 +109,14 @@ final class NodeRuntime implements NodeService {
     void startNode(
             Storage storage, Supplier<StateMachine> stateMachines, ReplicaMetrics metrics, Executor recoveryExecutor)
             throws IOException {
-        NodeEnvironment environment = new NodeEnvironment(
-                storage,
-                peers,
-                TimeSource.SYSTEM,
-                new SplittableRandom(new SecureRandom().nextLong()),
-                stateMachines,
-                metrics,
-                this::onMetadata);
         ClusterMetadata seedMetadata = config.createSeedMetadata();
-        loop.executeGuarded(() -> peers.updateAddresses(seedMetadata.nodes()));
+        SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
+        PeerAdmission admission = PeerAdmission.load(nodeConfig.id(), seedMetadata, storage, TimeSource.SYSTEM, random);
+
+        loop.executeGuarded(() -> peers.setAdmission(admission));
+        NodeEnvironment environment = new NodeEnvironment(
+                storage, peers, admission, TimeSource.SYSTEM, random, stateMachines, metrics, this::onMetadata);
+
         StartupMonitor monitor = new StartupMonitor(nodeConfig.id(), seedMetadata, environment);
         loop.executeGuarded(() -> {
             driver.startMonitor(monitor);
@@ -190,7 +189,7 @@ final class NodeRuntime implements NodeService {
                                     config.shards()));
         }
         // During start-up, this method runs on another thread.
-        loop.executeGuarded(() -> peers.updateAddresses(metadata.nodes()));
+        loop.executeGuarded(() -> peers.updateMetadata(metadata));
     }
 
     private void publishStatus() {

@@ -51,6 +51,9 @@ class LoadScenarioTest extends Scenario {
     void diskBacklogRefusesAppendsBelowTheUncommittedLimit() {
         // The 40 appends take about 11 KiB, so only the backlog can cause a refusal.
         startCluster(Profile.createFixed(1, 16 << 10, 100_000, 0));
+        simulation.pollUntil(
+                "founding-entries-stored",
+                () -> cluster.getNode(1).getProcess().getStorage().getBacklogBytes() == 0);
         List<ActiveFault> slowDisks =
                 cluster.getNodes().stream().map(node -> node.disk.addDelay(400)).toList();
         List<CompletableFuture<Reply>> replies = new ArrayList<>();

@@ -3,9 +3,14 @@ package io.fencelog.simulator;
 import io.fencelog.ledger.LedgerStateMachine;
 import io.fencelog.node.Node;
 import io.fencelog.node.NodeEnvironment;
+import io.fencelog.node.PeerAdmission;
 import io.fencelog.node.StartupMonitor;
 import io.fencelog.protocol.ClusterMetadata;
+import io.fencelog.protocol.Message;
+import io.fencelog.protocol.NodeIdentity;
 import io.fencelog.protocol.PeerMessage;
+import io.fencelog.protocol.TrafficClass;
+import io.fencelog.protocol.WireVersion;
 import io.fencelog.storage.DiskStorage;
 import io.fencelog.storage.Storage;
 import io.fencelog.storage.StorageExecutors;
@@ -24,6 +29,7 @@ final class NodeProcess {
     private static final int DISK_OUTLIER_MICROS = 50_000;
 
     final Release release;
+    final PeerAdmission admission;
 
     private final SimulationContext context;
     private final SimulatedCluster cluster;
@@ -54,15 +60,21 @@ final class NodeProcess {
         threads.add(eventLoop);
         sockets = new NodeSockets(cluster, machine.id, this);
         storage = openStorage();
+        ClusterMetadata seedMetadata = cluster.createSeedMetadata();
+        admission = PeerAdmission.load(machine.id, seedMetadata, storage, machine.clock, context.random());
         NodeEnvironment environment = new NodeEnvironment(
                 storage,
                 sockets,
+                admission,
                 machine.clock,
                 context.random().split(),
                 LedgerStateMachine::new,
                 context.coverage(),
-                sockets::addAddresses);
-        ClusterMetadata seedMetadata = cluster.createSeedMetadata();
+                metadata -> {
+                    sockets.addAddresses(metadata);
+                    admission.updateMetadata(metadata);
+                });
+
         sockets.addAddresses(seedMetadata);
         startupMonitor = loadMillis == 0 ? null : new StartupMonitor(machine.id, seedMetadata, environment);
         node = new Node(machine.id, seedMetadata, context.profile().tuning(), environment, Runnable::run);
@@ -83,6 +95,17 @@ final class NodeProcess {
 
     NodeSockets getSockets() {
         return sockets;
+    }
+
+    Message.Hello createHello() {
+        return new Message.Hello(
+                WireVersion.OLDEST,
+                release.wireVersion,
+                SimulatedCluster.CLUSTER_ID,
+                machine.id,
+                TrafficClass.CONTROL,
+                release == Release.CURRENT ? admission.getIdentity() : NodeIdentity.UNKNOWN,
+                false);
     }
 
     boolean isAlive() {

@@ -1,6 +1,8 @@
 package io.fencelog.simulator;
 
+import io.fencelog.node.PeerAdmission;
 import io.fencelog.protocol.ClusterMetadata;
+import io.fencelog.protocol.Message;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.TrafficClass;
@@ -10,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The connections of one {@link NodeProcess}. A message reaches only the process that ran when it was sent. */
 final class NodeSockets implements PeerNetwork {
@@ -74,9 +77,48 @@ final class NodeSockets implements PeerNetwork {
         List.copyOf(clientSockets).forEach(SimulatedClientSocket::closeFromNode);
     }
 
+    /** Takes no time, and precedes each message, so a delayed message of an earlier boot still arrives. */
+    private boolean completeHandshake(NodeProcess receiver) {
+        Message.Hello answer = receiver.createHello();
+        String refusal = null;
+        if (process.release == Release.CURRENT) {
+            process.admission.recordAnswer(answer);
+            refusal = admitPeer(answer);
+        }
+        if (refusal == null && receiver.release == Release.CURRENT) {
+            refusal = receiver.getSockets().admitPeer(process.createHello());
+        }
+        if (refusal != null) {
+            process.admission.recordRefusal(answer.nodeId(), refusal);
+        }
+        return refusal == null;
+    }
+
+    /** Returns the refusal, or null. */
+    private @Nullable String admitPeer(Message.Hello hello) {
+        PeerAdmission admission = process.admission;
+        if (admission.requiresAddressCheck(hello)) {
+            checkAddress(hello.nodeId());
+        }
+        String refusal = admission.requiresAddressCheck(hello)
+                ? admission.describeFailedAddressCheck(hello.nodeId(), "simulated")
+                : admission.findRefusal(hello);
+        if (refusal == null) {
+            admission.recordAdmission(hello);
+        }
+        return refusal;
+    }
+
+    void checkAddress(int registeredId) {
+        NodeProcess listener = cluster.getNode(registeredId).getProcess();
+        if (listener != null) {
+            process.admission.recordAnswer(listener.createHello());
+        }
+    }
+
     private void transmit(Packet packet, Consumer<NodeProcess> input) {
         NodeProcess receiver = cluster.getNode(packet.receiverId()).getProcess();
-        if (receiver != null && knownPeerIds.get(packet.receiverId())) {
+        if (receiver != null && knownPeerIds.get(packet.receiverId()) && completeHandshake(receiver)) {
             network.transmit(packet, () -> {
                 receiver.getSockets().knownPeerIds.set(nodeId);
                 input.accept(receiver);

@@ -3,6 +3,7 @@ package io.fencelog.simulator;
 import io.fencelog.node.Node;
 import io.fencelog.node.metadata.MetadataMachine;
 import io.fencelog.node.metadata.Placement;
+import io.fencelog.protocol.ClusterIdentity;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.NodeInfo;
@@ -42,7 +43,8 @@ final class SimulatedCluster {
         this.context = context;
         network = new SimulatedNetwork(context);
         replicaChecker = new ReplicaChecker(this::getLog, context.coverage());
-        initialMetadata = createInitialMetadata(context.profile());
+        ClusterMetadata metadata = createInitialMetadata(context.profile());
+        initialMetadata = foundingRelease == Release.CURRENT ? ClusterIdentity.toFoundingMetadata(metadata) : metadata;
         for (int shard : initialMetadata.placement().keySet()) {
             logs.add(new CommittedLog(shard, context.profile().shardCount(), context.coverage()));
         }

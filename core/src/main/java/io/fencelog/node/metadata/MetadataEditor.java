@@ -1,6 +1,7 @@
 package io.fencelog.node.metadata;
 
 import io.fencelog.api.Limits;
+import io.fencelog.protocol.ClusterIdentity;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.Setting;
@@ -43,6 +44,8 @@ final class MetadataEditor {
             removeNode(remove.nodeId());
         } else if (change instanceof MetadataChange.PreferLeader prefer) {
             preferLeader(prefer.shard(), prefer.nodeId());
+        } else if (change instanceof MetadataChange.Enroll enroll) {
+            enrollNodes(enroll);
         } else if (change instanceof MetadataChange.SetSetting setting) {
             setSetting(setting.key(), setting.value());
         } else {
@@ -57,6 +60,13 @@ final class MetadataEditor {
                 List.copyOf(nodes.values()),
                 Collections.unmodifiableSortedMap(placement),
                 Collections.unmodifiableSortedMap(settings));
+    }
+
+    private void enrollNodes(MetadataChange.Enroll enroll) {
+        settings.putIfAbsent(ClusterIdentity.INSTANCE_ID_KEY, enroll.instanceId());
+        enroll.directoryIds()
+                .forEach((nodeId, directoryId) -> settings.putIfAbsent(
+                        ClusterIdentity.getDirectoryIdKey(getNode(nodeId).id()), directoryId));
     }
 
     private void addNode(NodeInfo node) {
@@ -93,6 +103,7 @@ final class MetadataEditor {
             throw new IllegalArgumentException("nodeId=" + nodeId + " is not draining; drain or replace it first");
         }
         nodes.remove(nodeId);
+        settings.remove(ClusterIdentity.getDirectoryIdKey(nodeId));
     }
 
     private void preferLeader(int shard, int nodeId) {

@@ -2,6 +2,7 @@ package io.fencelog.protocol.admin;
 
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.NodeInfo;
+import java.util.SortedMap;
 
 /**
  * One change to {@link ClusterMetadata}. It takes effect only on the version that its sender read, so it can be sent
@@ -31,6 +32,10 @@ public sealed interface MetadataChange {
             return 0;
         }
     }
+
+    /** Sets the instance ID, and the directory ID of each listed node, unless they are set. The metadata leader proposes it. */
+    record Enroll(long expectedVersion, long instanceId, SortedMap<Integer, Long> directoryIds)
+            implements MetadataChange {}
 
     /** Adds a node and moves its share of replicas to it. Adding a draining node again cancels the drain. */
     record AddNode(long expectedVersion, NodeInfo node) implements MetadataChange {}

@@ -17,6 +17,9 @@ import java.io.DataInputStream;
 import java.io.DataOutput;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * The layout of a {@link MetadataChange}: int8 type, int64 expectedVersion, then the record's other components in order,
@@ -30,6 +33,7 @@ final class MetadataChangeCodec {
     private static final int REPLACE_NODE = 5;
     private static final int PREFER_LEADER = 6;
     private static final int SET_SETTING = 7;
+    private static final int ENROLL = 8;
 
     private MetadataChangeCodec() {}
 
@@ -72,6 +76,10 @@ final class MetadataChangeCodec {
             writeHeader(output, REPLACE_NODE, change);
             output.writeInt(replace.oldNodeId());
             writeNode(output, replace.node());
+        } else if (change instanceof MetadataChange.Enroll enroll) {
+            writeHeader(output, ENROLL, change);
+            output.writeLong(enroll.instanceId());
+            writeDirectoryIds(output, enroll.directoryIds());
         } else if (change instanceof PreferLeader prefer) {
             writeHeader(output, PREFER_LEADER, change);
             output.writeInt(prefer.shard());
@@ -94,16 +102,33 @@ final class MetadataChangeCodec {
             case REMOVE_NODE -> new RemoveNode(expectedVersion, input.readInt());
             case REPLACE_NODE -> new ReplaceNode(expectedVersion, input.readInt(), readNode(input));
             case PREFER_LEADER -> new PreferLeader(expectedVersion, input.readInt(), input.readInt());
+            case ENROLL -> new MetadataChange.Enroll(expectedVersion, input.readLong(), readDirectoryIds(input));
             case SET_SETTING -> new SetSetting(expectedVersion, input.readUTF(), input.readLong());
             default ->
                 throw new IllegalArgumentException(
-                        "metadata change type=" + type + " is unknown; expected " + FOUND + " to " + SET_SETTING);
+                        "metadata change type=" + type + " is unknown; expected " + FOUND + " to " + ENROLL);
         };
     }
 
     private static void writeHeader(DataOutput output, int type, MetadataChange change) throws IOException {
         output.writeByte(type);
         output.writeLong(change.expectedVersion());
+    }
+
+    private static void writeDirectoryIds(DataOutput output, SortedMap<Integer, Long> directoryIds) throws IOException {
+        output.writeInt(directoryIds.size());
+        for (Map.Entry<Integer, Long> entry : directoryIds.entrySet()) {
+            output.writeInt(entry.getKey());
+            output.writeLong(entry.getValue());
+        }
+    }
+
+    private static SortedMap<Integer, Long> readDirectoryIds(DataInput input) throws IOException {
+        SortedMap<Integer, Long> directoryIds = new TreeMap<>();
+        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            directoryIds.put(input.readInt(), input.readLong());
+        }
+        return directoryIds;
     }
 
     /** Omits {@code draining}, because a node never joins in that state. */

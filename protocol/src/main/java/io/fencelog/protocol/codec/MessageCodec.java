@@ -5,7 +5,9 @@ import static io.fencelog.protocol.codec.MessageOutput.toFlag;
 import static io.fencelog.protocol.codec.MessageOutput.toOrdinal;
 
 import io.fencelog.protocol.CatchUpMessage;
+import io.fencelog.protocol.ClusterIdentity;
 import io.fencelog.protocol.Message;
+import io.fencelog.protocol.NodeIdentity;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.ShardLeader;
@@ -82,12 +84,7 @@ public final class MessageCodec {
         } else if (message instanceof PeerMessage.TopologyPoll poll) {
             output.begin(topologyPollEncoder).knownVersion(poll.knownVersion());
         } else if (message instanceof Message.Hello hello) {
-            output.begin(helloEncoder)
-                    .minWireVersion(hello.minWireVersion())
-                    .maxWireVersion(hello.maxWireVersion())
-                    .nodeId(hello.nodeId())
-                    .trafficClass(toOrdinal(hello.trafficClass()))
-                    .clusterId(hello.clusterId());
+            encodeHello(hello);
         } else {
             getCatchUpCodec().encode((CatchUpMessage) message, output);
         }
@@ -135,20 +132,42 @@ public final class MessageCodec {
             case TopologyDecoder.TEMPLATE_ID -> new Message.Topology(MetadataCodec.decode(input));
             case TopologyPollDecoder.TEMPLATE_ID ->
                 new PeerMessage.TopologyPoll(input.begin(topologyPollDecoder).knownVersion());
-            case HelloDecoder.TEMPLATE_ID -> {
-                HelloDecoder fields = input.begin(
-                        helloDecoder,
-                        HelloDecoder.maxWireVersionSinceVersion(),
-                        HelloDecoder.maxWireVersionEncodingOffset());
-                yield new Message.Hello(
-                        fields.minWireVersion(),
-                        fields.maxWireVersion(),
-                        input.readText(),
-                        fields.nodeId(),
-                        TRAFFIC_CLASSES[fields.trafficClass()]);
-            }
+            case HelloDecoder.TEMPLATE_ID -> decodeHello();
             default -> throw input.createUnknownTemplateError("Message");
         };
+    }
+
+    private void encodeHello(Message.Hello hello) {
+        NodeIdentity identity = hello.identity();
+        output.begin(helloEncoder)
+                .minWireVersion(hello.minWireVersion())
+                .maxWireVersion(hello.maxWireVersion())
+                .nodeId(hello.nodeId())
+                .trafficClass(toOrdinal(hello.trafficClass()))
+                .instanceId(identity.cluster().instanceId())
+                .foundingHash(identity.cluster().foundingHash())
+                .shardCount(identity.cluster().shardCount())
+                .replicaCount(identity.cluster().replicaCount())
+                .bootId(identity.bootId())
+                .directoryId(identity.directoryId())
+                .startedEmpty(toFlag(identity.startedEmpty()))
+                .addressCheck(toFlag(hello.addressCheck()))
+                .clusterId(hello.clusterId());
+    }
+
+    private Message decodeHello() {
+        HelloDecoder fields = input.begin(
+                helloDecoder, HelloDecoder.maxWireVersionSinceVersion(), HelloDecoder.maxWireVersionEncodingOffset());
+        ClusterIdentity cluster = new ClusterIdentity(
+                fields.instanceId(), fields.foundingHash(), fields.shardCount(), fields.replicaCount());
+        return new Message.Hello(
+                fields.minWireVersion(),
+                fields.maxWireVersion(),
+                input.readText(),
+                fields.nodeId(),
+                TRAFFIC_CLASSES[fields.trafficClass()],
+                new NodeIdentity(cluster, fields.bootId(), fields.directoryId(), fields.startedEmpty() != 0),
+                fields.addressCheck() != 0);
     }
 
     private void encodeHeartbeat(PeerMessage.Heartbeat heartbeat) {

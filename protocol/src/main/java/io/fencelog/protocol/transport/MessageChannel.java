@@ -5,6 +5,7 @@ import io.fencelog.api.internal.Texts;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.Message.CallReply;
 import io.fencelog.protocol.Message.Hello;
+import io.fencelog.protocol.NodeIdentity;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.TrafficClass;
@@ -35,7 +36,7 @@ public final class MessageChannel {
     public static final int MAX_FRAME_BYTES = 128 << 20;
 
     /** The {@code callId} of the failure that precedes the closing of a connection. */
-    public static final long REJECTION_CALL_ID = -1;
+    public static final long REJECTION_CALL_ID = CallReply.REJECTION_CALL_ID;
 
     /** The reason given when the remote side closes an established connection without an error. */
     public static final String CLOSED_REMOTELY = "closed by the remote side";
@@ -47,7 +48,7 @@ public final class MessageChannel {
     private static final int HELLO_TIMEOUT_SECONDS = 10;
 
     private final Channel channel;
-    private final Hello localHello;
+
     private final boolean dialed;
     private final MessageCodec codec;
     private final Listener listener;
@@ -58,6 +59,7 @@ public final class MessageChannel {
     private final List<Message> messagesBeforeHello = new ArrayList<>();
 
     private final Future<?> helloTimeout;
+    private Hello localHello;
     private int wireVersion = WireVersion.CURRENT;
     private String defaultCloseReason = "connection refused or timed out";
     private long inboundFrameBytes;
@@ -104,6 +106,14 @@ public final class MessageChannel {
         Message supported = wireVersion == WireVersion.CURRENT ? message : message.toWireVersion(wireVersion);
         if (supported != null) {
             writer.add(supported);
+        }
+    }
+
+    /** States {@code identity} in this side's Hello, which is repeated if it may have been sent. Requires a flush. */
+    public void updateIdentity(NodeIdentity identity) {
+        localHello = localHello.withIdentity(identity);
+        if (dialed || established) {
+            send(localHello);
         }
     }
 
@@ -193,6 +203,7 @@ public final class MessageChannel {
         if (message instanceof CallReply reply
                 && reply.callId() == REJECTION_CALL_ID
                 && reply.reply() instanceof Reply.Failure failure) {
+            listener.onRejected(failure.code(), Texts.replaceControlCharacters(failure.message()));
             close("rejected with " + failure.code() + ": " + failure.message());
         } else if (message instanceof Hello hello) {
             receiveHello(hello);
@@ -206,6 +217,10 @@ public final class MessageChannel {
     }
 
     private void receiveHello(Hello hello) {
+        if (established && hello.identity().cluster().instanceId() != 0) {
+            listener.onIdentityChanged(hello.identity());
+            return;
+        }
         String mismatch = findMismatch(hello);
         if (mismatch != null) {
             reject(ErrorCode.INVALID_REQUEST, mismatch);
@@ -273,6 +288,12 @@ public final class MessageChannel {
         void onHello(Hello hello);
 
         void onMessage(Message message);
+
+        /** Receives the identity of a node that has learned its instance ID since its Hello. */
+        default void onIdentityChanged(NodeIdentity identity) {}
+
+        /** Called before the connection closes because the remote side rejected it. */
+        default void onRejected(ErrorCode code, String reason) {}
 
         /** Called once, from its own task, also after a failed connect. {@code reason} has no control characters. */
         void onClosed(String reason);

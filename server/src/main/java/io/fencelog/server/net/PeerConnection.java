@@ -1,7 +1,9 @@
 package io.fencelog.server.net;
 
 import io.fencelog.api.ErrorCode;
+import io.fencelog.node.PeerAdmission;
 import io.fencelog.protocol.Message;
+import io.fencelog.protocol.NodeIdentity;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.transport.MessageChannel;
@@ -27,9 +29,15 @@ final class PeerConnection extends Connection {
 
     private final PeerTransport transport;
 
-    /** Null on an accepted connection until its Hello. */
+    private final boolean dialed;
+
+    /** Null on an accepted connection until it is admitted. */
     private @Nullable PeerLink link;
 
+    private Message.@Nullable Hello remoteHello;
+    private boolean admitted;
+    private boolean awaitingAddressCheck;
+    private boolean refused;
     private boolean acknowledgementDue;
     private boolean awaitingInput;
     private int silentMillis;
@@ -39,6 +47,7 @@ final class PeerConnection extends Connection {
         super(loop);
         this.transport = transport;
         link = dialedLink;
+        dialed = dialedLink != null;
     }
 
     @Override
@@ -51,7 +60,12 @@ final class PeerConnection extends Connection {
     }
 
     boolean isUsable() {
-        return getChannel().isEstablished() && getChannel().isOpen();
+        return admitted && !awaitingAddressCheck && getChannel().isOpen();
+    }
+
+    /** Returns whether either side refused the identity of the other. */
+    boolean isRefused() {
+        return refused;
     }
 
     /** Drops the message if the outbound buffer is full; the protocol treats that as loss. */
@@ -68,7 +82,7 @@ final class PeerConnection extends Connection {
             acknowledgementDue = false;
             write(ACKNOWLEDGEMENT);
         }
-        silentMillis = awaitingInput || !getChannel().isEstablished() ? silentMillis + elapsedMillis : 0;
+        silentMillis = awaitingInput || !admitted ? silentMillis + elapsedMillis : 0;
         fullMillis = isFull() ? fullMillis + elapsedMillis : 0;
         int timeoutMillis = transport.getOptions().resetTimeoutMillis();
         if (silentMillis > timeoutMillis) {
@@ -92,20 +106,56 @@ final class PeerConnection extends Connection {
                                     .formatted(caller.identity(), caller.role()));
         } else if (hello.nodeId() <= NodeInfo.NO_NODE) {
             getChannel().reject(ErrorCode.INVALID_REQUEST, "this is a peer port; connect to the node's clientPort");
-        } else if (link == null) {
-            link = transport.getLink(hello.nodeId(), hello.trafficClass());
-            link.setAccepted(this);
-            transport.onPeerReachable(hello.nodeId());
-        } else if (hello.nodeId() != link.getPeerId()) {
+        } else if (link != null && hello.nodeId() != link.getPeerId()) {
             close("expected nodeId=%d, found %d".formatted(link.getPeerId(), hello.nodeId()));
         } else {
-            transport.onPeerReachable(hello.nodeId());
+            if (dialed) {
+                transport.recordAnswer(hello);
+            }
+            remoteHello = hello;
+            checkAdmission();
+        }
+    }
+
+    @Override
+    public void onIdentityChanged(NodeIdentity identity) {
+        remoteHello = Objects.requireNonNull(remoteHello).withIdentity(identity);
+        checkAdmission();
+    }
+
+    @Override
+    public void onRejected(ErrorCode code, String reason) {
+        if (code == ErrorCode.FORBIDDEN) {
+            recordRefusal(reason);
+        }
+    }
+
+    /** Applies the current decision of {@link PeerAdmission}. Input stays unread while an address check runs. */
+    void checkAdmission() {
+        Message.Hello hello = remoteHello;
+        if (hello == null || hello.addressCheck() || !getChannel().isOpen()) {
+            return;
+        }
+        PeerAdmission admission = transport.getAdmission();
+        String refusal = admission.findRefusal(hello);
+        if (refusal != null) {
+            refusePeer(refusal);
+        } else if (!admission.requiresAddressCheck(hello)) {
+            admitPeer(hello);
+        } else if (!awaitingAddressCheck) {
+            awaitingAddressCheck = true;
+            getChannel().pauseReading();
+            transport.checkAddress(hello.nodeId(), hello.trafficClass(), cause -> {
+                if (awaitingAddressCheck && getChannel().isOpen()) {
+                    refusePeer(admission.describeFailedAddressCheck(hello.nodeId(), cause));
+                }
+            });
         }
     }
 
     @Override
     public void onMessage(Message message) {
-        if (message instanceof PeerMessage peerMessage) {
+        if (admitted && message instanceof PeerMessage peerMessage) {
             acknowledgementDue = true;
             Objects.requireNonNull(link).recordUse();
             transport.getInput().onPeerMessage(link.getPeerId(), peerMessage);
@@ -125,8 +175,36 @@ final class PeerConnection extends Connection {
         transport.removeConnection(this);
         if (link != null) {
             link.onClosed(this, reason);
-        } else {
+        } else if (remoteHello == null || !remoteHello.addressCheck()) {
             LOG.info("refused a peer connection from {}: {}", getSocket().remoteAddress(), reason);
+        }
+    }
+
+    private void admitPeer(Message.Hello hello) {
+        transport.getAdmission().recordAdmission(hello);
+        if (!admitted) {
+            admitted = true;
+            if (link == null) {
+                link = transport.getLink(hello.nodeId(), hello.trafficClass());
+                link.setAccepted(this);
+            }
+            transport.onPeerReachable(hello.nodeId());
+        }
+        if (awaitingAddressCheck) {
+            awaitingAddressCheck = false;
+            getChannel().resumeReading();
+        }
+    }
+
+    private void refusePeer(String reason) {
+        recordRefusal(reason);
+        getChannel().reject(ErrorCode.FORBIDDEN, reason);
+    }
+
+    private void recordRefusal(String reason) {
+        refused = true;
+        if (dialed) {
+            transport.getAdmission().recordRefusal(Objects.requireNonNull(link).getPeerId(), reason);
         }
     }
 

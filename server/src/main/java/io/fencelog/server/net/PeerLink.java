@@ -26,6 +26,10 @@ final class PeerLink {
     private @Nullable PeerConnection accepted;
     private int backoffMillis;
     private long nextDialMillis;
+
+    /** Not reset by the Hello of another traffic class, which precedes the same refusal. */
+    private long refusalEndMillis;
+
     private long idleMillis;
     private String lastLoggedFailure = "";
 
@@ -98,7 +102,9 @@ final class PeerLink {
         } else if (connection == accepted) {
             accepted = null;
         }
-        if (!connection.getChannel().isEstablished()) {
+        if (connection.isRefused()) {
+            refusalEndMillis = TimeSource.SYSTEM.getMonotonicMillis() + MAX_BACKOFF_MILLIS;
+        } else if (!connection.getChannel().isEstablished()) {
             onDialFailed(reason);
         } else if (!isUsable(dialed)
                 && !isUsable(accepted)
@@ -118,10 +124,10 @@ final class PeerLink {
     }
 
     private void dialPeer() {
-        if (TimeSource.SYSTEM.getMonotonicMillis() < nextDialMillis) {
+        if (TimeSource.SYSTEM.getMonotonicMillis() < Math.max(nextDialMillis, refusalEndMillis)) {
             return;
         }
-        transport.findAddress(peerId).ifPresent(peer -> {
+        transport.getAdmission().findAddress(peerId).ifPresent(peer -> {
             PeerConnection connection = new PeerConnection(transport, sockets.getLoop(), this);
             try {
                 sockets.dial(peer.host(), peer.peerPort(), trafficClass, connection);

@@ -1,6 +1,9 @@
 package io.fencelog.server.net;
 
-import io.fencelog.protocol.NodeInfo;
+import io.fencelog.node.PeerAdmission;
+import io.fencelog.protocol.ClusterMetadata;
+import io.fencelog.protocol.Message;
+import io.fencelog.protocol.NodeIdentity;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.TrafficClass;
 import io.fencelog.protocol.transport.MessageChannel;
@@ -8,27 +11,31 @@ import io.fencelog.replica.PeerNetwork;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The sockets between one node and its peers, opened on demand and closed once a peer is no longer used. */
 public final class PeerTransport implements PeerNetwork {
     private static final String PORT_NAME = "peerPort";
     private static final int CHECK_INTERVAL_MILLIS = 100;
+    private static final int OWN_ADDRESS_RETRY_MILLIS = 1000;
     private static final int IDLE_CHECK_INTERVAL_MILLIS = 1000;
 
     private final Sockets sockets;
     private final NodeInput input;
     private final Options options;
-    private final Map<Integer, NodeInfo> addresses = new HashMap<>();
+
     private final Int2ObjectHashMap<Map<TrafficClass, PeerLink>> links = new Int2ObjectHashMap<>();
     private final Set<PeerConnection> connections = new LinkedHashSet<>();
+
+    private @Nullable PeerAdmission admission;
 
     public PeerTransport(Sockets sockets, NodeInput input, Options options) {
         this.sockets = sockets;
@@ -48,14 +55,30 @@ public final class PeerTransport implements PeerNetwork {
                 PORT_NAME, address, MessageChannel.MAX_FRAME_BYTES, () -> new PeerConnection(this, loop, null));
     }
 
+    /** Precedes every other call on the event loop. */
+    public void setAdmission(PeerAdmission peerAdmission) {
+        admission = peerAdmission;
+        sockets.setIdentitySource(peerAdmission::getIdentity);
+    }
+
     /** Starts to accept peers ahead of clients. */
     public void startAccepting() {
         sockets.startAccepting(PORT_NAME);
+        checkOwnAddress();
     }
 
-    /** Sets where these nodes are dialed. Other nodes keep their addresses, because a shard may still include them. */
-    public void updateAddresses(List<NodeInfo> nodes) {
-        nodes.forEach(node -> addresses.put(node.id(), node));
+    /** Adopts the addresses and the identity in {@code metadata}, and closes the connections that they rule out. */
+    public void updateMetadata(ClusterMetadata metadata) {
+        long previousInstanceId = getAdmission().getIdentity().cluster().instanceId();
+        getAdmission().updateMetadata(metadata);
+        NodeIdentity identity = getAdmission().getIdentity();
+        if (identity.cluster().instanceId() != previousInstanceId) {
+            for (PeerConnection connection : connections) {
+                connection.getChannel().updateIdentity(identity);
+                connection.scheduleFlush();
+            }
+        }
+        checkConnections();
     }
 
     @Override
@@ -76,8 +99,19 @@ public final class PeerTransport implements PeerNetwork {
         return options;
     }
 
-    Optional<NodeInfo> findAddress(int nodeId) {
-        return Optional.ofNullable(addresses.get(nodeId));
+    PeerAdmission getAdmission() {
+        return Objects.requireNonNull(admission);
+    }
+
+    /** Handles the Hello of a process that this node reached at a registered address. */
+    void recordAnswer(Message.Hello answer) {
+        if (getAdmission().recordAnswer(answer)) {
+            checkConnections();
+        }
+    }
+
+    void checkAddress(int nodeId, TrafficClass trafficClass, Consumer<String> onFinished) {
+        AddressCheck.start(this, sockets, getAdmission().findAddress(nodeId).orElseThrow(), trafficClass, onFinished);
     }
 
     PeerLink getLink(int nodeId, TrafficClass trafficClass) {
@@ -102,6 +136,20 @@ public final class PeerTransport implements PeerNetwork {
     /** Returns whether either side may have closed the connections with {@code nodeId} because they were unused. */
     boolean isIdleCloseExpected(int nodeId) {
         return getIdleMillis(getLinks(nodeId)) >= options.idleTimeoutMillis() - 2L * IDLE_CHECK_INTERVAL_MILLIS;
+    }
+
+    private void checkConnections() {
+        List.copyOf(connections).forEach(PeerConnection::checkAdmission);
+    }
+
+    private void checkOwnAddress() {
+        NodeLoop loop = sockets.getLoop();
+        checkAddress(sockets.getNodeId(), TrafficClass.CONTROL, cause -> {
+            if (!getAdmission().isOwnAddressVerified() && !loop.isShuttingDown()) {
+                loop.schedule(
+                        () -> loop.runGuarded(this::checkOwnAddress), OWN_ADDRESS_RETRY_MILLIS, TimeUnit.MILLISECONDS);
+            }
+        });
     }
 
     /** Heartbeats keep every connection between the replicas of a shard open, so a failover waits for no handshake. */

@@ -1,7 +1,9 @@
 package io.fencelog.server.net;
 
 import io.fencelog.protocol.Message.Hello;
+import io.fencelog.protocol.NodeIdentity;
 import io.fencelog.protocol.TrafficClass;
+import io.fencelog.protocol.WireVersion;
 import io.fencelog.protocol.codec.MessageCodec;
 import io.fencelog.protocol.transport.MessageChannel;
 import io.fencelog.protocol.transport.TlsContexts;
@@ -51,6 +53,8 @@ public final class Sockets {
     private final MessageCodec codec = new MessageCodec();
     private final Map<String, Channel> listenersByPortName = new HashMap<>();
 
+    private Supplier<NodeIdentity> identitySource = () -> NodeIdentity.UNKNOWN;
+
     public Sockets(NodeLoop loop, String clusterId, int nodeId, @Nullable TlsContexts tls) {
         this.loop = loop;
         this.clusterId = clusterId;
@@ -65,6 +69,10 @@ public final class Sockets {
 
     NodeLoop getLoop() {
         return loop;
+    }
+
+    void setIdentitySource(Supplier<NodeIdentity> source) {
+        identitySource = source;
     }
 
     int getNodeId() {
@@ -87,7 +95,7 @@ public final class Sockets {
                             channel.pipeline().addLast(tls.createServerHandler(channel.alloc()));
                         }
                         Connection connection = connections.get();
-                        Hello hello = createHello(TrafficClass.CONTROL);
+                        Hello hello = createHello(TrafficClass.CONTROL, false);
                         connection.attach(
                                 channel, MessageChannel.accept(channel, hello, maxFrameBytes, codec, connection));
                     }
@@ -123,6 +131,10 @@ public final class Sockets {
      * @throws io.netty.channel.ChannelException if the process cannot open a socket
      */
     void dial(String host, int port, TrafficClass trafficClass, Connection connection) {
+        dial(host, port, createHello(trafficClass, false), connection);
+    }
+
+    void dial(String host, int port, Hello hello, Connection connection) {
         Channel channel = Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
         configureReads(channel);
         channel.config().setOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
@@ -130,7 +142,7 @@ public final class Sockets {
         if (tls != null) {
             channel.pipeline().addLast(tls.createClientHandler(channel.alloc(), host, port));
         }
-        connection.attach(channel, MessageChannel.dial(channel, createHello(trafficClass), codec, connection));
+        connection.attach(channel, MessageChannel.dial(channel, hello, codec, connection));
         RESOLVER.execute(() -> {
             InetSocketAddress address = new InetSocketAddress(host, port);
             loop.executeGuarded(() -> channel.connect(address).addListener(result -> {
@@ -144,8 +156,15 @@ public final class Sockets {
         });
     }
 
-    private Hello createHello(TrafficClass trafficClass) {
-        return new Hello(clusterId, nodeId, trafficClass);
+    Hello createHello(TrafficClass trafficClass, boolean addressCheck) {
+        return new Hello(
+                WireVersion.OLDEST,
+                WireVersion.CURRENT,
+                clusterId,
+                nodeId,
+                trafficClass,
+                identitySource.get(),
+                addressCheck);
     }
 
     private static void configureReads(Channel channel) {

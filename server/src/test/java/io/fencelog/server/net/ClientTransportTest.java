@@ -12,6 +12,7 @@ import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.Message.Call;
 import io.fencelog.protocol.Message.Hello;
+import io.fencelog.protocol.NodeIdentity;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.TrafficClass;
@@ -59,7 +60,9 @@ class ClientTransportTest {
     void refusesMismatchedHello(int version, String clusterId, int nodeId, String expectedText) throws Exception {
         try (TestNode node = new TestNode(1, null);
                 BlockingConnection client = BlockingConnection.open(node.clientAddress)) {
-            client.send(new Hello(version, version, clusterId, nodeId, TrafficClass.CONTROL), DESCRIBE);
+            client.send(
+                    new Hello(version, version, clusterId, nodeId, TrafficClass.CONTROL, NodeIdentity.UNKNOWN, false),
+                    DESCRIBE);
             assertFailure(client.receive(), ErrorCode.INVALID_REQUEST, expectedText);
             node.loop.stop();
             assertThat(node.calls).isEmpty();

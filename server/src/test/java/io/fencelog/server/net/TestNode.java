@@ -3,8 +3,12 @@ package io.fencelog.server.net;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.node.ClientConnection;
+import io.fencelog.node.PeerAdmission;
 import io.fencelog.protocol.ClientMessage;
+import io.fencelog.protocol.ClusterIdentity;
+import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Message;
+import io.fencelog.protocol.NodeIdentity;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.Reply;
@@ -21,7 +25,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -43,6 +49,7 @@ final class TestNode implements NodeInput, AutoCloseable {
     final PeerTransport peers;
     final InetSocketAddress clientAddress;
     final InetSocketAddress peerAddress;
+    private final ClusterMetadata seedMetadata;
 
     TestNode(int nodeId, TlsContexts tls, int resetTimeoutMillis, UnaryOperator<ClusterConfig> customizer)
             throws IOException {
@@ -65,6 +72,9 @@ final class TestNode implements NodeInput, AutoCloseable {
                         config,
                         reply -> true)
                 .listen(ANY_PORT);
+        seedMetadata = config.createSeedMetadata();
+        NodeIdentity identity = new NodeIdentity(ClusterIdentity.UNKNOWN, peerAddress.getPort(), nodeId, false);
+        runOnLoop(() -> peers.setAdmission(new PeerAdmission(nodeId, identity, seedMetadata, TimeSource.SYSTEM)));
         runOnLoop(sockets::startAccepting);
     }
 
@@ -85,8 +95,15 @@ final class TestNode implements NodeInput, AutoCloseable {
     }
 
     void setPeerAddress(int nodeId, InetSocketAddress address) {
-        runOnLoop(() -> peers.updateAddresses(List.of(
-                new NodeInfo(nodeId, address.getAddress().getHostAddress(), 0, 0, address.getPort(), "", false))));
+        setMetadata(
+                List.of(new NodeInfo(
+                        nodeId, address.getAddress().getHostAddress(), 0, 0, address.getPort(), "", false)),
+                Map.of());
+    }
+
+    void setMetadata(List<NodeInfo> nodes, Map<String, Long> settings) {
+        runOnLoop(() -> peers.updateMetadata(new ClusterMetadata(
+                CLUSTER_ID, 1, 1, 1, "log", nodes, seedMetadata.placement(), new TreeMap<>(settings))));
     }
 
     void sendToPeer(int nodeId, PeerMessage message) {

@@ -26,7 +26,12 @@ class HttpAdminTest {
 
     @Test
     void changesSettingAndLeader() throws Exception {
-        node.call("PUT /v1/config/retentionBytes", "{'value':1000000}").assertBody("{'metadataVersion':2}");
+        long version = node.call("GET /v1/status")
+                .assertSuccess()
+                .get("metadataVersion")
+                .asLong();
+        node.call("PUT /v1/config/retentionBytes", "{'value':1000000}")
+                .assertBody("{'metadataVersion':%d}".formatted(version + 1));
         node.call("PUT /v1/config/retentionBytes", "{'value':-1}").assertError(409, "REFUSED");
         assertThat(node.call("GET /v1/config")
                         .assertSuccess()

@@ -1,0 +1,139 @@
+package io.fencelog.node;
+
+import io.fencelog.node.metadata.MetadataMachine;
+import io.fencelog.protocol.ClusterIdentity;
+import io.fencelog.protocol.ClusterMetadata;
+import io.fencelog.protocol.Command;
+import io.fencelog.protocol.Message;
+import io.fencelog.protocol.NodeInfo;
+import io.fencelog.protocol.ReplicatedFormat;
+import io.fencelog.protocol.TrafficClass;
+import io.fencelog.protocol.admin.MetadataChange;
+import io.fencelog.replica.Replica;
+import io.fencelog.storage.Storage;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Ties data directories to one cluster instance. The metadata leader commits the instance ID, and the first directory ID
+ * of each node. A directory from {@code init} claims to have lost nothing, which is true only of a node's first one, so
+ * it takes part in data shards only once it is enrolled.
+ */
+final class Enrollment {
+    private static final int STARTED_EMPTY_STORAGE_KEY = 13;
+
+    private final NodeState node;
+
+    /** Nodes that start together share a proposal, since every node stores each version of the metadata. */
+    private final Interval proposalInterval = new Interval(50);
+
+    private final Interval pollInterval = new Interval(50);
+    private int pollRotation;
+    private boolean pending;
+
+    /** The nodes without a directory ID in {@code scannedVersion} of the metadata machine. */
+    private List<Integer> unenrolledIds = List.of();
+
+    private long scannedVersion;
+
+    Enrollment(NodeState node) {
+        this.node = node;
+        ClusterMetadata metadata = node.getMetadata();
+        pending = ClusterIdentity.of(metadata).isFoundedWithInstanceId()
+                && !hasStartedEmpty(node.environment.storage(), metadata)
+                && !isEnrolled(metadata, node.nodeId);
+    }
+
+    static boolean hasStartedEmpty(Storage storage, ClusterMetadata storedMetadata) {
+        return storedMetadata.version() == 0 || storage.getNodeValue(STARTED_EMPTY_STORAGE_KEY).length > 0;
+    }
+
+    /** Returns whether this node's replica of {@code shard} must neither recover nor accept entries yet. */
+    boolean isPending(int shard) {
+        return pending && shard != ClusterMetadata.METADATA_SHARD;
+    }
+
+    List<String> findProblems() {
+        return pending
+                ? List.of("the node is not enrolled yet, which needs a majority of the nodes "
+                        + node.getMetadata().getPlacement(ClusterMetadata.METADATA_SHARD))
+                : List.of();
+    }
+
+    /** Makes the writes that must precede the storing of {@code next}. Returns false if it is from another cluster. */
+    boolean prepareAdoption(ClusterMetadata next) {
+        ClusterMetadata current = node.getMetadata();
+        ClusterIdentity currentIdentity = ClusterIdentity.of(current);
+        ClusterIdentity nextIdentity = ClusterIdentity.of(next);
+        if (currentIdentity.conflictsWith(nextIdentity)
+                || (currentIdentity.instanceId() != 0 && nextIdentity.instanceId() == 0)) {
+            return false;
+        }
+        if (current.version() == 0) {
+            node.environment.storage().putNodeValue(STARTED_EMPTY_STORAGE_KEY, new byte[] {1});
+        }
+        if (pending && isEnrolled(next, node.nodeId)) {
+            pending = false;
+            if (ClusterIdentity.getEnrolledDirectoryId(next, node.nodeId)
+                    != node.environment.storage().getDirectoryId()) {
+                node.replicas.getAll().forEach(Replica::recordLoss);
+            }
+        }
+        // Their replicas then recover together, so the preferred leaders are elected.
+        for (int nodeId : unenrolledIds) {
+            if (nodeId != node.nodeId && isEnrolled(next, nodeId) && !isEnrolled(current, nodeId)) {
+                node.environment.network().send(nodeId, TrafficClass.CONTROL, new Message.Topology(next));
+            }
+        }
+        return true;
+    }
+
+    void tick(MetadataSync metadataSync) {
+        if (pending && pollInterval.tryRestart(node.getNowMillis())) {
+            // The Hello of this connection gives the directory ID to the leader.
+            List<Integer> voterIds = node.getMetadata().getPlacement(ClusterMetadata.METADATA_SHARD);
+            int voterId = voterIds.get(Math.floorMod(pollRotation++, voterIds.size()));
+            if (voterId != node.nodeId) {
+                metadataSync.poll(voterId);
+            }
+        }
+        Replica replica = node.replicas.find(ClusterMetadata.METADATA_SHARD);
+        if (replica != null
+                && replica.isServing()
+                && replica.getState().getFormatVersion() >= ReplicatedFormat.V2
+                && replica.getMachine() instanceof MetadataMachine machine
+                && machine.getMetadata() != null) {
+            proposeEnrollment(replica, machine.getMetadata());
+        }
+    }
+
+    private void proposeEnrollment(Replica replica, ClusterMetadata metadata) {
+        if (metadata.version() != scannedVersion) {
+            scannedVersion = metadata.version();
+            unenrolledIds = metadata.nodes().stream()
+                    .map(NodeInfo::id)
+                    .filter(nodeId -> !isEnrolled(metadata, nodeId))
+                    .toList();
+        }
+        SortedMap<Integer, Long> directoryIds = new TreeMap<>();
+        for (int nodeId : unenrolledIds) {
+            long directoryId = node.environment.admission().getDirectoryId(nodeId);
+            if (directoryId != 0) {
+                directoryIds.put(nodeId, directoryId);
+            }
+        }
+        if (!directoryIds.isEmpty() && proposalInterval.tryRestart(node.getNowMillis())) {
+            // The node's copy has the instance ID even if an unsafe recovery removed it from the metadata shard.
+            long storedId = ClusterIdentity.of(node.getMetadata()).instanceId();
+            long instanceId =
+                    storedId != 0 ? storedId : node.environment.random().nextLong(1, Long.MAX_VALUE);
+            replica.propose(new Command.Administer(
+                    new MetadataChange.Enroll(metadata.version(), instanceId, directoryIds).encode()));
+        }
+    }
+
+    private static boolean isEnrolled(ClusterMetadata metadata, int nodeId) {
+        return ClusterIdentity.getEnrolledDirectoryId(metadata, nodeId) != 0;
+    }
+}

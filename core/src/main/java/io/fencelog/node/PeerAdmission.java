@@ -1,0 +1,249 @@
+package io.fencelog.node;
+
+import io.fencelog.protocol.ClusterIdentity;
+import io.fencelog.protocol.ClusterMetadata;
+import io.fencelog.protocol.Message;
+import io.fencelog.protocol.NodeIdentity;
+import io.fencelog.protocol.NodeInfo;
+import io.fencelog.protocol.TimeSource;
+import io.fencelog.protocol.WireVersion;
+import io.fencelog.storage.Storage;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides which processes a node exchanges messages with: those of its own cluster instance, and for each node ID only
+ * the boot that answers at the registered address. It belongs to the event loop, and exists before the {@link Node}.
+ */
+public final class PeerAdmission {
+    private static final Logger LOG = LoggerFactory.getLogger(PeerAdmission.class);
+
+    /** A refused connection is dialed again several times within this time. */
+    private static final long REFUSAL_REPORT_MILLIS = 3000;
+
+    private final NodeInfo configuredAddress;
+    private final TimeSource time;
+
+    /** Includes removed nodes, as the transport's table does. Only these nodes have entries in the other maps. */
+    private final Map<Integer, NodeInfo> addresses = new HashMap<>();
+
+    private final Map<Integer, Long> answeringBootIds = new HashMap<>();
+    private final Map<Integer, Long> directoryIds = new HashMap<>();
+    private final SortedMap<Integer, Refusal> refusals = new TreeMap<>();
+    private ClusterMetadata metadata;
+    private NodeIdentity identity;
+    private @Nullable String addressProblem;
+
+    private record Refusal(String reason, long timeMillis) {}
+
+    /** {@code seedMetadata} lists the configured addresses, including that of {@code nodeId}. */
+    public PeerAdmission(int nodeId, NodeIdentity identity, ClusterMetadata seedMetadata, TimeSource time) {
+        this.identity = identity;
+        this.time = time;
+        configuredAddress = seedMetadata.findNode(nodeId).orElseThrow();
+        metadata = seedMetadata;
+        directoryIds.put(nodeId, identity.directoryId());
+        updateMetadata(seedMetadata);
+    }
+
+    /** Reads the identity of a node that is about to start. */
+    public static PeerAdmission load(
+            int nodeId, ClusterMetadata seedMetadata, Storage storage, TimeSource time, RandomGenerator random) {
+        ClusterMetadata metadata = NodeState.loadMetadata(storage, seedMetadata);
+        NodeIdentity identity = new NodeIdentity(
+                ClusterIdentity.UNKNOWN,
+                random.nextLong(1, Long.MAX_VALUE),
+                storage.getDirectoryId(),
+                Enrollment.hasStartedEmpty(storage, metadata));
+        PeerAdmission admission = new PeerAdmission(nodeId, identity, seedMetadata, time);
+        admission.updateMetadata(metadata);
+        return admission;
+    }
+
+    public NodeIdentity getIdentity() {
+        return identity;
+    }
+
+    /** Adopts newer metadata. The caller then checks every open connection again. */
+    public void updateMetadata(ClusterMetadata newMetadata) {
+        metadata = newMetadata;
+        metadata.nodes().forEach(node -> addresses.put(node.id(), node));
+        identity = new NodeIdentity(
+                ClusterIdentity.of(metadata), identity.bootId(), identity.directoryId(), identity.startedEmpty());
+        addressProblem = computeAddressProblem();
+    }
+
+    /** Returns where {@code nodeId} is dialed: its address in the metadata, or else in the configuration. */
+    public Optional<NodeInfo> findAddress(int nodeId) {
+        return Optional.ofNullable(addresses.get(nodeId));
+    }
+
+    /** Returns why this process may be a copy and must serve no client, or null. */
+    public @Nullable String getAddressProblem() {
+        return addressProblem;
+    }
+
+    /** Returns whether this process has reached itself at its registered address. Until then it keeps dialing that. */
+    public boolean isOwnAddressVerified() {
+        return hasAnswered(configuredAddress.id(), identity.bootId());
+    }
+
+    /** Records the Hello with which a registered address answered. Returns whether it came from a new boot. */
+    public boolean recordAnswer(Message.Hello answer) {
+        long bootId = answer.identity().bootId();
+        if (hasAnswered(answer.nodeId(), bootId)) {
+            return false;
+        }
+        answeringBootIds.put(answer.nodeId(), bootId);
+        addressProblem = computeAddressProblem();
+        return true;
+    }
+
+    /** Returns why no message may pass between this node and the sender of {@code hello}, or null. */
+    public @Nullable String findRefusal(Message.Hello hello) {
+        // A newer peer checks this node's address itself, and may know that it has changed.
+        if (addressProblem != null && hello.maxWireVersion() == WireVersion.V1) {
+            return addressProblem;
+        }
+        NodeIdentity peer = hello.identity();
+        if (identity.cluster().conflictsWith(peer.cluster())) {
+            return describeConflict(hello);
+        }
+        if (peer.cluster().instanceId() != 0 || peer.startedEmpty()) {
+            return null;
+        }
+        long enrolledId = ClusterIdentity.getEnrolledDirectoryId(metadata, hello.nodeId());
+        if (hello.maxWireVersion() == WireVersion.V1) {
+            return enrolledId == 0 && !identity.cluster().isFoundedWithInstanceId()
+                    ? null
+                    : "node %d runs release 0.3.0 or earlier, but belongs to this cluster with a later one; upgrade it"
+                            .formatted(hello.nodeId());
+        }
+        return enrolledId == 0 || enrolledId == peer.directoryId()
+                ? null
+                : ("node %d has directoryId=%x, but instanceId=%s of clusterId=%s enrolled it with directoryId=%x: init was"
+                                + " run again, or one directory is from another cluster. To join a cluster, start on an empty"
+                                + " dataDirectory without init")
+                        .formatted(
+                                hello.nodeId(),
+                                peer.directoryId(),
+                                identity.cluster().formatInstanceId(),
+                                metadata.clusterId(),
+                                enrolledId);
+    }
+
+    /**
+     * Returns whether the sender's registered address must answer with the same boot before a message passes. Release
+     * 0.3.0 states no boot, and a node that is about to be added has no address.
+     */
+    public boolean requiresAddressCheck(Message.Hello hello) {
+        return hello.identity().bootId() != 0
+                && !hasAnswered(hello.nodeId(), hello.identity().bootId())
+                && addresses.containsKey(hello.nodeId());
+    }
+
+    /** Returns the refusal of a process that claims {@code nodeId} and did not answer at its address. */
+    public String describeFailedAddressCheck(int nodeId, String cause) {
+        return "the process that connects as node %d does not answer at the registered %s: %s"
+                .formatted(nodeId, formatAddress(getAddress(nodeId)), cause);
+    }
+
+    /** Notes the directory of a peer that passed every check, so that the metadata leader can enroll it. */
+    public void recordAdmission(Message.Hello hello) {
+        if (addresses.containsKey(hello.nodeId())) {
+            directoryIds.put(hello.nodeId(), hello.identity().directoryId());
+        }
+    }
+
+    /**
+     * Notes that either side refused a connection that this node dialed. Refused incoming connections are not problems of
+     * this node: a copy of the cluster must not make it unhealthy.
+     */
+    public void recordRefusal(int nodeId, String reason) {
+        Refusal previous = refusals.put(nodeId, new Refusal(reason, time.getMonotonicMillis()));
+        if (previous == null || !previous.reason().equals(reason)) {
+            LOG.warn("the connection to node {} is refused: {}", nodeId, reason);
+        }
+    }
+
+    /** Returns the directory ID of this node or of an admitted peer, or 0. */
+    long getDirectoryId(int nodeId) {
+        return directoryIds.getOrDefault(nodeId, 0L);
+    }
+
+    List<String> findProblems(IntPredicate isPeerAlive) {
+        if (addressProblem != null) {
+            return List.of(addressProblem);
+        }
+        List<String> problems = new ArrayList<>();
+        refusals.forEach((nodeId, refusal) -> {
+            if (time.getMonotonicMillis() - refusal.timeMillis() < REFUSAL_REPORT_MILLIS && !isPeerAlive.test(nodeId)) {
+                problems.add("the connection to node " + nodeId + " is refused: " + refusal.reason());
+            }
+        });
+        return problems;
+    }
+
+    /**
+     * Silence at an unchanged address is no problem, since some networks do not route a node's address back to it. The
+     * only node of a cluster may change its address.
+     */
+    private @Nullable String computeAddressProblem() {
+        NodeInfo registered = getAddress(configuredAddress.id());
+        if (isOwnAddressVerified()) {
+            return null;
+        }
+        if (answeringBootIds.containsKey(registered.id())) {
+            return "another process runs as node %d at the registered %s, so this one is a copy and cannot serve"
+                    .formatted(registered.id(), formatAddress(registered));
+        }
+        return metadata.nodes().equals(List.of(registered))
+                        || formatAddress(registered).equals(formatAddress(configuredAddress))
+                ? null
+                : describeChangedAddress(registered);
+    }
+
+    private String describeChangedAddress(NodeInfo registered) {
+        return ("node %d is registered with %s, but configured with %s. A copy of a data directory cannot run at another"
+                        + " address; to move a node, use `fencelog node replace`")
+                .formatted(registered.id(), formatAddress(registered), formatAddress(configuredAddress));
+    }
+
+    /** Lists the nodes in order, so that both sides give the same text. */
+    private String describeConflict(Message.Hello hello) {
+        String format = "node %d (%s)";
+        return Stream.of(
+                                format.formatted(configuredAddress.id(), identity.cluster()),
+                                format.formatted(
+                                        hello.nodeId(), hello.identity().cluster()))
+                        .sorted()
+                        .collect(Collectors.joining(" and "))
+                + " belong to different clusters with clusterId=" + metadata.clusterId()
+                + ": one directory is from another cluster, or init ran with other shards, replicas, stateMachine or nodes";
+    }
+
+    private boolean hasAnswered(int nodeId, long bootId) {
+        Long answeringBootId = answeringBootIds.get(nodeId);
+        return answeringBootId != null && answeringBootId == bootId;
+    }
+
+    private NodeInfo getAddress(int nodeId) {
+        return findAddress(nodeId).orElseThrow();
+    }
+
+    private static String formatAddress(NodeInfo node) {
+        return "host=" + node.host() + ", clientPort=" + node.clientPort() + ", peerPort=" + node.peerPort();
+    }
+}
