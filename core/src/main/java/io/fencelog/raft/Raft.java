@@ -1,5 +1,6 @@
 package io.fencelog.raft;
 
+import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.Membership;
 import io.fencelog.protocol.NodeInfo;
@@ -87,7 +88,7 @@ public final class Raft {
             }
         } else if (message instanceof RaftMessage.LogFetch fetch) {
             context.send(senderId, RecoveryDonor.answerLogFetch(context, fetch));
-        } else {
+        } else if (!isOfEarlierGeneration(message.term())) {
             recovery.onMessage(senderId, message);
         }
     }
@@ -154,6 +155,9 @@ public final class Raft {
      */
     public boolean installSnapshot(LogBase base, long donorTerm, LongSupplier installer) {
         roles.advanceTerm(donorTerm);
+        if (isOfEarlierGeneration(donorTerm)) {
+            return false;
+        }
         if (log.contains(base.index(), base.term())) {
             log.commitThrough(base.index());
             return false;
@@ -170,11 +174,28 @@ public final class Raft {
         return true;
     }
 
-    /** Records evidence that the disk was rolled back. A replica that has recovered since is not affected. */
+    /** Records evidence that the disk was rolled back. A replica that has recovered since is not affected, nor is one that an operator has just chosen. */
     public void recordLoss() {
-        if (isRecovering()) {
+        boolean chosen = getTerm() == log.getLastTerm() && getTerm() == Generation.getBase(Generation.of(getTerm()));
+        if (isRecovering() && !chosen) {
             state.saveTrust(DiskTrust.LOST);
         }
+    }
+
+    /** Makes this replica untrusted, unless its term is of {@code generation} or a later one already. */
+    public void observeGeneration(long generation) {
+        roles.advanceTerm(Generation.getBase(generation));
+    }
+
+    /** Continues the shard from this log, whatever it lacks. At most one replica may do so in {@code generation}. */
+    public void forceMembership(long generation, Membership membership) {
+        observeGeneration(generation);
+        log.append(new LogEntry(log.getLastIndex() + 1, getTerm(), LogEntry.Kind.MEMBERSHIP, membership.encode()));
+        state.saveTrust(DiskTrust.INTACT);
+    }
+
+    public LogStatus getLogStatus() {
+        return new LogStatus(getDiskTrust().isTrusted(), log.getLastTerm(), log.getLastIndex());
     }
 
     public long getTerm() {
@@ -205,6 +226,10 @@ public final class Raft {
 
     public boolean isRecovering() {
         return !recovery.isFinished();
+    }
+
+    private boolean isOfEarlierGeneration(long term) {
+        return Generation.of(term) < Generation.of(getTerm());
     }
 
     /** Accepts {@code leaderId} as the leader of the current term, or tells it that {@code term} is over. */

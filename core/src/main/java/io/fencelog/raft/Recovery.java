@@ -1,11 +1,13 @@
 package io.fencelog.raft;
 
+import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.Membership;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.RaftMessage;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -86,6 +88,15 @@ final class Recovery {
         probes.requestRound();
         copier = new LogCopier(context, probes);
         probes.getAnswers().values().forEach(answer -> roles.advanceTerm(answer.term()));
+    }
+
+    void restartUntrusted() {
+        context.state().saveTrust(DiskTrust.LOST);
+        abstainThroughTerm = Long.MAX_VALUE;
+        copier.cancelFetch();
+        if (state != RecoveryState.PROBING) {
+            enterState(RecoveryState.PROBING);
+        }
     }
 
     void onPeerLoading(int peerId) {
@@ -248,8 +259,15 @@ final class Recovery {
     /** Returns whether a majority has answered in {@code minTerm} or later, and every other voter counts as a fault. */
     private boolean areAnswersSufficient(Membership membership, long minTerm) {
         return hasMajorityAnswered(membership, minTerm)
-                && membership.voters().stream()
+                && streamAwaitedPeers(membership)
                         .allMatch(voterId -> hasAnswered(voterId, minTerm) || isFaulty(voterId, membership));
+    }
+
+    /** The sole voter that starts a generation asks the placed nodes too, because its disk may predate their promotion. */
+    private Stream<Integer> streamAwaitedPeers(Membership membership) {
+        return Generation.of(log.getLastTerm()) == 0
+                ? membership.voters().stream()
+                : Stream.concat(membership.voters().stream(), context.owner().getPlacement().stream());
     }
 
     /**
@@ -271,7 +289,7 @@ final class Recovery {
         Membership membership = log.getMembership();
         long index = Math.max(log.getMembershipIndex(), log.getCommitIndex());
         for (RaftMessage.ProbeReply answer : probes.getAnswers().values()) {
-            if (answer.commitIndex() > index) {
+            if (answer.commitIndex() > index && Generation.of(answer.lastTerm()) >= Generation.of(log.getLastTerm())) {
                 index = answer.commitIndex();
                 membership = answer.committedMembership();
             }

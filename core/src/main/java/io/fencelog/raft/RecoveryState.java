@@ -12,7 +12,7 @@ enum RecoveryState {
     FENCING,
     /** Those answers suffice. The replica copies entries until no answer is ahead of its log. */
     COPYING,
-    /** The replica votes, and counts toward a majority. */
+    /** The replica votes, and counts toward a majority, until it learns of a later generation. */
     RECOVERED;
 
     Set<RecoveryState> getSuccessors() {
@@ -21,7 +21,7 @@ enum RecoveryState {
             case REJOINING -> Set.of(PROBING, RECOVERED);
             case FENCING -> Set.of(REJOINING, PROBING, COPYING);
             case COPYING -> Set.of(REJOINING, PROBING, FENCING, RECOVERED);
-            case RECOVERED -> Set.of();
+            case RECOVERED -> Set.of(PROBING);
         };
     }
 }

@@ -1,5 +1,6 @@
 package io.fencelog.raft;
 
+import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.NodeInfo;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -70,6 +71,10 @@ final class RoleTransitions {
         if (term > context.getTerm()) {
             if (kind == Kind.LEADER) {
                 stepDown("a peer has a higher term");
+            }
+            if (Generation.of(term) > Generation.of(context.getTerm())) {
+                // The shard has continued from another replica's log, with which this one may conflict.
+                recovery.restartUntrusted();
             }
             context.state().saveVote(term, NodeInfo.NO_NODE);
             becomeFollower().deferElection(Candidate.SPLIT_VOTE_MILLIS);

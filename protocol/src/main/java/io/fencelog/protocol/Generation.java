@@ -30,7 +30,7 @@ public final class Generation {
      * #getWaitMillis} before it uses the result, so that a later action gets a higher one without knowing this one.
      */
     public static long chooseNext(long previous, long wallMillis) {
-        long generation = Math.max(Math.max(MIN, previous + 1), (wallMillis - ORIGIN_MILLIS) / 1000 + 1);
+        long generation = Math.max(Math.max(MIN, previous + 1), ofWallClock(wallMillis) + 1);
         Limits.checkRange("generation from the wall clock", generation, MIN, MAX);
         return generation;
     }
@@ -38,6 +38,10 @@ public final class Generation {
     /** Returns the time from {@code wallMillis} until the next second. */
     public static long getWaitMillis(long wallMillis) {
         return 1000L - Math.floorMod(wallMillis, 1000);
+    }
+
+    public static long ofWallClock(long wallMillis) {
+        return (wallMillis - ORIGIN_MILLIS) / 1000;
     }
 
     /** Returns the wall-clock time at which {@code generation} began. */

@@ -20,6 +20,14 @@ public record Membership(long metadataVersion, List<Integer> voters, List<Intege
         learners = List.copyOf(learners);
     }
 
+    /** Returns the membership that starts a generation, in which the other {@code memberIds} are learners. */
+    public static Membership ofSoleVoter(long metadataVersion, int voterId, List<Integer> memberIds) {
+        return new Membership(
+                metadataVersion,
+                List.of(voterId),
+                memberIds.stream().filter(nodeId -> nodeId != voterId).toList());
+    }
+
     /** Reverses {@link #encode}. */
     public static Membership decode(byte[] data) {
         ByteBuffer input = LittleEndian.wrap(data);
