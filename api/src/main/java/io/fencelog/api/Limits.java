@@ -1,6 +1,7 @@
 package io.fencelog.api;
 
 import io.fencelog.api.internal.Texts;
+import java.util.regex.Pattern;
 
 /** Size and syntax limits that every interface enforces. */
 public final class Limits {
@@ -9,6 +10,9 @@ public final class Limits {
     public static final int MAX_RESULT_BYTES = 1024;
     public static final int MAX_NAME_LENGTH = 64;
     public static final int MAX_PORT = 65_535;
+
+    private static final Pattern HOST =
+            Pattern.compile("[A-Za-z0-9_][A-Za-z0-9._-]{0,252}|[0-9A-Fa-f]{0,4}(:[0-9A-Fa-f.]{0,15}){2,7}");
 
     private Limits() {}
 
@@ -31,6 +35,14 @@ public final class Limits {
     /** Throws {@link IllegalArgumentException} unless {@code port} is a TCP port other than 0. */
     public static void checkPort(String field, int port) {
         checkRange(field, port, 1, MAX_PORT);
+    }
+
+    /** Throws {@link IllegalArgumentException} unless {@code host} is a host name or an IP address. */
+    public static void checkHost(String host) {
+        if (!HOST.matcher(host).matches()) {
+            throw new IllegalArgumentException("host=\"%.260s\" is not a host name or an IP address without a port"
+                    .formatted(Texts.replaceControlCharacters(host)));
+        }
     }
 
     /** Throws {@link IllegalArgumentException} unless a client ID or consumer name matches {@code [A-Za-z0-9._-]{1,64}}. */

@@ -26,6 +26,9 @@ import org.agrona.collections.Int2ObjectHashMap;
  */
 final class SocketNetwork implements ClientNetwork {
     private static final int BOOTSTRAP_INTERVAL_MILLIS = 500;
+    /** Shows the nodes that an idle client still exists. */
+    private static final int PING_INTERVAL_MILLIS = 10_000;
+
     private static final long MIN_OUTBOUND_LIMIT_BYTES = 64 << 20;
 
     private final TransportConfig config;
@@ -41,6 +44,7 @@ final class SocketNetwork implements ClientNetwork {
     private String clusterId;
     private int establishedCount;
     private long nextBootstrapMillis;
+    private long nextPingMillis;
 
     SocketNetwork(EventLoop eventLoop, TransportConfig config) {
         clusterId = config.clusterId();
@@ -93,6 +97,14 @@ final class SocketNetwork implements ClientNetwork {
             }
             for (ServerAddress address : idleServers) {
                 bootstrapConnections.add(new Connection(address, NodeInfo.NO_NODE));
+            }
+        }
+        if (nowMillis >= nextPingMillis) {
+            nextPingMillis = nowMillis + PING_INTERVAL_MILLIS;
+            for (Connection connection : connections.values()) {
+                if (connection.established) {
+                    send(connection.nodeId, new Message.Ping());
+                }
             }
         }
         core.tick();

@@ -14,10 +14,10 @@ import io.fencelog.protocol.transport.TlsContexts;
 import io.fencelog.replica.ReplicaMetrics;
 import io.fencelog.replica.Tuning;
 import io.fencelog.server.config.ClusterConfig;
-import io.fencelog.server.config.Limit;
 import io.fencelog.server.config.NodeConfig;
 import io.fencelog.server.net.CallAdmission;
 import io.fencelog.server.net.ClientTransport;
+import io.fencelog.server.net.ConnectionLimit;
 import io.fencelog.server.net.InProcessCalls;
 import io.fencelog.server.net.NodeLoop;
 import io.fencelog.server.net.PeerTransport;
@@ -90,7 +90,7 @@ final class NodeRuntime implements NodeService {
                 sockets,
                 driver,
                 new PeerTransport.Options(
-                        config.getLimit(Limit.MAX_CONNECTIONS),
+                        new ConnectionLimit(ConnectionLimit.Port.PEER, config),
                         peerBufferBytes,
                         4 * tuning.quorumTimeoutMillis(),
                         PEER_IDLE_TIMEOUT_MILLIS + tuning.heartbeatMillis()));

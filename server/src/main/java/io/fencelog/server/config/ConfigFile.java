@@ -39,8 +39,8 @@ public final class ConfigFile {
             "faultInjection",
             "limits",
             "tuning");
-    private static final List<String> NODE_KEYS =
-            List.of("id", "host", "clientPort", "httpPort", "peerPort", "listen", "zone", "dataDirectory", "tls");
+    private static final List<String> NODE_KEYS = List.of(
+            "id", "host", "clientPort", "httpPort", "peerPort", "probePort", "listen", "zone", "dataDirectory", "tls");
     private static final List<String> LISTEN_KEYS = List.of("host", "clientPort", "httpPort", "peerPort");
     private static final List<String> TLS_KEYS = List.of("ca", "certificate", "key");
     private static final Endpoints DEFAULT_ENDPOINTS = new Endpoints("127.0.0.1", 7410, 7411, 7412);
@@ -110,7 +110,8 @@ public final class ConfigFile {
                         .orElse(advertised),
                 node.getText("zone", ""),
                 readPath(node, "dataDirectory"),
-                readTls(node).orElse(sharedTls));
+                readTls(node).orElse(sharedTls),
+                node.getInt("probePort", 0));
     }
 
     private static Endpoints readEndpoints(YamlSection section, Endpoints defaults) {
@@ -173,6 +174,9 @@ public final class ConfigFile {
         section.putAll(formatEndpoints(node.advertised()));
         if (!node.listen().equals(node.advertised())) {
             section.put("listen", formatEndpoints(node.listen()));
+        }
+        if (node.probePort() != 0) {
+            section.put("probePort", node.probePort());
         }
         if (!node.zone().isEmpty()) {
             section.put("zone", node.zone());

@@ -6,6 +6,8 @@ import io.fencelog.api.Limits;
 public enum Limit implements NumericKey {
     /** Open connections on each port. */
     MAX_CONNECTIONS("maxConnections", 16_384, 1, 1 << 20),
+    /** The silence after which a client or HTTP connection closes. The Java client pings every 10 s. */
+    MAX_IDLE_MILLIS("maxIdleMillis", 50_000, 100, 86_400_000),
     /** One frame from a client. The minimum admits a full frame that ends with the largest record. */
     MAX_FRAME_BYTES("maxFrameBytes", 4 << 20, 2 << 20, 64 << 20),
     /** Unanswered calls of one connection. */

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param advertised where clients and peers connect
  * @param listen where the node binds; differs from {@code advertised} behind a proxy or NAT
  * @param zone the failure domain above the host; may be empty
+ * @param probePort where probes and metrics are served without TLS, on the host of {@code listen}; 0 for nowhere
  */
 public record NodeConfig(
         int id,
@@ -19,9 +20,11 @@ public record NodeConfig(
         Endpoints listen,
         String zone,
         Path dataDirectory,
-        @Nullable TlsFiles tls) {
+        @Nullable TlsFiles tls,
+        int probePort) {
     public NodeConfig {
         Limits.checkRange("id", id, 1, Integer.MAX_VALUE);
+        Limits.checkRange("probePort", probePort, 0, Limits.MAX_PORT);
         if (!zone.isEmpty()) {
             Limits.checkName("zone", zone);
         }
@@ -29,19 +32,23 @@ public record NodeConfig(
 
     /** Returns a node without a zone or TLS that listens on its advertised addresses. */
     public static NodeConfig of(int id, Endpoints advertised, Path dataDirectory) {
-        return new NodeConfig(id, advertised, advertised, "", dataDirectory, null);
+        return new NodeConfig(id, advertised, advertised, "", dataDirectory, null, 0);
     }
 
     public NodeConfig withListen(Endpoints listen) {
-        return new NodeConfig(id, advertised, listen, zone, dataDirectory, tls);
+        return new NodeConfig(id, advertised, listen, zone, dataDirectory, tls, probePort);
     }
 
     public NodeConfig withDataDirectory(Path dataDirectory) {
-        return new NodeConfig(id, advertised, listen, zone, dataDirectory, tls);
+        return new NodeConfig(id, advertised, listen, zone, dataDirectory, tls, probePort);
     }
 
     public NodeConfig withTls(@Nullable TlsFiles tls) {
-        return new NodeConfig(id, advertised, listen, zone, dataDirectory, tls);
+        return new NodeConfig(id, advertised, listen, zone, dataDirectory, tls, probePort);
+    }
+
+    public NodeConfig withProbePort(int probePort) {
+        return new NodeConfig(id, advertised, listen, zone, dataDirectory, tls, probePort);
     }
 
     /** Returns the control file that {@link ClusterConfig#faultInjection()} enables. */

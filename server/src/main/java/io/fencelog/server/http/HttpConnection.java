@@ -12,11 +12,13 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
     /** Larger than any verdict, so a full buffer replaces only the responses of reads with an error. */
     static final int SMALL_RESPONSE_BYTES = 4096;
+
+    private static final Response CONTINUE = new Response(HttpResponseStatus.CONTINUE, Map.of(), new byte[0]);
 
     private final HttpRouter router;
     private final Function<Channel, Gateway> gatewayFactory;
@@ -80,6 +84,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         }
     }
 
+    /** Sends {@code 100 Continue} after the responses to all earlier requests. */
+    void sendContinue(ChannelHandlerContext context) {
+        if (!closing) {
+            addResponse(context, CONTINUE);
+        }
+    }
+
     /** Returns whether every request has been answered, and every response written. */
     boolean isIdle() {
         return !closing && slots.isEmpty() && budget.isEmpty();
@@ -117,15 +128,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
             context.close();
         } else if (!closing) {
             closing = true;
-            slots.addLast(new Slot(0, HttpVersion.HTTP_1_1));
-            completeSlot(context, slots.getLast(), refusal.toResponse());
+            addResponse(context, refusal.toResponse());
         }
         endReading(context);
     }
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof IdleStateEvent) {
+        // Every request has a timeout, and its response starts the idle timeout again.
+        if (event instanceof IdleStateEvent && slots.isEmpty()) {
             context.close();
         } else if (event instanceof ChannelInputShutdownEvent) {
             closing = true;
@@ -157,6 +168,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
             gateway = gatewayFactory.apply(channel);
         }
         return gateway;
+    }
+
+    private void addResponse(ChannelHandlerContext context, Response response) {
+        slots.addLast(new Slot(0, HttpVersion.HTTP_1_1));
+        completeSlot(context, slots.getLast(), response);
     }
 
     private void completeSlot(ChannelHandlerContext context, Slot slot, Response response) {

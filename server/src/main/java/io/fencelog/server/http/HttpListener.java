@@ -7,6 +7,7 @@ import io.fencelog.server.config.Limit;
 import io.fencelog.server.config.NodeConfig;
 import io.fencelog.server.metrics.MetricsExporter;
 import io.fencelog.server.metrics.NodeMetrics;
+import io.fencelog.server.net.ConnectionLimit;
 import io.fencelog.server.service.NodeService;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.Unpooled;
@@ -23,6 +24,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -31,11 +33,11 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** The HTTP port of one node, and the threads behind it. */
+/** The HTTP port of one node, its optional probe port, and the threads behind them. */
 public final class HttpListener implements AutoCloseable {
     private static final int MAX_CALL_THREADS = 2;
 
@@ -54,7 +56,7 @@ public final class HttpListener implements AutoCloseable {
 
     private final NodeService service;
     private final RetryQueue retryQueue;
-    private final AtomicInteger connectionCount = new AtomicInteger();
+
     private final ReplyQueue replyQueue;
     private final AtomicLong bufferedBytes = new AtomicLong();
 
@@ -117,13 +119,39 @@ public final class HttpListener implements AutoCloseable {
         CompletableFuture<?> warmUps = CompletableFuture.allOf(
                 CompletableFuture.supplyAsync(statusRoutes::renderSample, statusThread),
                 CompletableFuture.runAsync(HttpListener::warmUpSockets, acceptThread));
-        HttpRouter router = new HttpRouter(
-                listRoutes(statusRoutes, new AdminRoutes(clusterStatus)),
-                new OriginGuard(
-                        node, service.getTls() != null, address.getAddress().isLoopbackAddress()),
-                service.getConfig().getLimit(Limit.MAX_JSON_DEPTH));
+        HttpRouter router = createRouter(
+                listRoutes(statusRoutes, new AdminRoutes(clusterStatus)), service.getTls() != null, address);
         warmUpPipeline(router, exporter);
         warmUps.join();
+        listen("httpPort", address, ConnectionLimit.Port.HTTP, channel -> {
+            TlsContexts tls = service.getTls();
+            if (tls != null) {
+                channel.pipeline().addLast(tls.createServerHandler(channel.alloc()));
+            }
+            addHttpHandlers(channel, router, exporter);
+        });
+        if (node.probePort() != 0) {
+            HttpRouter probeRouter = createRouter(statusRoutes.getProbeRoutes(), false, address);
+            listen(
+                    "probePort",
+                    new InetSocketAddress(address.getAddress(), node.probePort()),
+                    ConnectionLimit.Port.PROBE,
+                    channel -> addHttpHandlers(channel, probeRouter, exporter));
+        }
+    }
+
+    private HttpRouter createRouter(List<Route> routes, boolean usesTls, InetSocketAddress address) {
+        return new HttpRouter(
+                routes,
+                new OriginGuard(
+                        service.getNodeConfig(), usesTls, address.getAddress().isLoopbackAddress()),
+                service.getConfig().getLimit(Limit.MAX_JSON_DEPTH));
+    }
+
+    private void listen(
+            String portName, InetSocketAddress address, ConnectionLimit.Port port, Consumer<Channel> initializer)
+            throws IOException {
+        ConnectionLimit limit = new ConnectionLimit(port, service.getConfig());
 
         ChannelFuture binding = new ServerBootstrap()
                 .group(acceptThread)
@@ -133,35 +161,26 @@ public final class HttpListener implements AutoCloseable {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        acceptConnection(channel, router, exporter);
+                        initializer.accept(channel);
+                        String refusal = limit.admitChannel(channel);
+                        if (refusal != null && channel.isOpen()) {
+                            channel.eventLoop()
+                                    .execute(() -> channel.pipeline()
+                                            .fireExceptionCaught(new ApiException(ErrorCode.OVERLOADED, refusal)));
+                        }
                     }
                 })
                 .bind(address)
                 .awaitUninterruptibly();
         if (!binding.isSuccess()) {
             throw new IOException(
-                    "cannot listen on httpPort %s:%d: %s"
+                    "cannot listen on %s %s:%d: %s"
                             .formatted(
-                                    node.listen().host(),
+                                    portName,
+                                    service.getNodeConfig().listen().host(),
                                     address.getPort(),
                                     binding.cause().getMessage()),
                     binding.cause());
-        }
-    }
-
-    private void acceptConnection(Channel channel, HttpRouter router, MetricsExporter exporter) {
-        TlsContexts tls = service.getTls();
-        if (tls != null) {
-            channel.pipeline().addLast(tls.createServerHandler(channel.alloc()));
-        }
-        addHttpHandlers(channel, router, exporter);
-        int maxConnections = service.getConfig().getLimit(Limit.MAX_CONNECTIONS);
-        channel.closeFuture().addListener(closed -> connectionCount.decrementAndGet());
-        if (connectionCount.incrementAndGet() > maxConnections) {
-            ApiException refusal = new ApiException(
-                    ErrorCode.OVERLOADED,
-                    "HTTP connections exceed the limit of " + maxConnections + " (maxConnections)");
-            channel.eventLoop().execute(() -> channel.pipeline().fireExceptionCaught(refusal));
         }
     }
 
@@ -171,9 +190,18 @@ public final class HttpListener implements AutoCloseable {
                 new HttpConnection(router, this::createGateway, exporter, new BufferBudget(bufferedBytes, config));
         channel.pipeline()
                 .addLast(
-                        new ThreadSelector(statusThread.next(), callThreads, connection::isIdle),
+                        new ThreadSelector(
+                                statusThread.next(),
+                                callThreads,
+                                connection::isIdle,
+                                () -> new IdleStateHandler(
+                                        /* observeOutput= */ true,
+                                        0,
+                                        0,
+                                        config.getLimit(Limit.MAX_IDLE_MILLIS),
+                                        TimeUnit.MILLISECONDS)),
                         new HttpServerCodec(new HttpDecoderConfig(), MAX_CODEC_PIPELINE_DEPTH),
-                        new BodyAggregator(config.getLimit(Limit.MAX_HTTP_BODY_BYTES), connection::onBodyReceived),
+                        new BodyAggregator(config.getLimit(Limit.MAX_HTTP_BODY_BYTES), connection),
                         connection);
     }
 

@@ -12,6 +12,8 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +22,8 @@ import tools.jackson.databind.json.JsonMapper;
 /** Finds the route of a request, parses its input, and turns every failure into an error response. Thread-safe. */
 final class HttpRouter {
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpRouter.class);
+
+    private static final Pattern ABSOLUTE_TARGET = Pattern.compile("(?i)https?://([^/?]++)/?(.*)");
 
     private final List<Route> routes;
     private final OriginGuard originGuard;
@@ -41,6 +45,7 @@ final class HttpRouter {
     }
 
     private CompletableFuture<Response> invokeHandler(FullHttpRequest request, Gateway gateway) {
+        normalizeTarget(request);
         originGuard.checkRequest(request);
         QueryStringDecoder uri = new QueryStringDecoder(request.uri());
         List<String> path = Route.splitPath(uri.path());
@@ -48,12 +53,30 @@ final class HttpRouter {
         HttpMethod method = request.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : request.method();
         for (Route route : routes) {
             if (route.method().equals(method) && route.matchesPath(path)) {
+                if (request.method().equals(HttpMethod.HEAD) && uri.parameters().containsKey("settle")) {
+                    return completedFuture(
+                            createMethodRefusal("HEAD with settle, which can make a request never,", "GET"));
+                }
                 JsonBody body = JsonBody.parse(bodyParser, ByteBufUtil.getBytes(request.content()), route.bodyFields());
                 return route.handler()
                         .handle(new Exchange(gateway, route.bindParameters(path, uri.parameters()), body));
             }
         }
         return completedFuture(createNoRouteResponse(method, path));
+    }
+
+    /** Converts an absolute target to a path. Its authority replaces the Host header (RFC 9112, section 3.2.2). */
+    private static void normalizeTarget(FullHttpRequest request) {
+        if (request.headers().getAll(HttpHeaderNames.HOST).size() > 1) {
+            throw new IllegalArgumentException("the request has more than one Host header");
+        }
+        if (request.uri().startsWith("/")) {
+            return;
+        }
+        Matcher target = ABSOLUTE_TARGET.matcher(request.uri());
+        if (target.matches()) {
+            request.setUri("/" + target.group(2)).headers().set(HttpHeaderNames.HOST, target.group(1));
+        }
     }
 
     private Response createNoRouteResponse(HttpMethod method, List<String> path) {
@@ -66,6 +89,10 @@ final class HttpRouter {
             return new ApiException(HttpResponseStatus.NOT_FOUND, "NOT_FOUND", call + " is unknown; see /openapi.yaml")
                     .toResponse();
         }
+        return createMethodRefusal(call, allowedMethods);
+    }
+
+    private static Response createMethodRefusal(String call, String allowedMethods) {
         return new ApiException(
                         HttpResponseStatus.METHOD_NOT_ALLOWED,
                         "METHOD_NOT_ALLOWED",

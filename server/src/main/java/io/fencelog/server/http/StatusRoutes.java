@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,12 +60,17 @@ final class StatusRoutes {
         this.metricsThread = metricsThread;
     }
 
-    List<Route> getRoutes() throws IOException {
+    /** Returns the routes that the probe port serves too, to anyone. */
+    List<Route> getProbeRoutes() {
         return List.of(
-                Route.of("GET /v1/status", exchange -> completedFuture(renderStatus(service.getStatus()))),
                 Route.of("GET /metrics", exchange -> scrapeMetrics()),
                 Route.of("GET /livez", exchange -> completedFuture(Response.ofJson(Map.of("live", true)))),
-                Route.of("GET /readyz", exchange -> completedFuture(checkReadiness())),
+                Route.of("GET /readyz", exchange -> completedFuture(checkReadiness())));
+    }
+
+    List<Route> getRoutes() throws IOException {
+        Stream<Route> otherRoutes = Stream.of(
+                Route.of("GET /v1/status", exchange -> completedFuture(renderStatus(service.getStatus()))),
                 Route.of(
                         "GET /v1/cluster/status",
                         exchange -> clusterStatus
@@ -74,6 +80,7 @@ final class StatusRoutes {
                 createFileRoute("/status.js", "status.js", "text/javascript"),
                 createFileRoute("/status.css", "status.css", "text/css"),
                 createFileRoute("/openapi.yaml", "openapi.yaml", "application/yaml"));
+        return Stream.concat(getProbeRoutes().stream(), otherRoutes).toList();
     }
 
     /** Renders a report with replicas, which a starting node does not have yet. */

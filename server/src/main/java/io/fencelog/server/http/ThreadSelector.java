@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /**
@@ -20,17 +21,22 @@ import java.util.regex.Pattern;
 final class ThreadSelector extends ChannelInboundHandlerAdapter {
     private static final Pattern STATUS_REQUEST = Pattern.compile("(GET|HEAD) /(v1/status|livez|readyz) ");
     private static final int PREFIX_BYTES = 16;
-    private static final int IDLE_TIMEOUT_SECONDS = 300;
 
     private final EventLoop statusThread;
     private final EventLoopGroup callThreads;
     private final BooleanSupplier isConnectionIdle;
+    private final Supplier<IdleStateHandler> idleTimers;
     /** The reads and user events that arrive during a move, which has begun exactly if this is not empty. */
     private final List<Object> heldEvents = new ArrayList<>();
 
     private boolean onCallThread;
 
-    ThreadSelector(EventLoop statusThread, EventLoopGroup callThreads, BooleanSupplier isConnectionIdle) {
+    ThreadSelector(
+            EventLoop statusThread,
+            EventLoopGroup callThreads,
+            BooleanSupplier isConnectionIdle,
+            Supplier<IdleStateHandler> idleTimers) {
+        this.idleTimers = idleTimers;
         this.statusThread = statusThread;
         this.callThreads = callThreads;
         this.isConnectionIdle = isConnectionIdle;
@@ -94,7 +100,7 @@ final class ThreadSelector extends ChannelInboundHandlerAdapter {
         context.fireChannelReadComplete();
     }
 
-    private static void addIdleTimer(ChannelHandlerContext context) {
-        context.pipeline().addBefore(context.name(), null, new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS));
+    private void addIdleTimer(ChannelHandlerContext context) {
+        context.pipeline().addBefore(context.name(), null, idleTimers.get());
     }
 }

@@ -1,12 +1,14 @@
 package io.fencelog.server.net;
 
 import io.fencelog.api.ErrorCode;
+import io.fencelog.api.Limits;
 import io.fencelog.node.ClientConnection;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.TimeSource;
+import io.fencelog.protocol.admin.MetadataChange;
 import io.fencelog.server.config.ClusterConfig;
 import io.fencelog.server.config.Limit;
 import io.fencelog.server.security.AccessPolicy;
@@ -88,11 +90,23 @@ public final class CallAdmission {
         if (denial != null) {
             return new Reply.Failure(ErrorCode.FORBIDDEN, denial);
         }
+        if (request instanceof Command.Administer administer) {
+            checkNewHost(MetadataChange.decode(administer.change()));
+        }
         if (request instanceof Command.GrantEpoch && countNewSession(caller) > maxNewSessionsPerSecond) {
             return createOverloadFailure(
                     "identity=" + caller.identity(), Limit.MAX_NEW_SESSIONS_PER_SECOND, maxNewSessionsPerSecond);
         }
         return null;
+    }
+
+    /** The metadata's own rules accept any text, and must stay as they are for the entries that it has logged. */
+    private static void checkNewHost(MetadataChange change) {
+        if (change instanceof MetadataChange.AddNode addition) {
+            Limits.checkHost(addition.node().host());
+        } else if (change instanceof MetadataChange.ReplaceNode replacement) {
+            Limits.checkHost(replacement.node().host());
+        }
     }
 
     private int countNewSession(Caller caller) {

@@ -14,11 +14,11 @@ import io.fencelog.protocol.transport.MessageChannel;
 import io.fencelog.server.config.ClusterConfig;
 import io.fencelog.server.config.Limit;
 import io.fencelog.server.security.Caller;
+import io.fencelog.server.security.LimitedLogger;
 import io.netty.channel.Channel;
 import io.netty.channel.WriteBufferWaterMark;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * admitted before that can still produce large replies, so those become {@code OVERLOADED} while the buffer is full.
  */
 final class ClientSocket extends Connection implements ClientConnection {
-    private static final Logger LOG = LoggerFactory.getLogger(ClientSocket.class);
+    private static final LimitedLogger LOG = new LimitedLogger(LoggerFactory.getLogger(ClientSocket.class)::info);
 
     /**
      * The calls other than appends that are taken from one connection per loop iteration. One socket read can hold
@@ -53,6 +53,7 @@ final class ClientSocket extends Connection implements ClientConnection {
     private int iterationLookupCount;
     private long accountedBufferBytes;
     private boolean paused;
+    private long silentMillis;
 
     ClientSocket(
             ClientTransport transport, NodeLoop loop, NodeInput input, CallAdmission admission, ClusterConfig config) {
@@ -130,6 +131,7 @@ final class ClientSocket extends Connection implements ClientConnection {
 
     @Override
     public void onReadComplete() {
+        silentMillis = 0;
         transport.accountBuffers(this);
     }
 
@@ -146,7 +148,15 @@ final class ClientSocket extends Connection implements ClientConnection {
             input.onClientDisconnected(readConnection);
         }
         if (!reason.equals(MessageChannel.CLOSED_REMOTELY) && !reason.equals(MessageChannel.CLOSED_BEFORE_HELLO)) {
-            LOG.info("closed the client connection from {}: {}", getSocket().remoteAddress(), reason);
+            LOG.logLine("closed the client connection from " + getSocket().remoteAddress() + ": " + reason);
+        }
+    }
+
+    /** Closes the connection of a client that vanished. Time is counted in calls, so a pause of this node is no silence. */
+    void checkSilence(int elapsedMillis, int maxIdleMillis) {
+        silentMillis += elapsedMillis;
+        if (silentMillis > maxIdleMillis) {
+            close("no input for limits.maxIdleMillis=" + maxIdleMillis);
         }
     }
 

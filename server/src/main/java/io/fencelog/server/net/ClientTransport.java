@@ -13,7 +13,10 @@ import java.util.function.Predicate;
 
 /** The client port of one node, and the memory limit that its connections share. */
 public final class ClientTransport {
+    private static final int CHECKS_PER_IDLE_TIMEOUT = 20;
+
     private final Sockets sockets;
+    private final ConnectionLimit connectionLimit;
     private final NodeInput input;
     private final CallAdmission admission;
     private final ClusterConfig config;
@@ -35,12 +38,19 @@ public final class ClientTransport {
         this.input = input;
         this.admission = admission;
         this.config = config;
+        connectionLimit = new ConnectionLimit(ConnectionLimit.Port.CLIENT, config);
         this.replyFilter = replyFilter;
         maxTotalBufferBytes = config.getLimit(Limit.MAX_TOTAL_BUFFER_BYTES);
     }
 
     /** Binds the client port and returns its address. Blocks, so it is called from another thread. */
     public InetSocketAddress listen(InetSocketAddress address) throws IOException {
+        int maxIdleMillis = config.getLimit(Limit.MAX_IDLE_MILLIS);
+        int intervalMillis = maxIdleMillis / CHECKS_PER_IDLE_TIMEOUT;
+        sockets.getLoop()
+                .scheduleGuarded(
+                        () -> connections.forEach(connection -> connection.checkSilence(intervalMillis, maxIdleMillis)),
+                        intervalMillis);
         return sockets.listen(
                 "clientPort",
                 address,
@@ -58,7 +68,7 @@ public final class ClientTransport {
 
     void addConnection(ClientSocket connection) {
         connections.add(connection);
-        connection.checkConnectionCount(connections.size(), config.getLimit(Limit.MAX_CONNECTIONS));
+        connection.checkLimit(connectionLimit);
     }
 
     void removeConnection(ClientSocket connection) {

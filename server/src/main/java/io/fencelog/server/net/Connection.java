@@ -59,10 +59,10 @@ abstract class Connection implements MessageChannel.Listener {
     }
 
     /** Rejects the connection if it is beyond the port's limit. */
-    final void checkConnectionCount(int connectionCount, int maxConnections) {
-        if (connectionCount > maxConnections) {
-            getChannel()
-                    .reject(ErrorCode.OVERLOADED, "open connections reached limits.maxConnections=" + maxConnections);
+    final void checkLimit(ConnectionLimit limit) {
+        String refusal = limit.admitChannel(getSocket());
+        if (refusal != null) {
+            getChannel().reject(ErrorCode.OVERLOADED, refusal);
         }
     }
 

@@ -9,10 +9,10 @@ import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.transport.MessageChannel;
 import io.fencelog.server.security.Caller;
 import io.fencelog.server.security.CallerRole;
+import io.fencelog.server.security.LimitedLogger;
 import io.netty.channel.Channel;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * count against the peer.
  */
 final class PeerConnection extends Connection {
-    private static final Logger LOG = LoggerFactory.getLogger(PeerConnection.class);
+    private static final LimitedLogger LOG = new LimitedLogger(LoggerFactory.getLogger(PeerConnection.class)::info);
     private static final Message.Ping ACKNOWLEDGEMENT = new Message.Ping();
 
     private final PeerTransport transport;
@@ -53,9 +53,9 @@ final class PeerConnection extends Connection {
     @Override
     void attach(Channel socket, MessageChannel channel) {
         super.attach(socket, channel);
-        int connectionCount = transport.addConnection(this);
+        transport.addConnection(this);
         if (link == null) {
-            checkConnectionCount(connectionCount, transport.getOptions().maxConnections());
+            checkLimit(transport.getOptions().connectionLimit());
         }
     }
 
@@ -176,7 +176,7 @@ final class PeerConnection extends Connection {
         if (link != null) {
             link.onClosed(this, reason);
         } else if (remoteHello == null || !remoteHello.addressCheck()) {
-            LOG.info("refused a peer connection from {}: {}", getSocket().remoteAddress(), reason);
+            LOG.logLine("refused a peer connection from " + getSocket().remoteAddress() + ": " + reason);
         }
     }
 

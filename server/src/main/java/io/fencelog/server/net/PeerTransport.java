@@ -123,10 +123,8 @@ public final class PeerTransport implements PeerNetwork {
         getLinks(nodeId).values().forEach(PeerLink::resetBackoff);
     }
 
-    /** Returns the new connection count. */
-    int addConnection(PeerConnection connection) {
+    void addConnection(PeerConnection connection) {
         connections.add(connection);
-        return connections.size();
     }
 
     void removeConnection(PeerConnection connection) {
@@ -188,7 +186,8 @@ public final class PeerTransport implements PeerNetwork {
      * @param resetTimeoutMillis how long a connection may stay silent, full or without a Hello
      * @param idleTimeoutMillis the time without a message to or from a peer after which its connections are closed
      */
-    public record Options(int maxConnections, long maxBufferBytes, int resetTimeoutMillis, int idleTimeoutMillis) {
+    public record Options(
+            ConnectionLimit connectionLimit, long maxBufferBytes, int resetTimeoutMillis, int idleTimeoutMillis) {
         /** Senders stop well below the limit, so that the messages which ignore congestion are not dropped. */
         long getCongestionBytes() {
             return maxBufferBytes / 4;

@@ -5,6 +5,7 @@ import io.fencelog.protocol.NodeIdentity;
 import io.fencelog.protocol.TrafficClass;
 import io.fencelog.protocol.WireVersion;
 import io.fencelog.protocol.codec.MessageCodec;
+import io.fencelog.protocol.transport.HostResolver;
 import io.fencelog.protocol.transport.MessageChannel;
 import io.fencelog.protocol.transport.TlsContexts;
 import io.netty.bootstrap.ServerBootstrap;
@@ -21,14 +22,11 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,9 +40,6 @@ public final class Sockets {
 
     /** The largest power of two that Netty pools with a small heap. A larger buffer is allocated for every read. */
     private static final int MIN_READ_BYTES = 16 << 10;
-
-    /** Name resolution blocks. Idle threads end, and one slow name does not delay another. */
-    private static final Executor RESOLVER = Executors.newCachedThreadPool(new DefaultThreadFactory("resolver", true));
 
     private final NodeLoop loop;
     private final String clusterId;
@@ -143,17 +138,7 @@ public final class Sockets {
             channel.pipeline().addLast(tls.createClientHandler(channel.alloc(), host, port));
         }
         connection.attach(channel, MessageChannel.dial(channel, hello, codec, connection));
-        RESOLVER.execute(() -> {
-            InetSocketAddress address = new InetSocketAddress(host, port);
-            loop.executeGuarded(() -> channel.connect(address).addListener(result -> {
-                if (!result.isSuccess()) {
-                    connection.close(
-                            address.isUnresolved()
-                                    ? "cannot resolve host=" + host
-                                    : String.valueOf(result.cause().getMessage()));
-                }
-            }));
-        });
+        HostResolver.SYSTEM.connectChannel(channel, host, port, connection::close);
     }
 
     Hello createHello(TrafficClass trafficClass, boolean addressCheck) {

@@ -30,6 +30,7 @@ public final class AuditLog {
     private static final String RESERVE_FILE_NAME = "audit.reserve";
 
     private static final Logger LOG = LoggerFactory.getLogger("io.fencelog.audit");
+    private static final LimitedLogger DENIAL_LOG = new LimitedLogger(LOG::warn);
     private static final int MAX_ACTION_LENGTH = 1024;
     private static final int RESERVE_BYTES = 64 << 10;
     private static final int MAX_QUEUED_ACTIONS = 16_384;
@@ -57,7 +58,7 @@ public final class AuditLog {
 
     /** Logs a refused attempt. It stays out of the file, so that a caller without rights cannot fill the disk. */
     public static void logDenial(Caller caller, int shard, String action) {
-        LOG.warn("{}", describeAttempt("denied", caller, shard, action));
+        DENIAL_LOG.logLine(describeAttempt("denied", caller, shard, action));
     }
 
     /** Returns a future that completes once the action is fsynced. If it fails, the action must not be executed. */

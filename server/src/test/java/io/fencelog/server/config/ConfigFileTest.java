@@ -48,7 +48,8 @@ class ConfigFileTest {
                 new Endpoints("0.0.0.0", 4, 5, 6),
                 "true",
                 directory.resolve("d"),
-                tls);
+                tls,
+                8);
         ClusterConfig config = ClusterConfig.of("null", 3, 1, "com.example.Machine", List.of(node))
                 .withStateMachineJar(directory.resolve("machine.jar"))
                 .withInsecure(true)

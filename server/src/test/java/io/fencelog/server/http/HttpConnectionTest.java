@@ -145,7 +145,7 @@ class HttpConnectionTest {
                 RawHttpConnection first = node.openConnection()) {
             assertThat(first.fetchResponse("GET /livez", "").status()).isEqualTo(200);
             try (RawHttpConnection second = node.openConnection()) {
-                assertThat(second.readResponse().body()).contains("OVERLOADED", "limit of 1");
+                assertThat(second.readResponse().body()).contains("OVERLOADED", "limits.maxConnections=1");
             }
             assertThat(first.fetchResponse("GET /livez", "").status()).isEqualTo(200);
         }
@@ -208,6 +208,91 @@ class HttpConnectionTest {
                     assertThat(connection.readResponse().status()).isEqualTo(200);
                     assertThat(connection.input.read()).isEqualTo(-1);
                 }
+            }
+        }
+    }
+
+    @Test
+    void answersExpectationsInRequestOrder() throws Exception {
+        try (StubNodeService node = new StubNodeService(Map.of());
+                RawHttpConnection connection = node.openConnection()) {
+            sendAppend(connection, 1, "");
+            connection.sendRequest("GET /livez", "{}", "Expect: 100-continue");
+            connection.sendRequest("HEAD /livez", "");
+            connection.sendRequest("GET /livez", "{}", "Expect: other");
+            connection.sendRequest("HEAD /livez", "{}", "Expect: 100-continue");
+            sendAppend(connection, 2, "");
+            List.of(node.takeCall(), node.takeCall()).forEach(Call::commitAppend);
+
+            assertThat(connection.readResponse().body()).contains("committed");
+            assertThat(connection.readResponse().headers())
+                    .startsWith("HTTP/1.1 100")
+                    .doesNotContain("content-length");
+            assertThat(connection.readResponse().body()).contains("live");
+            assertThat(connection.readResponse(false).status()).isEqualTo(200);
+            assertThat(connection.readResponse().headers()).startsWith("HTTP/1.1 417");
+            assertThat(connection.readResponse().status()).isEqualTo(100);
+            assertThat(connection.readResponse(false).status()).isEqualTo(200);
+            assertThat(connection.readResponse().headers()).startsWith("HTTP/1.1 200");
+        }
+    }
+
+    @Test
+    void takesTheHostFromAnAbsoluteTarget() throws Exception {
+        try (StubNodeService node = new StubNodeService(Map.of());
+                RawHttpConnection connection = node.openConnection()) {
+            assertThat(connection
+                            .fetchResponse("GET HTTP://localhost:1/livez", "", "Host: other.invalid")
+                            .status())
+                    .isEqualTo(200);
+            assertThat(connection.fetchResponse("GET http://localhost", "").body())
+                    .contains("<html");
+            assertThat(connection
+                            .fetchResponse("GET http://other.invalid/livez", "", "Host: localhost")
+                            .status())
+                    .isEqualTo(403);
+            assertThat(connection
+                            .fetchResponse("GET /livez", "", "Host: localhost", "Host: localhost")
+                            .status())
+                    .isEqualTo(400);
+        }
+    }
+
+    @Test
+    void settlesNothingForHead() throws Exception {
+        try (StubNodeService node = new StubNodeService(Map.of());
+                RawHttpConnection connection = node.openConnection()) {
+            connection.sendRequest("HEAD /v1/shards/0/records?settle=a:0:1:1", "");
+            assertThat(connection.readResponse(false).status()).isEqualTo(405);
+            assertThat(node.calls).isEmpty();
+        }
+    }
+
+    @Test
+    void closesOnlyIdleConnections() throws Exception {
+        try (StubNodeService node = new StubNodeService(Map.of(Limit.MAX_IDLE_MILLIS, 1000));
+                RawHttpConnection waiting = node.openConnection()) {
+            sendAppend(waiting, 1, "");
+            Call call = node.takeCall();
+            try (RawHttpConnection idle = node.openConnection()) {
+                idle.fetchResponse("GET /livez", "");
+                assertThat(idle.input.read()).isEqualTo(-1);
+            }
+            call.commitAppend();
+            assertThat(waiting.readResponse().status()).isEqualTo(200);
+        }
+    }
+
+    @Test
+    void servesOnlyProbesAndMetricsOnTheProbePort() throws Exception {
+        try (StubNodeService node = new StubNodeService(Map.of());
+                RawHttpConnection connection =
+                        new RawHttpConnection(node.getNodeConfig().probePort())) {
+            for (String call : List.of("GET /livez", "GET /readyz", "GET /metrics")) {
+                assertThat(connection.fetchResponse(call, "").status()).isEqualTo(200);
+            }
+            for (String call : List.of("GET /v1/status", "GET /v1/ledger/accounts/1", "POST /v1/append", "GET /")) {
+                assertThat(connection.fetchResponse(call, "").status()).isEqualTo(404);
             }
         }
     }

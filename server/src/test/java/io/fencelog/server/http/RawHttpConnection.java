@@ -43,12 +43,17 @@ final class RawHttpConnection implements AutoCloseable {
     }
 
     RawResponse readResponse() throws IOException {
+        return readResponse(true);
+    }
+
+    /** A response to HEAD has no body, whatever its Content-Length. */
+    RawResponse readResponse(boolean hasBody) throws IOException {
         StringBuilder headers = new StringBuilder();
         while (headers.lastIndexOf("\r\n\r\n") < 0) {
             headers.append((char) new DataInputStream(input).readUnsignedByte());
         }
         Matcher length = CONTENT_LENGTH.matcher(headers);
-        byte[] body = input.readNBytes(length.find() ? Integer.parseInt(length.group(1)) : 0);
+        byte[] body = input.readNBytes(hasBody && length.find() ? Integer.parseInt(length.group(1)) : 0);
         return new RawResponse(
                 Integer.parseInt(headers.toString().split(" ", 3)[1]),
                 headers.toString(),

@@ -11,6 +11,7 @@ import io.fencelog.protocol.Request;
 import io.fencelog.protocol.transport.TlsContexts;
 import io.fencelog.replica.ReplicaStatus;
 import io.fencelog.server.config.ClusterConfig;
+import io.fencelog.server.config.Endpoints;
 import io.fencelog.server.config.Limit;
 import io.fencelog.server.config.NodeConfig;
 import io.fencelog.server.config.PortReservation;
@@ -57,7 +58,8 @@ final class StubNodeService implements NodeService, AutoCloseable {
     }
 
     StubNodeService(Map<Limit, Integer> limits) throws IOException {
-        NodeConfig node = NodeConfig.of(1, PortReservation.reserveBlocks(1).getEndpoints(), Path.of("."));
+        Endpoints endpoints = PortReservation.reserveBlocks(1).getEndpoints();
+        NodeConfig node = NodeConfig.of(1, endpoints, Path.of(".")).withProbePort(endpoints.peerPort());
         ClusterConfig limited = ClusterConfig.of("test", 1, 1, "ledger", List.of(node));
         for (Map.Entry<Limit, Integer> limit : limits.entrySet()) {
             limited = limited.withLimit(limit.getKey(), limit.getValue());

@@ -13,9 +13,11 @@ import io.fencelog.protocol.Message;
 import io.fencelog.protocol.Message.Call;
 import io.fencelog.protocol.Message.Hello;
 import io.fencelog.protocol.NodeIdentity;
+import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.TrafficClass;
+import io.fencelog.protocol.admin.MetadataChange;
 import io.fencelog.server.config.Limit;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -23,6 +25,7 @@ import java.io.EOFException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -76,6 +79,52 @@ class ClientTransportTest {
                 BlockingConnection second = BlockingConnection.open(node.clientAddress)) {
             assertFailure(second.receive(), ErrorCode.OVERLOADED, "limits.maxConnections=1");
             first.assertResponsive();
+        }
+    }
+
+    @Test
+    void replacesAConnectionThatHasSentNothing() throws Exception {
+        try (TestNode node = TestNode.startWithLimit(Limit.MAX_CONNECTIONS, 1);
+                BlockingConnection silent = BlockingConnection.open(node.clientAddress)) {
+            // The first task follows the poll that accepts the connection.
+            node.loop.schedule(() -> {}, 50, TimeUnit.MILLISECONDS).sync();
+            node.loop
+                    .schedule(() -> {}, ConnectionLimit.MIN_SILENCE_MILLIS, TimeUnit.MILLISECONDS)
+                    .sync();
+            try (BlockingConnection client = openClient(node)) {
+                client.assertResponsive();
+            }
+            assertThatThrownBy(silent::receive).isInstanceOf(EOFException.class);
+        }
+    }
+
+    @Test
+    void closesTheConnectionOfAVanishedClient() throws Exception {
+        try (TestNode node = TestNode.startWithLimit(Limit.MAX_IDLE_MILLIS, 1000);
+                BlockingConnection active = openClient(node);
+                BlockingConnection vanished = openClient(node)) {
+            for (int count = 0;
+                    count < 3000 && node.disconnectedClients.poll(10, TimeUnit.MILLISECONDS) == null;
+                    count++) {
+                active.assertResponsive();
+            }
+            assertThatThrownBy(vanished::receive).isInstanceOf(EOFException.class);
+            active.assertResponsive();
+        }
+    }
+
+    @Test
+    void refusesANewNodeWhoseHostIsNotAHostName() throws Exception {
+        try (TestNode node = new TestNode(1, null);
+                BlockingConnection client = openClient(node)) {
+            for (String host : List.of("two words", "<b>", "-option", "node.invalid:7410")) {
+                NodeInfo added = new NodeInfo(9, host, 1, 2, 3, "", false);
+                for (MetadataChange change :
+                        List.of(new MetadataChange.AddNode(1, added), new MetadataChange.ReplaceNode(1, 1, added))) {
+                    client.send(new Message.Call(1, -1, new Command.Administer(change.encode())));
+                    assertFailure(client.receive(), ErrorCode.INVALID_REQUEST, "is not a host name");
+                }
+            }
         }
     }
 

@@ -59,7 +59,11 @@ final class TestNode implements NodeInput, AutoCloseable {
         peers = new PeerTransport(
                 sockets,
                 this,
-                new PeerTransport.Options(100, PEER_BUFFER_BYTES, resetTimeoutMillis, 2 * resetTimeoutMillis));
+                new PeerTransport.Options(
+                        new ConnectionLimit(ConnectionLimit.Port.PEER, config),
+                        PEER_BUFFER_BYTES,
+                        resetTimeoutMillis,
+                        2 * resetTimeoutMillis));
         peerAddress = peers.listen(ANY_PORT);
         clientAddress = new ClientTransport(
                         sockets,
