@@ -27,11 +27,11 @@ public final class BackgroundJvm {
     /** Runs {@code mainClass} on this process's class path, with the directory and then {@code arguments} as arguments. */
     public void start(List<String> jvmOptions, Class<?> mainClass, List<String> arguments) {
         List<String> command = new ArrayList<>();
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.add(JvmOptions.getJavaCommand());
         // Set by bin/fencelog. The archive is valid because the child has the same JVM and class path.
         Optional.ofNullable(System.getProperty("fencelog.classArchive"))
                 .ifPresent(archive -> command.add("-XX:SharedArchiveFile=" + archive));
-        command.addAll(jvmOptions);
+        command.addAll(JvmOptions.selectUsable(jvmOptions));
         command.addAll(List.of(mainClass.getName(), directory.toString()));
         command.addAll(arguments);
         ProcessBuilder builder = new ProcessBuilder(command)

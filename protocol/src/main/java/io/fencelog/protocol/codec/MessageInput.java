@@ -6,14 +6,13 @@ import io.netty.buffer.ByteBuf;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageDecoderFlyweight;
 import org.jspecify.annotations.Nullable;
 
 /** Positions SBE decoders over the consecutive messages in the readable bytes of a frame, without copying them. */
 final class MessageInput {
     /** Checks every access against the readable bytes. It is valid only until the frame is released. */
-    private final UnsafeBuffer buffer = new UnsafeBuffer();
+    private final ByteBufMemory buffer = new ByteBufMemory();
 
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private @Nullable MessageDecoderFlyweight current;
@@ -27,7 +26,7 @@ final class MessageInput {
     }
 
     void attach(ByteBuf frame) {
-        ByteBufMemory.wrap(buffer, frame, frame.readerIndex(), frame.readableBytes());
+        buffer.attach(frame, frame.readerIndex(), frame.readableBytes());
         current = null;
     }
 
@@ -70,7 +69,7 @@ final class MessageInput {
         int length = buffer.getInt(dataIndex - Integer.BYTES, ByteOrder.LITTLE_ENDIAN);
         Limits.checkRange("field length", length, 0, buffer.capacity() - dataIndex);
         byte[] bytes = new byte[length];
-        buffer.getBytes(dataIndex, bytes);
+        buffer.getBytes(dataIndex, bytes, 0, length);
         decoder.limit(dataIndex + length);
         return bytes;
     }

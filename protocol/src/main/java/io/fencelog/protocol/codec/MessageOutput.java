@@ -21,7 +21,7 @@ final class MessageOutput {
     }
 
     void attach(ByteBuf frame) {
-        memory.attach(frame);
+        memory.attach(frame, frame.writerIndex(), frame.writableBytes());
         current = null;
     }
 
