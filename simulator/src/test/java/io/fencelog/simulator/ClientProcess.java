@@ -3,7 +3,10 @@ package io.fencelog.simulator;
 import io.fencelog.client.core.ClientCore;
 import io.fencelog.client.core.ClientNetwork;
 import io.fencelog.client.core.ClientOptions;
+import io.fencelog.client.core.InstanceCheck;
 import io.fencelog.protocol.ClientMessage;
+import io.fencelog.protocol.ClusterIdentity;
+import io.fencelog.protocol.Message;
 import io.fencelog.protocol.NodeInfo;
 import java.util.BitSet;
 import java.util.Map;
@@ -18,6 +21,7 @@ final class ClientProcess implements ClientNetwork, SimulatedClientSocket.Listen
     private final Release release;
     private final Map<Integer, SimulatedClientSocket> sockets = new TreeMap<>();
     private final BitSet connectedNodeIds = new BitSet();
+    private final InstanceCheck instanceCheck = new InstanceCheck(0);
     private boolean alive = true;
 
     ClientProcess(SimulationContext context, SimulatedCluster cluster, ClientOptions options) {
@@ -29,6 +33,7 @@ final class ClientProcess implements ClientNetwork, SimulatedClientSocket.Listen
                 this,
                 new SimulatedClock(context.events()),
                 context.random().split());
+
         core.onTopology(cluster.getMetadata());
         context.events().repeatWhile(() -> alive, () -> ClientCore.TICK_MILLIS, () -> {
             if (cluster.replacesObsoleteClientAddresses) {
@@ -62,7 +67,11 @@ final class ClientProcess implements ClientNetwork, SimulatedClientSocket.Listen
     }
 
     @Override
-    public void onConnected(int nodeId) {
+    public void onConnected(Message.Hello hello) {
+        int nodeId = hello.nodeId();
+        if (!admitNode(nodeId, hello.identity().cluster())) {
+            return;
+        }
         connectedNodeIds.set(nodeId);
         core.onConnected(nodeId);
         core.flush();
@@ -78,10 +87,23 @@ final class ClientProcess implements ClientNetwork, SimulatedClientSocket.Listen
     /** A connection whose handshake was lost delivers nothing. */
     @Override
     public void onMessage(int nodeId, ClientMessage message) {
-        if (connectedNodeIds.get(nodeId)) {
+        if (connectedNodeIds.get(nodeId)
+                && (!(message instanceof Message.Topology topology)
+                        || admitNode(nodeId, ClusterIdentity.of(topology.metadata())))) {
             core.onMessage(nodeId, message);
             core.flush();
         }
+    }
+
+    private boolean admitNode(int nodeId, ClusterIdentity identity) {
+        // Unlike TCP, the simulated network can lose the one Topology that brings the instance ID.
+        instanceCheck.admitNode(ClusterIdentity.of(cluster.getMetadata()));
+        boolean admitted = release == Release.PREVIOUS || instanceCheck.admitNode(identity);
+        if (!admitted) {
+            disconnect(nodeId);
+            onDisconnected(nodeId);
+        }
+        return admitted;
     }
 
     /** Only the operator can help a client whose known nodes were all switched off for good while it was disconnected. */

@@ -71,6 +71,10 @@ final class FaultFactory {
             case WIPE -> dataLoss.wipeDisk(node);
             case RESTORE_COPY -> dataLoss.restoreCopy(node);
             case SILENT_ROLLBACK -> dataLoss.rollBackSilently(node);
+            case CLONE ->
+                new ForeignNodes(context, cluster)
+                        .startClones(random.nextBoolean() ? List.of(node) : cluster.getNodes());
+            case EARLIER_CLUSTER -> new ForeignNodes(context, cluster).mountEarlierDirectory(node);
             case MEMBERSHIP_CHANGE -> runOnce(() -> operator.changeMembership(node.id));
             case CONFIGURATION_CHANGE -> runOnce(() -> operator.changeConfiguration(node.id));
             case CLIENT_RESTART ->

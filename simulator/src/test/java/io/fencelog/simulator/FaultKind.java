@@ -33,6 +33,10 @@ enum FaultKind {
     RESTORE_COPY,
     /** The volume returns to an earlier state with no local evidence. */
     SILENT_ROLLBACK,
+    /** A copy of one node, or of all nodes, runs elsewhere. */
+    CLONE,
+    /** The node starts on its directory from an earlier cluster with the same {@code clusterId}. */
+    EARLIER_CLUSTER,
     MEMBERSHIP_CHANGE,
     CONFIGURATION_CHANGE,
     CLIENT_RESTART

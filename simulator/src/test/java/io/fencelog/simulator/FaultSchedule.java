@@ -55,6 +55,11 @@ final class FaultSchedule {
             FaultKind kind = context.drawElement(enabledKinds);
             if (kind == FaultKind.SILENT_ROLLBACK) {
                 rollBackAlone(node, faultMillis);
+            } else if (kind == FaultKind.EARLIER_CLUSTER) {
+                // Alone, because a node that starts on an empty directory joins the first cluster that answers.
+                waitUntilHealed();
+                startFault(kind, node, faultMillis);
+                waitUntilHealed();
             } else {
                 startFault(kind, node, faultMillis);
             }

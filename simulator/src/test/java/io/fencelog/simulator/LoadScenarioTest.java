@@ -51,9 +51,6 @@ class LoadScenarioTest extends Scenario {
     void diskBacklogRefusesAppendsBelowTheUncommittedLimit() {
         // The 40 appends take about 11 KiB, so only the backlog can cause a refusal.
         startCluster(Profile.createFixed(1, 16 << 10, 100_000, 0));
-        simulation.pollUntil(
-                "founding-entries-stored",
-                () -> cluster.getNode(1).getProcess().getStorage().getBacklogBytes() == 0);
         List<ActiveFault> slowDisks =
                 cluster.getNodes().stream().map(node -> node.disk.addDelay(400)).toList();
         List<CompletableFuture<Reply>> replies = new ArrayList<>();
@@ -67,7 +64,8 @@ class LoadScenarioTest extends Scenario {
                         Reply.Failure.class,
                         failure -> assertThat(failure.code()).isEqualTo(ErrorCode.OVERLOADED));
         slowDisks.forEach(ActiveFault::heal);
-        assertThat(awaitReply(replies.get(9))).isInstanceOf(Reply.Applied.class);
+        // The tenth append depends on whether a periodic write of the node joins the backlog.
+        assertThat(awaitReply(replies.get(8))).isInstanceOf(Reply.Applied.class);
     }
 
     @Test

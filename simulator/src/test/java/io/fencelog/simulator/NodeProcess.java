@@ -58,7 +58,7 @@ final class NodeProcess {
                 this::isScheduled,
                 tasks -> machine.runTask(() -> runLoopIteration(tasks)));
         threads.add(eventLoop);
-        sockets = new NodeSockets(cluster, machine.id, this);
+        sockets = new NodeSockets(cluster, context.coverage(), machine.id, this);
         storage = openStorage();
         ClusterMetadata seedMetadata = cluster.createSeedMetadata();
         admission = PeerAdmission.load(machine.id, seedMetadata, storage, machine.clock, context.random());
@@ -106,6 +106,10 @@ final class NodeProcess {
                 TrafficClass.CONTROL,
                 release == Release.CURRENT ? admission.getIdentity() : NodeIdentity.UNKNOWN,
                 false);
+    }
+
+    boolean isForeign() {
+        return machine.isForeign();
     }
 
     boolean isAlive() {
@@ -183,7 +187,9 @@ final class NodeProcess {
             tasks.remove().run();
         }
         node.flush();
-        cluster.replicaChecker.checkNode(machine);
+        if (!isForeign()) {
+            cluster.replicaChecker.checkNode(machine);
+        }
     }
 
     private Storage openStorage() {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class NodeSockets implements PeerNetwork {
     private final SimulatedCluster cluster;
     private final SimulatedNetwork network;
+    private final Coverage coverage;
     private final int nodeId;
     private final NodeProcess process;
 
@@ -26,7 +27,8 @@ final class NodeSockets implements PeerNetwork {
 
     private final Set<SimulatedClientSocket> clientSockets = new LinkedHashSet<>();
 
-    NodeSockets(SimulatedCluster cluster, int nodeId, NodeProcess process) {
+    NodeSockets(SimulatedCluster cluster, Coverage coverage, int nodeId, NodeProcess process) {
+        this.coverage = coverage;
         this.cluster = cluster;
         this.nodeId = nodeId;
         this.process = process;
@@ -38,7 +40,7 @@ final class NodeSockets implements PeerNetwork {
         if (peerId == nodeId) {
             throw new Violation("no-message-to-self", "node=" + nodeId + " sent " + message);
         }
-        if (message instanceof RaftMessage raftMessage) {
+        if (message instanceof RaftMessage raftMessage && !process.isForeign()) {
             cluster.replicaChecker.recordSentTerm(nodeId, raftMessage);
         }
         if (!(process.release.convertMessage(message, cluster.getNode(peerId).getRelease())
@@ -79,6 +81,12 @@ final class NodeSockets implements PeerNetwork {
 
     /** Takes no time, and precedes each message, so a delayed message of an earlier boot still arrives. */
     private boolean completeHandshake(NodeProcess receiver) {
+        // A node cannot check a new member before it has learned the address.
+        if (process.isForeign()
+                && (receiver.isForeign()
+                        || receiver.admission.findAddress(nodeId).isEmpty())) {
+            return false;
+        }
         Message.Hello answer = receiver.createHello();
         String refusal = null;
         if (process.release == Release.CURRENT) {
@@ -90,6 +98,12 @@ final class NodeSockets implements PeerNetwork {
         }
         if (refusal != null) {
             process.admission.recordRefusal(answer.nodeId(), refusal);
+        }
+        if (process.isForeign() || receiver.isForeign()) {
+            if (refusal == null) {
+                throw new Violation("no-foreign-peer", process.createHello() + " is connected to " + answer);
+            }
+            coverage.count(RareState.FOREIGN_PEER_REFUSED);
         }
         return refusal == null;
     }
@@ -110,14 +124,14 @@ final class NodeSockets implements PeerNetwork {
     }
 
     void checkAddress(int registeredId) {
-        NodeProcess listener = cluster.getNode(registeredId).getProcess();
+        NodeProcess listener = cluster.getNode(registeredId).findListener();
         if (listener != null) {
             process.admission.recordAnswer(listener.createHello());
         }
     }
 
     private void transmit(Packet packet, Consumer<NodeProcess> input) {
-        NodeProcess receiver = cluster.getNode(packet.receiverId()).getProcess();
+        NodeProcess receiver = cluster.getNode(packet.receiverId()).findListener();
         if (receiver != null && knownPeerIds.get(packet.receiverId()) && completeHandshake(receiver)) {
             network.transmit(packet, () -> {
                 receiver.getSockets().knownPeerIds.set(nodeId);

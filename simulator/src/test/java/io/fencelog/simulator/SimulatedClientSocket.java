@@ -21,7 +21,7 @@ final class SimulatedClientSocket implements ClientConnection {
 
     /** The client's end of the connection. */
     interface Listener {
-        default void onConnected(int nodeId) {}
+        default void onConnected(Message.Hello hello) {}
 
         default void onDisconnected(int nodeId) {}
 
@@ -46,6 +46,10 @@ final class SimulatedClientSocket implements ClientConnection {
         transmitToNode(message, node -> {
             ClientMessage received = copyOverWire(message);
             if (received instanceof Message.Call call) {
+                if (process.isForeign()) {
+                    throw new Violation(
+                            "no-call-to-foreign-node", "node=" + nodeId + " of another cluster received " + call);
+                }
                 Consumer<Reply> replyCheck = cluster.createReplyCheck(call);
                 node.onClientMessage(
                         reply -> {
@@ -90,10 +94,11 @@ final class SimulatedClientSocket implements ClientConnection {
     }
 
     private void accept() {
-        process = cluster.getNode(nodeId).getProcess();
+        process = cluster.getNode(nodeId).findListener();
         submitOrReset(node -> {
             process.getSockets().addClientSocket(this);
-            transmitToClient(null, () -> listener.onConnected(nodeId));
+            Message.Hello hello = process.createHello();
+            transmitToClient(null, () -> listener.onConnected(hello));
             node.onClientConnected(this);
         });
     }

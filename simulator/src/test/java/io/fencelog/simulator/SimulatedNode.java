@@ -20,6 +20,10 @@ final class SimulatedNode {
     /** What the next process runs. */
     Release installedRelease;
 
+    /** A foreign node that listens at this address while this one is stopped. */
+    @Nullable
+    SimulatedNode substitute;
+
     private final SimulationContext context;
     private final SimulatedCluster cluster;
     private @Nullable NodeProcess process;
@@ -50,6 +54,17 @@ final class SimulatedNode {
 
     Release getRelease() {
         return process == null ? installedRelease : process.release;
+    }
+
+    /** Returns the process that answers at this node's address, or null. */
+    @Nullable
+    NodeProcess findListener() {
+        return process == null && substitute != null ? substitute.getProcess() : process;
+    }
+
+    /** Returns whether {@link ForeignNodes} started this node. */
+    boolean isForeign() {
+        return cluster.getNode(id) != this;
     }
 
     boolean isRunning() {
@@ -84,7 +99,7 @@ final class SimulatedNode {
         runTask(() -> process = new NodeProcess(context, cluster, this, loadMillis));
         if (process == null) {
             context.coverage().count(RareState.CRASH_DURING_START_UP);
-        } else {
+        } else if (!isForeign()) {
             cluster.replicaChecker.checkRestartedNode(this);
         }
     }

@@ -1,21 +1,35 @@
 package io.fencelog.client.core;
 
 import io.fencelog.protocol.ClusterIdentity;
+import java.util.HexFormat;
 
 /**
  * Keeps a client on the first cluster instance that it meets. Another cluster with the same {@code clusterId} would
  * answer never for a request that this one has committed.
  */
 public final class InstanceCheck {
+    private final long requiredInstanceId;
     private ClusterIdentity expected = ClusterIdentity.UNKNOWN;
 
-    public ClusterIdentity getExpected() {
-        return expected;
+    /** With a {@code requiredInstanceId} other than 0, only nodes of that instance are admitted. */
+    public InstanceCheck(long requiredInstanceId) {
+        this.requiredInstanceId = requiredInstanceId;
+    }
+
+    /** Returns whether nothing tells which of two different clusters the caller means. */
+    public boolean isAmbiguous(ClusterIdentity found) {
+        return requiredInstanceId == 0 && expected.conflictsWith(found);
+    }
+
+    public String describeExpected() {
+        return requiredInstanceId == 0
+                ? expected.toString()
+                : "instanceId=" + HexFormat.of().toHexDigits(requiredInstanceId);
     }
 
     /** Returns whether the client may use a node that states {@code found} in its Hello or in a Topology. */
     public boolean admitNode(ClusterIdentity found) {
-        if (expected.conflictsWith(found)) {
+        if (expected.conflictsWith(found) || (requiredInstanceId != 0 && found.instanceId() != requiredInstanceId)) {
             return false;
         }
         if (expected.instanceId() != 0) {

@@ -104,7 +104,7 @@ class PeerTransportTest {
         }
     }
 
-    private static ServerSocket listenAsPeer(TestNode node) throws IOException {
+    static ServerSocket listenAsPeer(TestNode node) throws IOException {
         ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
         socket.setSoTimeout(TestNode.TIMEOUT_SECONDS * 1000);
         node.setPeerAddress(2, (InetSocketAddress) socket.getLocalSocketAddress());
