@@ -45,7 +45,7 @@ public final class StateBenchmark {
         long index;
 
         Shard(int shard) {
-            state = new ShardState(createMachine(shard));
+            state = new ShardState(shard, SHARD_COUNT, createMachine(shard));
             reader = new RecordReader(state, null); // Every lookup hits the cache, so no store is needed.
             for (int client = 0; client < CLIENT_COUNT; client++) {
                 timeEntry(new Command.Open(getSession(client)), 1);
@@ -176,7 +176,7 @@ public final class StateBenchmark {
         shards[0].state.snapshot().writeTo(output);
         ByteArrayInputStream input = new ByteArrayInputStream(output.toByteArray());
         long startNanos = System.nanoTime();
-        if (ShardState.restore(createMachine(0), input).getStateHash() != shards[0].state.getStateHash()) {
+        if (ShardState.restore(0, SHARD_COUNT, createMachine(0), input).getStateHash() != shards[0].state.getStateHash()) {
             throw new IllegalStateException("the restored stateHash differs from the original");
         }
         long restoreMillis = (System.nanoTime() - startNanos) / 1_000_000;

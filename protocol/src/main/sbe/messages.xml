@@ -100,6 +100,28 @@
   <sbe:message name="TopologyPoll" id="8">
     <field name="knownVersion" id="1" type="int64"/>
   </sbe:message>
+  <sbe:message name="Deliveries" id="32">
+    <field name="shard" id="1" type="int32"/>
+    <field name="originId" id="2" type="int32"/>
+    <group name="probes" id="3">
+      <field name="sourceShard" id="4" type="int32"/>
+    </group>
+    <data name="commands" id="5" type="bytes"/>
+  </sbe:message>
+  <sbe:message name="Receipts" id="33">
+    <field name="targetId" id="1" type="int32"/>
+    <field name="relayed" id="2" type="flag"/>
+    <group name="pairs" id="3">
+      <field name="sourceShard" id="4" type="int32"/>
+      <field name="destinationShard" id="5" type="int32"/>
+      <field name="destinationGeneration" id="6" type="int64"/>
+      <field name="generation" id="7" type="int64"/>
+      <field name="receivedCount" id="8" type="int64"/>
+      <field name="receivedHash" id="9" type="int64"/>
+      <field name="kind" id="10" type="ordinal"/>
+      <field name="stateFull" id="11" type="flag"/>
+    </group>
+  </sbe:message>
 
   <!-- Requests -->
   <sbe:message name="Append" id="100">
@@ -155,6 +177,15 @@
     <field name="nodeId" id="1" type="int32"/>
   </sbe:message>
   <sbe:message name="GetMembership" id="115"/>
+  <sbe:message name="DescribeMessages" id="132"/>
+  <sbe:message name="AwaitDelivery" id="133">
+    <field name="destinationShard" id="1" type="int32"/>
+    <field name="pairNumber" id="2" type="int64"/>
+    <field name="generation" id="3" type="int64"/>
+  </sbe:message>
+  <sbe:message name="CheckGrowth" id="134">
+    <data name="batch" id="1" type="bytes"/>
+  </sbe:message>
   <sbe:message name="EncodedCommand" id="199" description="A command without a message of its own, as the log stores it">
     <field name="commandType" id="1" type="int8"/>
     <data name="body" id="2" type="bytes"/>

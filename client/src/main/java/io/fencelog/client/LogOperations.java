@@ -1,6 +1,7 @@
 package io.fencelog.client;
 
 import io.fencelog.api.Limits;
+import io.fencelog.api.MessagePair;
 import io.fencelog.api.RecordPage;
 import io.fencelog.api.RequestId;
 import io.fencelog.api.ShardDescription;
@@ -11,10 +12,12 @@ import io.fencelog.client.core.ClientCore;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Generation;
+import io.fencelog.protocol.MessageReplies;
 import io.fencelog.protocol.RecordPages;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.SessionId;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -122,6 +125,35 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
     public final CompletableFuture<ShardDescription> describe(int shard) {
         checkShard(shard);
         return call(shard, new Request.Describe()).thenApply(reply -> ((Reply.ShardInfo) reply).toDescription(shard));
+    }
+
+    /** Returns the counts and hashes of the messages between {@code shard} and each shard, in shard order and linearizably. */
+    public final CompletableFuture<List<MessagePair>> describeMessages(int shard) {
+        checkShard(shard);
+        return call(shard, new Request.DescribeMessages()).thenApply(MessageReplies::decodePairs);
+    }
+
+    /**
+     * Waits until a message that the request {@code sender} sent is applied, and returns its record on the destination. The
+     * verdict is never only if the message was skipped. Fails with {@code UNAVAILABLE} at the deadline, which does not affect
+     * the delivery, and with {@code HISTORY_LOST} if the source has lost the message with its history.
+     */
+    public final CompletableFuture<Verdict> awaitDelivery(RequestId sender, int destinationShard, long pairNumber) {
+        return awaitDelivery(
+                sender.shard(), new Request.AwaitDelivery(destinationShard, pairNumber, Generation.of(sender.epoch())));
+    }
+
+    /** Waits for the message that has {@code pairNumber} in the current history of {@code sourceShard}. */
+    public final CompletableFuture<Verdict> awaitDelivery(int sourceShard, int destinationShard, long pairNumber) {
+        return awaitDelivery(
+                sourceShard, new Request.AwaitDelivery(destinationShard, pairNumber, Generation.UNSPECIFIED));
+    }
+
+    private CompletableFuture<Verdict> awaitDelivery(int sourceShard, Request.AwaitDelivery request) {
+        checkShard(sourceShard);
+        checkShard(request.destinationShard());
+        Limits.checkRange("pairNumber", request.pairNumber(), 1, RequestId.MAX_NUMBER);
+        return call(sourceShard, request).thenApply(reply -> MessageReplies.decodeVerdict(request, reply));
     }
 
     /** Deletes the records below {@code beforeOffset}, but none at or above a consumer's checkpoint. */

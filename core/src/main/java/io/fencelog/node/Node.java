@@ -2,6 +2,7 @@ package io.fencelog.node;
 
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.StateMachine;
+import io.fencelog.node.delivery.MessageDelivery;
 import io.fencelog.node.metadata.MetadataMachine;
 import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.ClientMessage;
@@ -15,6 +16,7 @@ import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.Request;
 import io.fencelog.protocol.Setting;
 import io.fencelog.protocol.ShardLeader;
 import io.fencelog.protocol.admin.MetadataChange;
@@ -49,6 +51,8 @@ public final class Node {
     private final CallRouter router;
     private final GrantChecks grantChecks;
     private final CallIntake intake;
+    private final GrowthChecks growthChecks;
+    private final MessageDelivery delivery;
     private final LeaderPolicy leaderPolicy;
     private final MembershipReconciler reconciler;
     private final HeartbeatSender heartbeats;
@@ -80,6 +84,8 @@ public final class Node {
         router = new CallRouter(state, directory, forwarder);
         grantChecks = new GrantChecks(state, router, forwarder);
         intake = new CallIntake(state, router, grantChecks);
+        growthChecks = new GrowthChecks(state, router);
+        delivery = new MessageDelivery(new NodeDeliveryHost(state, directory));
         leaderPolicy = new LeaderPolicy(state);
         reconciler = new MembershipReconciler(state, leaderPolicy);
         int machineVersion = environment.stateMachines().get().getSupportedVersion();
@@ -145,6 +151,10 @@ public final class Node {
         }
         if (message instanceof RaftMessage raftMessage) {
             consensus.onRaftMessage(senderId, raftMessage);
+        } else if (message instanceof PeerMessage.Deliveries deliveries) {
+            delivery.onDeliveries(senderId, deliveries);
+        } else if (message instanceof PeerMessage.Receipts receipts) {
+            delivery.onReceipts(senderId, receipts);
         } else if (message instanceof Message.Call call) {
             intake.onPeerCall(senderId, call);
         } else if (message instanceof Message.CallReply reply) {
@@ -222,6 +232,7 @@ public final class Node {
         }
         router.tick();
         grantChecks.tick();
+        delivery.tick();
         leaderPolicy.tick();
         if (placementInterval.tryRestart(nowMillis)) {
             reconciler.reconcile();
@@ -248,13 +259,17 @@ public final class Node {
     /** Turns the inputs of this loop iteration into entries, messages, replies and one group of writes. */
     public void flush() {
         Storage storage = state.environment.storage();
-        replicas.flush(storage.getDurableWriteId());
+        do {
+            replicas.flush(storage.getDurableWriteId());
+        } while (delivery.flush(replicas.isFlushRequested()));
+        state.peers.endIteration();
         Replica metadataReplica = replicas.find(ClusterMetadata.METADATA_SHARD);
         if (metadataReplica != null && metadataReplica.getMachine() instanceof MetadataMachine machine) {
             adoptMetadata(machine.getMetadata());
         }
         Message.Leaders changes = directory.takeChanges();
         if (changes != null) {
+            changes.leaders().forEach(leader -> delivery.onLeaderChanged(leader.shard()));
             broadcast(changes);
         }
         storage.flush();
@@ -345,6 +360,27 @@ public final class Node {
         @Override
         public @Nullable String findStateRefusal(Replica replica, StateGrowth growth) {
             return state.stateLimit.findRefusal(replica, growth);
+        }
+
+        @Override
+        public boolean isAnyStateFull() {
+            return state.stateLimit.isAnyFull();
+        }
+
+        @Override
+        public boolean isStateFull(int shard) {
+            return state.stateLimit.isReportedFull(shard)
+                    || state.stateLimit.hasFullMember(getMetadata().getPlacement(shard));
+        }
+
+        @Override
+        public void checkGrowth(int shard, Request.CheckGrowth request, Consumer<Reply> callback) {
+            growthChecks.checkGrowth(shard, request, callback);
+        }
+
+        @Override
+        public void callShard(int shard, Request request, Consumer<Reply> callback) {
+            router.route(shard, request, false, callback);
         }
 
         @Override

@@ -24,6 +24,7 @@ final class PeerTable implements Peers {
     private final LongSupplier clock;
     private final DiskPositions positions;
     private final Int2ObjectHashMap<Peer> peers = new Int2ObjectHashMap<>();
+    private long iteration = 1;
 
     private static final class Peer {
         PeerMessage.@Nullable Heartbeat heartbeat;
@@ -31,6 +32,7 @@ final class PeerTable implements Peers {
         long messageMillis;
         long contactStartMillis;
         long heartbeatMillis;
+        long replicationIteration;
         /** A decaying maximum of the gaps between heartbeats, which raises the timeout on a busy machine. */
         double gapMillis;
     }
@@ -82,6 +84,16 @@ final class PeerTable implements Peers {
         return clock.getAsLong() - getPeer(nodeId).contactStartMillis;
     }
 
+    /** Returns whether this loop iteration has queued a replication message for {@code nodeId}. */
+    boolean hasOpenFrame(int nodeId) {
+        Peer peer = peers.get(nodeId);
+        return peer != null && peer.replicationIteration == iteration;
+    }
+
+    void endIteration() {
+        iteration++;
+    }
+
     boolean canLead(int nodeId) {
         PeerMessage.Heartbeat heartbeat = getHeartbeat(nodeId);
         return heartbeat != null && heartbeat.canLead();
@@ -93,6 +105,9 @@ final class PeerTable implements Peers {
                 || message instanceof RaftMessage.AppendReply
                 || message instanceof RaftMessage.SnapshotRequired
                 || message instanceof RaftMessage.LogChunk;
+        if (replication) {
+            getPeer(nodeId).replicationIteration = iteration;
+        }
         network.send(nodeId, replication ? TrafficClass.REPLICATION : TrafficClass.CONTROL, message);
     }
 

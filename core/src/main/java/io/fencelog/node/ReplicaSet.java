@@ -48,6 +48,11 @@ final class ReplicaSet {
         flushQueue.add(replica);
     }
 
+    /** After a {@link #flush}, returns whether some replica waits for the disk. */
+    boolean isFlushRequested() {
+        return !flushQueue.isEmpty();
+    }
+
     void flush(long durableWriteId) {
         for (Replica replica = flushQueue.poll(); replica != null; replica = flushQueue.poll()) {
             if (replica.flush(durableWriteId)) {

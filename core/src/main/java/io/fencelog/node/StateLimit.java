@@ -3,6 +3,7 @@ package io.fencelog.node;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.replica.Replica;
 import io.fencelog.replica.StateGrowth;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,6 +23,9 @@ final class StateLimit {
     private final PeerTable peers;
     /** Only the live nodes that refuse something, so the map is normally empty. */
     private final SortedMap<Integer, Integer> refusalMasksByNode = new TreeMap<>();
+
+    /** The shards whose leaders last said that they are full. Their nodes may send this one no heartbeats. */
+    private final BitSet reportedFullShards = new BitSet();
 
     private long stateBytes;
 
@@ -88,5 +92,26 @@ final class StateLimit {
             }
         }
         return null;
+    }
+
+    boolean isAnyFull() {
+        return !refusalMasksByNode.isEmpty() || !reportedFullShards.isEmpty();
+    }
+
+    /** Returns whether one of {@code nodeIds} is known to refuse records that add state. */
+    boolean hasFullMember(List<Integer> nodeIds) {
+        return !refusalMasksByNode.isEmpty()
+                && nodeIds.stream()
+                        .anyMatch(nodeId ->
+                                (refusalMasksByNode.getOrDefault(nodeId, 0) & StateGrowth.GROWING_RECORD.getMask())
+                                        != 0);
+    }
+
+    boolean isReportedFull(int shard) {
+        return reportedFullShards.get(shard);
+    }
+
+    void reportFull(int shard, boolean full) {
+        reportedFullShards.set(shard, full);
     }
 }

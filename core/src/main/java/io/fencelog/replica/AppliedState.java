@@ -27,14 +27,18 @@ final class AppliedState {
         reader = new RecordReader(state, store);
     }
 
-    static AppliedState createEmpty(StateMachine machine, ShardStore store) {
-        return new AppliedState(machine, new ShardState(machine), store, 0);
+    static AppliedState createEmpty(int shard, ReplicaHost host, ShardStore store) {
+        StateMachine machine = host.createMachine(shard);
+        return new AppliedState(
+                machine, new ShardState(shard, host.getMetadata().shardCount(), machine), store, 0);
     }
 
     /** Reads a snapshot, off the event loop. */
-    static AppliedState restore(StateMachine machine, ShardStore store, long index, InputStream input)
+    static AppliedState restore(int shard, ReplicaHost host, ShardStore store, long index, InputStream input)
             throws IOException {
-        return new AppliedState(machine, ShardState.restore(machine, input), store, index);
+        StateMachine machine = host.createMachine(shard);
+        return new AppliedState(
+                machine, ShardState.restore(shard, host.getMetadata().shardCount(), machine, input), store, index);
     }
 
     AppliedEntry apply(LogEntry entry, @Nullable List<@Nullable Reply> replies) {

@@ -36,7 +36,7 @@ final class Applier {
         this.context = context;
         this.store = store;
         this.log = log;
-        applied = AppliedState.createEmpty(context.host().createMachine(shard), store);
+        applied = AppliedState.createEmpty(shard, context.host(), store);
     }
 
     /** Loads the snapshot, replays the applied entries after it, and restores the log's tail. Blocks. */
@@ -96,7 +96,7 @@ final class Applier {
     private void restoreSnapshot(LogBase base, InputStream input) {
         log.reset(base);
         try {
-            applied = AppliedState.restore(context.host().createMachine(shard), store, base.index(), input);
+            applied = AppliedState.restore(shard, context.host(), store, base.index(), input);
         } catch (Throwable exception) {
             MachineFailures.rethrowIfFatal(exception);
             recordFailure("while restoring the snapshot at index=" + base.index(), exception);

@@ -3,6 +3,7 @@ package io.fencelog.replica;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.Request;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -31,17 +32,39 @@ final class GrowthFilter {
      *
      * @param acceptedCount the leading records that an earlier attempt has put into the log
      */
-    Reply.@Nullable Failure findRefusal(Command.Append append, int recordCount, int acceptedCount) {
+    Reply.@Nullable Failure findRefusal(
+            Command.Append append,
+            int recordCount,
+            int acceptedCount,
+            DestinationChecks.@Nullable Refusal destinationRefusal) {
         String refusalOfAll = host.findStateRefusal(replica, StateGrowth.ANY_RECORD);
         String refusal =
                 refusalOfAll == null ? host.findStateRefusal(replica, StateGrowth.GROWING_RECORD) : refusalOfAll;
         if (refusal == null) {
-            return null;
+            return destinationRefusal == null
+                    ? null
+                    : createFailure(
+                            destinationRefusal.reason(), destinationRefusal.indexes(), recordCount, acceptedCount);
         }
         BitSet refused = replica.getState().findGrowingRecords(append.batch());
+        if (destinationRefusal != null) {
+            refused.or(destinationRefusal.indexes());
+        }
         if (refusalOfAll != null) {
             refused.set(0, recordCount);
         }
+        return createFailure(refusal, refused, recordCount, acceptedCount);
+    }
+
+    Reply findGrowingMessages(Request.CheckGrowth check) {
+        return host.findStateRefusal(replica, StateGrowth.GROWING_RECORD) == null
+                ? new Reply.Done()
+                : new Reply.Value(
+                        replica.getState().findGrowingRecords(check.batch()).toByteArray());
+    }
+
+    private static Reply.@Nullable Failure createFailure(
+            String refusal, BitSet refused, int recordCount, int acceptedCount) {
         int firstIndex = refused.nextSetBit(acceptedCount);
         return firstIndex < 0
                 ? null

@@ -15,6 +15,7 @@ final class LeaderService {
     final Leader leader;
     final ProposalQueue proposals;
     final ReadQueue reads;
+    final DeliveryWaits deliveryWaits;
     final DeferredAppends deferredAppends;
 
     private final RaftLog log;
@@ -22,6 +23,8 @@ final class LeaderService {
     private final RequestValidator validator;
     private final SessionOpener opener;
     private final SessionRequests sessions;
+    private final GrowthFilter growth;
+    private final DestinationChecks destinations;
     private final CheckpointRequests checkpoints;
 
     LeaderService(Replica replica, ReplicaContext context, AppliedState applied, Leader leader) {
@@ -35,7 +38,10 @@ final class LeaderService {
         reads = new ReadQueue(context, applied, leader, log);
         deferredAppends = new DeferredAppends(context, state);
         opener = new SessionOpener(replica.getShard(), context.host(), proposals, replica::requestFlush);
-        sessions = new SessionRequests(context, applied, proposals, opener, new GrowthFilter(replica, context.host()));
+        growth = new GrowthFilter(replica, context.host());
+        sessions = new SessionRequests(context, applied, proposals, opener, growth);
+        destinations = new DestinationChecks(replica, context.host(), sessions::append);
+        deliveryWaits = new DeliveryWaits(context, applied);
     }
 
     void serve(Request request, Consumer<Reply> callback) {
@@ -47,12 +53,15 @@ final class LeaderService {
         }
         if (request instanceof Command.Append append) {
             if (state.isReady(append.batch())) {
-                sessions.append(append, callback);
+                destinations.append(append, callback);
             } else {
-                deferredAppends.add(append.batch(), () -> sessions.append(append, callback), callback);
+                deferredAppends.add(append.batch(), () -> destinations.append(append, callback), callback);
             }
         } else if (request instanceof Command command && !state.supports(command.getType())) {
             callback.accept(state.createUnsupportedFailure(command.getType()));
+        } else if (request instanceof Command.Resolve resolve
+                && resolve.session().isMessageStream()) {
+            deliveryWaits.awaitAtDestination(resolve, callback);
         } else if (request instanceof Command.Resolve resolve) {
             sessions.resolve(resolve, callback);
         } else if (request instanceof Command.GrantEpoch grant) {
@@ -65,6 +74,10 @@ final class LeaderService {
             checkpoints.add(change, callback);
         } else if (request instanceof Command command) {
             proposals.add(command, callback);
+        } else if (request instanceof Request.AwaitDelivery delivery) {
+            deliveryWaits.awaitAtSource(delivery, callback);
+        } else if (request instanceof Request.CheckGrowth check) {
+            callback.accept(growth.findGrowingMessages(check));
         } else if (request instanceof Request.TransferLeader transfer) {
             callback.accept(transferTo(transfer.nodeId()));
         } else {
@@ -75,6 +88,8 @@ final class LeaderService {
     /** Answers every waiting request. Proposed commands may still commit under the next leader. */
     void stop(Reply.Failure failure) {
         deferredAppends.failAll(failure);
+        destinations.failAll(failure);
+        deliveryWaits.failAll(failure);
         opener.failAll(failure);
         checkpoints.failAll(failure);
         proposals.failAll(failure);

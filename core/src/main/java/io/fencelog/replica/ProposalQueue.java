@@ -2,12 +2,15 @@ package io.fencelog.replica;
 
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.CommandCursor;
 import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Reply;
 import io.fencelog.raft.Leader;
+import io.fencelog.replica.messages.MessageCommands;
 import io.fencelog.replica.state.EntryBuilder;
 import io.fencelog.replica.state.EntryBuilder.EncodedCommand;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,12 +21,20 @@ import org.jspecify.annotations.Nullable;
 
 /** A leader's commands, from their arrival until they are applied. Those of one loop iteration share an entry. */
 final class ProposalQueue {
+    private static final byte[] NO_BYTES = new byte[0];
+
     private final ReplicaContext context;
     private final Leader leader;
     private final Queue<Proposal> queued = new ArrayDeque<>();
     /** In log order. Every command entry after the term fence comes from here. */
     private final Queue<Proposal> proposed = new ArrayDeque<>();
 
+    /** These join the next entry. They start one only after {@link #requestMessageEntry}. */
+    private final MessageCommands messageCommands = new MessageCommands();
+
+    private final Queue<MessageShare> proposedMessages = new ArrayDeque<>();
+    private long proposedMessageBytes;
+    private boolean messageEntryRequested;
     private long queuedBytes;
     private long nextProposalMillis = Long.MIN_VALUE;
 
@@ -41,6 +52,9 @@ final class ProposalQueue {
             return Math.max(command.body().length, command.type() == CommandType.APPEND ? 0 : MIN_CONTROL_BYTES);
         }
     }
+
+    /** The size of the message commands in the entry at {@code index}. */
+    private record MessageShare(long index, int bytes) {}
 
     ProposalQueue(ReplicaContext context, Leader leader) {
         this.context = context;
@@ -60,6 +74,20 @@ final class ProposalQueue {
         add(command, (reply, firstOffset) -> callback.accept(Objects.requireNonNull(reply)));
     }
 
+    MessageCommands getMessageCommands() {
+        return messageCommands;
+    }
+
+    /** Returns false if an entry has taken the message commands already. */
+    boolean requestMessageEntry() {
+        messageEntryRequested = messageCommands.getLength() > 0;
+        return messageEntryRequested;
+    }
+
+    long getUnappliedMessageBytes() {
+        return messageCommands.getLength() + proposedMessageBytes;
+    }
+
     /** Appends the queued commands to the log, if they are due. */
     void proposeQueued() {
         if (!isProposalDue()) {
@@ -67,24 +95,44 @@ final class ProposalQueue {
         }
         nextProposalMillis = context.getNowMillis() + context.tuning().proposalIntervalMillis();
         queuedBytes = 0;
-        while (!queued.isEmpty()) {
-            List<EncodedCommand> commands = new ArrayList<>();
-            for (int bytes = 0; !queued.isEmpty() && bytes < context.tuning().chunkBytes(); ) {
-                Proposal proposal = queued.remove();
-                bytes += proposal.getBytes();
-                commands.add(proposal.command());
-                proposed.add(proposal);
+        messageEntryRequested = false;
+        byte[] messageBytes = messageCommands.getLength() == 0 ? NO_BYTES : messageCommands.takeBytes();
+        CommandCursor messages = new CommandCursor(messageBytes);
+        for (int messageIndex = 0; !queued.isEmpty() || messageIndex < messageBytes.length; ) {
+            int startIndex = messageIndex;
+            while (messageIndex - startIndex < context.tuning().chunkBytes() && messages.next()) {
+                messageIndex = messages.getBodyIndex() + messages.getBodyLength();
             }
-            leader.propose(EntryBuilder.join(context.time().getWallMillis(), commands));
+            proposeEntry(ByteBuffer.wrap(messageBytes, startIndex, messageIndex - startIndex));
+        }
+    }
+
+    private void proposeEntry(ByteBuffer messages) {
+        List<EncodedCommand> commands = new ArrayList<>();
+        for (int bytes = 0; !queued.isEmpty() && bytes < context.tuning().chunkBytes(); ) {
+            Proposal proposal = queued.remove();
+            bytes += proposal.getBytes();
+            commands.add(proposal.command());
+            proposed.add(proposal);
+        }
+        int messageBytes = messages.remaining();
+        long index = leader.propose(EntryBuilder.join(context.time().getWallMillis(), commands, messages));
+        if (messageBytes > 0) {
+            proposedMessages.add(new MessageShare(index, messageBytes));
+            addProposedMessageBytes(messageBytes);
         }
     }
 
     /** Completes the commands of one applied entry, given one element of {@code replies} for each. */
     void complete(AppliedEntry entry, List<@Nullable Reply> replies) {
+        if (!proposedMessages.isEmpty()
+                && proposedMessages.element().index() == entry.entry().index()) {
+            addProposedMessageBytes(-proposedMessages.remove().bytes());
+        }
+        context.metrics().count(ReplicaMetrics.Event.COMMITTED_RECORDS, entry.recordCount());
         if (replies.isEmpty()) {
             return;
         }
-        context.metrics().count(ReplicaMetrics.Event.COMMITTED_RECORDS, entry.recordCount());
         context.metrics()
                 .recordCommitLatency(
                         context.time().getMonotonicNanos() - proposed.element().arrivalNanos());
@@ -100,6 +148,7 @@ final class ProposalQueue {
     }
 
     void failAll(Reply.Failure failure) {
+        addProposedMessageBytes(-proposedMessageBytes);
         proposed.addAll(queued);
         queued.clear();
         queuedBytes = 0;
@@ -114,7 +163,7 @@ final class ProposalQueue {
 
     /** Every tick flushes the replica, so commands that wait for the interval need no timer. */
     boolean isProposalDue() {
-        return !queued.isEmpty()
+        return (!queued.isEmpty() || messageEntryRequested)
                 && !leader.isTransferring()
                 && (context.getNowMillis() >= nextProposalMillis
                         || queuedBytes >= context.tuning().chunkBytes());
@@ -123,5 +172,10 @@ final class ProposalQueue {
     private void finish(Proposal proposal, @Nullable Reply reply, long firstOffset) {
         context.admission().addUncommittedBytes(-proposal.getBytes());
         proposal.completion().complete(reply, firstOffset);
+    }
+
+    private void addProposedMessageBytes(long bytes) {
+        proposedMessageBytes += bytes;
+        context.admission().addUncommittedBytes(bytes);
     }
 }

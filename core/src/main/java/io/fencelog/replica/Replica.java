@@ -5,6 +5,7 @@ import io.fencelog.api.StateMachine;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.Membership;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.RaftMessage;
@@ -18,7 +19,9 @@ import io.fencelog.raft.LogBase;
 import io.fencelog.raft.PeerProbes;
 import io.fencelog.raft.Raft;
 import io.fencelog.raft.RaftLog;
+import io.fencelog.replica.messages.MessageCommands;
 import io.fencelog.replica.state.EntryBuilder;
+import io.fencelog.replica.state.RecordReader;
 import io.fencelog.replica.state.ShardState;
 import io.fencelog.storage.ShardStore;
 import java.util.ArrayList;
@@ -137,6 +140,7 @@ public final class Replica {
         onRaftInput();
         if (service != null) {
             service.reads.servePolls();
+            service.deliveryWaits.serveWaits();
         }
         snapshots.tick();
         catchUp.tick();
@@ -155,6 +159,7 @@ public final class Replica {
             due = applyCommitted();
             if (service != null) {
                 service.reads.serveConfirmed();
+                service.deliveryWaits.serveDelivered();
                 service.deferredAppends.releaseDue();
                 due |= service.proposals.isProposalDue();
             }
@@ -173,6 +178,33 @@ public final class Replica {
     public void propose(Command command) {
         Objects.requireNonNull(service).proposals.add(command, reply -> {});
         requestFlush();
+    }
+
+    /** Returns whether this replica serves, in a format with messages, and has logged any loss of history before its term. */
+    public boolean canExchangeMessages() {
+        return service != null
+                && getState().hasMessages()
+                && getState().getLostGeneration() >= Generation.of(getTerm());
+    }
+
+    /** Returns the message commands that join this leader's next entry. Requires {@link #canExchangeMessages}. */
+    public MessageCommands openMessageCommands() {
+        return Objects.requireNonNull(service).proposals.getMessageCommands();
+    }
+
+    /** Proposes the message commands that no entry has taken yet. */
+    public void proposeMessageCommands() {
+        if (service != null && service.proposals.requestMessageEntry()) {
+            requestFlush();
+        }
+    }
+
+    public long getUnappliedMessageBytes() {
+        return service == null ? 0 : service.proposals.getUnappliedMessageBytes();
+    }
+
+    public RecordReader getRecordReader() {
+        return applier.getApplied().reader;
     }
 
     /** Starts to write a snapshot of the applied state, unless one is being written. */

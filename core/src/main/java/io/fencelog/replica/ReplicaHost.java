@@ -3,6 +3,7 @@ package io.fencelog.replica;
 import io.fencelog.api.StateMachine;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.Request;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,18 @@ public interface ReplicaHost {
     /** Returns why the leader {@code replica} must refuse {@code growth}, or null. */
     @Nullable
     String findStateRefusal(Replica replica, StateGrowth growth);
+
+    /** Returns whether any shard is known to be at its state limit. Takes constant time. */
+    boolean isAnyStateFull();
+
+    /** Returns whether {@code shard}, which this node need not host, is known to be at its state limit. */
+    boolean isStateFull(int shard);
+
+    /** Asks {@code shard} which messages would grow it. {@code callback} runs exactly once. */
+    void checkGrowth(int shard, Request.CheckGrowth request, Consumer<Reply> callback);
+
+    /** Sends one attempt to the leader of {@code shard}. {@code callback} runs exactly once. */
+    void callShard(int shard, Request request, Consumer<Reply> callback);
 
     /** Schedules {@link Replica#flush} for the end of this loop iteration. */
     void requestFlush(Replica replica);

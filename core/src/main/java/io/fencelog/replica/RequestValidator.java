@@ -1,6 +1,8 @@
 package io.fencelog.replica;
 
 import io.fencelog.api.Limits;
+import io.fencelog.api.MessageStream;
+import io.fencelog.api.RequestId;
 import io.fencelog.api.Sharding;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
@@ -8,6 +10,7 @@ import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Request;
+import io.fencelog.protocol.SessionId;
 
 /** Checks the fields of requests before they reach the log, where a malformed one would affect every replica. */
 final class RequestValidator {
@@ -39,6 +42,19 @@ final class RequestValidator {
             Limits.checkRange("maxBytes", read.maxBytes(), 1, Integer.MAX_VALUE);
             Limits.checkRange("waitMillis", read.waitMillis(), 0, MAX_WAIT_MILLIS);
             Generation.checkRange(read.generation());
+        } else if (request instanceof Command.Resolve resolve
+                && resolve.session().isMessageStream()) {
+            checkStream(resolve.session());
+        } else if (request instanceof Command.Open open) {
+            checkClientEpoch(open.session().epoch());
+        } else if (request instanceof Command.Close close) {
+            checkClientEpoch(close.session().epoch());
+        } else if (request instanceof Request.AwaitDelivery delivery) {
+            Limits.checkRange("destinationShard", delivery.destinationShard(), 0, shardCount - 1L);
+            Limits.checkRange("pairNumber", delivery.pairNumber(), 1, RequestId.MAX_NUMBER);
+            Generation.checkRange(delivery.generation());
+        } else if (request instanceof Request.CheckGrowth check) {
+            new Command.Append(check.batch()).checkFields();
         } else if (request instanceof Command.GrantEpoch grant) {
             checkHomeShard(grant.clientId());
         } else if (request instanceof Request.GetEpoch get) {
@@ -50,7 +66,7 @@ final class RequestValidator {
 
     private boolean isAccepted(Request request) {
         if (!(request instanceof Command command)) {
-            return true;
+            return shard != ClusterMetadata.METADATA_SHARD || !(request instanceof Request.MessageRequest);
         }
         return command.getType().getSender() != CommandType.Sender.LEADER
                 && (shard == ClusterMetadata.METADATA_SHARD) == (request instanceof Command.Administer);
@@ -58,6 +74,7 @@ final class RequestValidator {
 
     private void checkKeys(byte[] bytes) {
         batch.wrap(bytes, 0);
+        checkClientEpoch(batch.getEpoch());
         while (batch.next()) {
             int keyShard = Sharding.getShard(bytes, batch.getKeyIndex(), batch.getKeyLength(), shardCount);
             if (keyShard != shard) {
@@ -74,5 +91,18 @@ final class RequestValidator {
             throw new IllegalArgumentException(
                     "clientId=" + clientId + " has its epochs on shard=" + homeShard + ", not on shard=" + shard);
         }
+    }
+
+    private static void checkClientEpoch(long epoch) {
+        if (MessageStream.isStreamEpoch(epoch)) {
+            throw new IllegalArgumentException("epoch=" + epoch + " is reserved for messages between shards");
+        }
+    }
+
+    private void checkStream(SessionId session) {
+        if (!session.clientId().equals(MessageStream.CLIENT_ID)) {
+            checkClientEpoch(session.epoch());
+        }
+        Limits.checkRange("sourceShard", MessageStream.ofEpoch(session.epoch()).sourceShard(), 0, shardCount - 1L);
     }
 }

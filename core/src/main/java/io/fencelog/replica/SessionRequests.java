@@ -40,9 +40,13 @@ final class SessionRequests {
         this.growth = growth;
     }
 
-    void append(Command.Append append, Consumer<Reply> callback) {
+    void append(
+            Command.Append append, DestinationChecks.@Nullable Refusal destinationRefusal, Consumer<Reply> callback) {
         RecordBatch batch = new RecordBatch().wrap(append.batch(), 0);
-        new Attempt(append, batch.decodeSession(), batch.getFirstSequence(), batch.getRecordCount(), callback).start();
+        Attempt attempt =
+                new Attempt(append, batch.decodeSession(), batch.getFirstSequence(), batch.getRecordCount(), callback);
+        attempt.destinationRefusal = destinationRefusal;
+        attempt.start();
     }
 
     void resolve(Command.Resolve resolve, Consumer<Reply> callback) {
@@ -106,6 +110,7 @@ final class SessionRequests {
         private final long firstSequence;
         private final long lastSequence;
         private final Consumer<Reply> callback;
+        private DestinationChecks.@Nullable Refusal destinationRefusal;
 
         Attempt(Command command, SessionId session, long firstSequence, int count, Consumer<Reply> callback) {
             this.command = command;
@@ -161,7 +166,10 @@ final class SessionRequests {
                 return createOutOfOrder(acceptedThrough);
             }
             return growth.findRefusal(
-                    append, countThrough(lastSequence), countThrough(Math.min(acceptedThrough, lastSequence)));
+                    append,
+                    countThrough(lastSequence),
+                    countThrough(Math.min(acceptedThrough, lastSequence)),
+                    destinationRefusal);
         }
 
         private int countThrough(long sequence) {

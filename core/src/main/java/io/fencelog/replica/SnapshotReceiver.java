@@ -101,8 +101,7 @@ final class SnapshotReceiver {
 
     private void load(LogBase base, InputStream input) throws IOException {
         loadedBase = base;
-        loadedState =
-                AppliedState.restore(context.host().createMachine(replica.getShard()), store, base.index(), input);
+        loadedState = AppliedState.restore(replica.getShard(), context.host(), store, base.index(), input);
     }
 
     private void finish(boolean valid, long donorTerm) {

@@ -170,4 +170,10 @@ public sealed interface Command extends Request {
 
     /** Proposed by leaders only. With {@code historyLost}, entries that once followed the preceding ones may be gone. */
     record StartGeneration(long generation, boolean historyLost) implements Command {}
+
+    /**
+     * Restarts the shard's message streams in both directions, as a loss of history does, so that stopped pairs continue
+     * from where they are; answered with {@link Reply.Done}.
+     */
+    record ResumeMessages() implements Command {}
 }

@@ -24,6 +24,15 @@ public final class CommandCursor {
         nextIndex = entry.kind() == LogEntry.Kind.COMMANDS ? Long.BYTES : data.length;
     }
 
+    /** Creates a cursor over bare commands, which have no timestamp. */
+    public CommandCursor(byte[] commands) {
+        data = commands;
+    }
+
+    public byte[] getData() {
+        return data;
+    }
+
     /** Advances to the next command; returns false after the last. */
     public boolean next() {
         if (nextIndex == data.length) {

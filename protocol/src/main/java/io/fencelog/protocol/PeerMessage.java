@@ -1,6 +1,7 @@
 package io.fencelog.protocol;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A message between two nodes. It may be lost, duplicated, delayed or reordered. */
 public sealed interface PeerMessage extends Message
@@ -10,6 +11,8 @@ public sealed interface PeerMessage extends Message
                 Message.Leaders,
                 PeerMessage.Heartbeat,
                 PeerMessage.TopologyPoll,
+                PeerMessage.Deliveries,
+                PeerMessage.Receipts,
                 RaftMessage,
                 CatchUpMessage {
     /**
@@ -34,4 +37,25 @@ public sealed interface PeerMessage extends Message
 
     /** Requests a {@link Message.Topology} if the receiver's metadata is newer than {@code knownVersion}. */
     record TopologyPoll(long knownVersion) implements PeerMessage {}
+
+    /**
+     * Messages for {@code shard} from the shards that {@code originId} leads. A follower passes them on to its leader.
+     *
+     * @param probedShards the sources that ask for a receipt
+     * @param commands message commands in the layout of {@link CommandCursor}
+     */
+    record Deliveries(int shard, int originId, List<Integer> probedShards, byte[] commands) implements PeerMessage {
+        @Override
+        public @Nullable Message toWireVersion(int wireVersion) {
+            return wireVersion >= WireVersion.V2 ? this : null;
+        }
+    }
+
+    /** Answers the {@link Deliveries} of {@code targetId}. A node that passed those on passes this back as {@code relayed}. */
+    record Receipts(int targetId, boolean relayed, List<MessageReceipt> receipts) implements PeerMessage {
+        @Override
+        public @Nullable Message toWireVersion(int wireVersion) {
+            return wireVersion >= WireVersion.V2 ? this : null;
+        }
+    }
 }

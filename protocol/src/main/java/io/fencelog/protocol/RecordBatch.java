@@ -20,10 +20,12 @@ public final class RecordBatch {
     public static final int MAX_BYTES = Limits.MAX_PAYLOAD_BYTES + 4096;
     public static final int RECORD_HEADER_BYTES = 6;
 
+    /** The bytes before the client ID. */
+    public static final int HEADER_BYTES = 19;
+
     private static final int SEQUENCE_FIELD = 8;
     private static final int COUNT_FIELD = 16;
     private static final int CLIENT_ID_LENGTH_FIELD = 18;
-    private static final int HEADER_BYTES = 19;
 
     private static final byte[] NO_BYTES = new byte[0];
 
@@ -51,13 +53,18 @@ public final class RecordBatch {
         }
         byte[] batch = new byte[length];
         ByteBuffer output = LittleEndian.wrap(batch);
-        output.putLong(session.epoch()).putLong(firstSequence).putShort((short) records.size());
-        output.put((byte) clientId.length).put(clientId);
+        putHeader(output, clientId, session.epoch(), firstSequence, records.size());
         for (KeyedPayload record : records) {
             output.putShort((short) record.key().length).putInt(record.payload().length);
             output.put(record.key()).put(record.payload());
         }
         return batch;
+    }
+
+    /** Writes everything that precedes the records to a little-endian buffer. */
+    public static void putHeader(ByteBuffer output, byte[] clientId, long epoch, long firstSequence, int recordCount) {
+        output.putLong(epoch).putLong(firstSequence).putShort((short) recordCount);
+        output.put((byte) clientId.length).put(clientId);
     }
 
     /** Throws {@link IllegalArgumentException} unless {@code batch} has this layout and its records are within limits. */

@@ -8,6 +8,7 @@ public sealed interface Request
                 Request.GetEpoch,
                 Request.Describe,
                 Request.GetMembership,
+                Request.MessageRequest,
                 Request.TransferLeader {
     /** Returns the lowest {@link WireVersion} that has this request. A call is not sent on an older connection. */
     default int getMinWireVersion() {
@@ -48,4 +49,28 @@ public sealed interface Request
 
     /** Starts a transfer; answered with {@link Reply.Done} by {@code nodeId} only, and a retriable failure before. */
     record TransferLeader(int nodeId) implements Request {}
+
+    /** A request about messages between shards. None changes state. */
+    sealed interface MessageRequest extends Request {
+        @Override
+        default int getMinWireVersion() {
+            return WireVersion.V2;
+        }
+    }
+
+    /** A linearizable read of the shard's pairs; answered with {@link MessageReplies#encodePairs}. */
+    record DescribeMessages() implements MessageRequest {}
+
+    /**
+     * Asks a message's source to wait briefly for its delivery; answered with {@link MessageReplies#encodeVerdict}.
+     *
+     * @param generation that of the request which sent the message, or {@link Generation#UNSPECIFIED}
+     */
+    record AwaitDelivery(int destinationShard, long pairNumber, long generation) implements MessageRequest {}
+
+    /**
+     * Asks which messages of a {@link RecordBatch} would add state. Answered with {@link Reply.Done} if the shard has room,
+     * and otherwise with a {@link Reply.Value} that holds their indexes as a {@link java.util.BitSet}.
+     */
+    record CheckGrowth(byte[] batch) implements MessageRequest {}
 }

@@ -1,10 +1,20 @@
 package io.fencelog.protocol;
 
+import io.fencelog.api.MessageStream;
 import io.fencelog.api.RequestId;
 
 /** A session within one shard. */
 public record SessionId(String clientId, long epoch) {
     public static SessionId of(RequestId id) {
         return new SessionId(id.clientId(), id.epoch());
+    }
+
+    public static SessionId of(MessageStream stream) {
+        return new SessionId(MessageStream.CLIENT_ID, stream.getEpoch());
+    }
+
+    /** Returns whether this names the messages from another shard instead of a client's requests. */
+    public boolean isMessageStream() {
+        return MessageStream.isStreamEpoch(epoch);
     }
 }

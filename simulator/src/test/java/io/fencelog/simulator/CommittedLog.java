@@ -43,7 +43,7 @@ final class CommittedLog {
         this.coverage = coverage;
         machine = shard == ClusterMetadata.METADATA_SHARD ? new MetadataMachine() : new LedgerStateMachine();
         machine.initialize(shard, shardCount);
-        state = new ShardState(machine);
+        state = new ShardState(shard, shardCount, machine);
         history = new RecordHistory(shard, new LedgerModel(shard, shardCount), coverage);
         stateHashes.addLong(state.getStateHash());
     }

@@ -20,12 +20,12 @@ public final class EntryBuilder {
 
     /** Returns the data of a {@code COMMANDS} entry. Each batch must have passed {@code RecordBatch.checkLayout}. */
     public static byte[] encode(long timestampMillis, List<Command> commands) {
-        return join(timestampMillis, commands.stream().map(EncodedCommand::new).toList());
+        return join(timestampMillis, commands.stream().map(EncodedCommand::new).toList(), ByteBuffer.allocate(0));
     }
 
-    /** As {@link #encode}, for commands that are encoded already. */
-    public static byte[] join(long timestampMillis, List<EncodedCommand> commands) {
-        int length = Long.BYTES;
+    /** As {@link #encode}, for commands that are encoded already. The remaining {@code messageCommands} follow them. */
+    public static byte[] join(long timestampMillis, List<EncodedCommand> commands, ByteBuffer messageCommands) {
+        int length = Long.BYTES + messageCommands.remaining();
         for (EncodedCommand command : commands) {
             length += CommandCursor.COMMAND_HEADER_BYTES + command.body().length;
         }
@@ -34,6 +34,7 @@ public final class EntryBuilder {
         for (EncodedCommand command : commands) {
             output.put(command.type().getId()).putInt(command.body().length).put(command.body());
         }
+        output.put(messageCommands);
         return data;
     }
 }

@@ -1,7 +1,10 @@
 package io.fencelog.replica.state;
 
+import io.fencelog.api.MessageStream;
 import io.fencelog.api.RecordView;
 import io.fencelog.protocol.RecordBatch;
+import io.fencelog.replica.messages.Outbox;
+import org.jspecify.annotations.Nullable;
 
 /** The one {@link RecordView} of a shard, which is moved from record to record. */
 final class MutableRecordView implements RecordView {
@@ -12,6 +15,19 @@ final class MutableRecordView implements RecordView {
     private int keyLength;
     private int payloadIndex;
     private int payloadLength;
+    private long epoch;
+    private long sequence;
+    private boolean messagesEnabled;
+    private @Nullable Outbox outbox;
+
+    void enableMessages() {
+        messagesEnabled = true;
+    }
+
+    /** Sets where messages go during apply, and null at other times. */
+    void setOutbox(@Nullable Outbox outbox) {
+        this.outbox = outbox;
+    }
 
     void setContext(byte[] array, long timestampMillis, int machineVersion) {
         this.array = array;
@@ -21,7 +37,10 @@ final class MutableRecordView implements RecordView {
 
     /** Moves this view to the current record of {@code batch}. */
     MutableRecordView setRecord(long offset, RecordBatch batch) {
-        return setRecord(offset, batch.getKeyLength(), batch.getPayloadIndex(), batch.getPayloadLength());
+        setRecord(offset, batch.getKeyLength(), batch.getPayloadIndex(), batch.getPayloadLength());
+        epoch = batch.getEpoch();
+        sequence = batch.getSequence();
+        return this;
     }
 
     /** Moves this view to a record whose key directly precedes its payload. */
@@ -30,6 +49,7 @@ final class MutableRecordView implements RecordView {
         this.keyLength = keyLength;
         this.payloadIndex = payloadIndex;
         this.payloadLength = payloadLength;
+        epoch = 0;
         return this;
     }
 
@@ -71,5 +91,34 @@ final class MutableRecordView implements RecordView {
     @Override
     public int getPayloadLength() {
         return payloadLength;
+    }
+
+    @Override
+    public int getSourceShard() {
+        return isMessage() ? MessageStream.ofEpoch(epoch).sourceShard() : -1;
+    }
+
+    @Override
+    public long getPairNumber() {
+        return isMessage() ? sequence : 0;
+    }
+
+    @Override
+    public boolean isMessage() {
+        return MessageStream.isStreamEpoch(epoch);
+    }
+
+    @Override
+    public boolean canSendMessages() {
+        return messagesEnabled;
+    }
+
+    @Override
+    public long sendMessage(int destinationShard, byte[] key, int keyLength, byte[] payload, int payloadLength) {
+        if (outbox == null || !messagesEnabled) {
+            throw new IllegalStateException(
+                    "cannot send to shard=" + destinationShard + " outside apply, or while canSendMessages() is false");
+        }
+        return outbox.send(destinationShard, key, keyLength, payload, payloadLength, timestampMillis);
     }
 }

@@ -79,11 +79,11 @@ final class Retention {
     }
 
     /** Refuses an offset above the end instead of clamping it, so that a mistyped number deletes nothing. */
-    Reply trim(long beforeOffset, long endOffset) {
+    Reply trim(long beforeOffset, long endOffset, long outboxOffset) {
         if (beforeOffset > endOffset) {
             return Reply.Failure.ofOffsetPastEnd("beforeOffset", beforeOffset, endOffset);
         }
-        long allowedOffset = beforeOffset;
+        long allowedOffset = Math.min(beforeOffset, outboxOffset);
         for (long checkpoint : checkpoints.values()) {
             allowedOffset = Math.min(allowedOffset, checkpoint);
         }

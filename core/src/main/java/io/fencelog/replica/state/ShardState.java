@@ -1,6 +1,7 @@
 package io.fencelog.replica.state;
 
 import io.fencelog.api.ErrorCode;
+import io.fencelog.api.MessageStream;
 import io.fencelog.api.RecordView;
 import io.fencelog.api.StateMachine;
 import io.fencelog.api.internal.MachineFailures;
@@ -14,6 +15,8 @@ import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.SessionId;
+import io.fencelog.replica.messages.MessageCommands;
+import io.fencelog.replica.messages.ShardMessages;
 import java.io.DataInput;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -30,7 +33,7 @@ public final class ShardState {
 
     static {
         // Links the lambdas of snapshot() during start-up. Otherwise the first snapshot stalls the event loop for 5 ms.
-        new ShardState(new LogStateMachine()).snapshot();
+        new ShardState(0, 1, new LogStateMachine()).snapshot();
         // Likewise for the derivation of the command layouts.
         CommandType.ofId(CommandCursor.BATCH_TYPE);
     }
@@ -38,6 +41,7 @@ public final class ShardState {
     private final StateMachine machine;
     private final Versions versions;
     private final Retention retention;
+    private final ShardMessages messages;
     private final SessionTable sessions = new SessionTable();
     private final GenerationHistory generations = new GenerationHistory(sessions);
     private final EpochGrants grants = new EpochGrants();
@@ -61,15 +65,17 @@ public final class ShardState {
     private final CRC32C checksum = new CRC32C();
 
     /** Creates the state of an empty log. {@link StateMachine#initialize} must have been called. */
-    public ShardState(StateMachine machine) {
+    public ShardState(int shard, int shardCount, StateMachine machine) {
         this.machine = machine;
+        messages = new ShardMessages(shard, shardCount, machine);
         versions = new Versions(machine.getSupportedVersion());
         retention = new Retention(machine.getInitialConsumers());
     }
 
     /** Reverses {@link #snapshot}, on any thread. Throws {@link IllegalStateException} for an unsupported version. */
-    public static ShardState restore(StateMachine freshMachine, InputStream stream) throws IOException {
-        ShardState state = new ShardState(freshMachine);
+    public static ShardState restore(int shard, int shardCount, StateMachine freshMachine, InputStream stream)
+            throws IOException {
+        ShardState state = new ShardState(shard, shardCount, freshMachine);
         DataInput input = new DataInputStream(stream);
         state.versions.restore(input);
         state.endOffset = input.readLong();
@@ -79,6 +85,10 @@ public final class ShardState {
         state.retention.restore(input);
         state.sessions.restore(input);
         state.grants.restore(input);
+        if (state.hasMessages()) {
+            state.messages.restore(input);
+            state.view.enableMessages();
+        }
         if (state.supports(CommandType.START_GENERATION)) {
             state.generations.restore(input);
             state.retention.setGeneration(state.getLostGeneration());
@@ -97,6 +107,7 @@ public final class ShardState {
                 retention.snapshot(),
                 sessions.snapshot(),
                 grants.snapshot(),
+                hasMessages() ? messages.snapshot() : StateMachine.Snapshot.ofLongs(),
                 supports(CommandType.START_GENERATION) ? generations.snapshot() : StateMachine.Snapshot.ofLongs(),
                 machine.snapshot());
     }
@@ -104,7 +115,7 @@ public final class ShardState {
     /**
      * Applies the next committed entry, of any kind.
      *
-     * @param replies if not null, receives one element per command: its reply, or null for a Resolve and for an Append
+     * @param replies if not null, receives one element per {@link Command}: its reply, or null for a Resolve and for an Append
      *     that this entry did not wholly apply; {@link RecordReader#findVerdicts} answers those
      * @throws RuntimeException if the machine throws or returns too long a result, a state hash differs, or a version is
      *     unsupported; the state is then undefined, and the caller must halt the shard
@@ -113,11 +124,15 @@ public final class ShardState {
         long firstOffset = endOffset;
         results.clear();
         retention.beginEntry(entry.index());
+        view.setOutbox(messages.getOutbox());
         CommandCursor commands = new CommandCursor(entry);
         for (lastCommandCount = 0; commands.next(); lastCommandCount++) {
             timestampMillis = Math.max(timestampMillis, commands.getTimestampMillis());
-            if (commands.getType() == CommandCursor.BATCH_TYPE) {
-                applyBatch(entry.data(), commands.getBodyIndex(), replies);
+            if (hasMessages() && MessageCommands.isMessageCommand(commands)) {
+                applyMessageCommand(commands);
+            } else if (commands.getType() == CommandCursor.BATCH_TYPE) {
+                int newCount = sessions.commitBatch(batch.wrap(entry.data(), commands.getBodyIndex()));
+                applyBatch(entry.data(), commands.getBodyIndex(), newCount, replies);
             } else {
                 Command command = CommandType.ofId(commands.getType())
                         .decodeBody(entry.data(), commands.getBodyIndex(), commands.getBodyLength());
@@ -128,7 +143,10 @@ public final class ShardState {
             }
         }
         machineBytes = machine.getHeapBytes();
-        return new AppliedEntry(entry, firstOffset, (int) (endOffset - firstOffset), results.copyFrom(0));
+        view.setOutbox(null);
+        AppliedEntry applied =
+                new AppliedEntry(entry, firstOffset, (int) (endOffset - firstOffset), results.copyFrom(0));
+        return messages.getOutbox().spillInto(applied, timestampMillis);
     }
 
     /**
@@ -136,7 +154,9 @@ public final class ShardState {
      * one; and {@link Long#MAX_VALUE} if the session is closed or below the current epoch.
      */
     public long getSettledThrough(SessionId session) {
-        return sessions.getSettledThrough(session);
+        return session.isMessageStream()
+                ? messages.getInbox().getSettledThrough(MessageStream.ofEpoch(session.epoch()))
+                : sessions.getSettledThrough(session);
     }
 
     /** Returns the highest generation of the cluster that this shard has logged. */
@@ -206,6 +226,20 @@ public final class ShardState {
         return true;
     }
 
+    /** Returns whether the shard's format has messages between shards. */
+    public boolean hasMessages() {
+        return getFormatVersion() >= ReplicatedFormat.V2;
+    }
+
+    public ShardMessages getMessages() {
+        return messages;
+    }
+
+    /** Returns the calls of the machine that find messages without applying a record. */
+    public MessageFinder createMessageFinder() {
+        return new MessageFinder(machine, timestampMillis, getMachineVersion());
+    }
+
     /** See {@link StateMachine#query}. */
     public byte[] query(byte[] query) {
         return machine.query(query);
@@ -242,6 +276,9 @@ public final class ShardState {
             hash = Hashing.combine(hash, generations.getContentHash());
         }
         hash = Hashing.combine(hash, retention.getContentHash());
+        if (hasMessages()) {
+            hash = Hashing.combine(hash, messages.getContentHash());
+        }
         return Hashing.combine(hash, machine.getStateHash());
     }
 
@@ -275,11 +312,26 @@ public final class ShardState {
         return sessions;
     }
 
-    private void applyBatch(byte[] data, int batchIndex, @Nullable List<@Nullable Reply> replies) {
+    /** Returns which of {@code count} settled sequences are committed; bit 0 stands for {@code firstSequence}. */
+    BitSet findCommitted(SessionId session, long firstSequence, int count) {
+        return session.isMessageStream()
+                ? messages.getInbox().findApplied(MessageStream.ofEpoch(session.epoch()), firstSequence, count)
+                : sessions.findCommitted(session, firstSequence, count);
+    }
+
+    private void applyMessageCommand(CommandCursor command) {
+        int newCount = messages.apply(command);
+        if (command.getType() == CommandCursor.BATCH_TYPE) {
+            applyBatch(command.getData(), command.getBodyIndex(), newCount, null);
+        }
+    }
+
+    /** Applies the last {@code newCount} records of a batch, and skips the others. */
+    private void applyBatch(byte[] data, int batchIndex, int newCount, @Nullable List<@Nullable Reply> replies) {
         long firstOffset = endOffset;
         int resultIndex = results.getLength();
         batch.wrap(data, batchIndex);
-        int skippedCount = batch.getRecordCount() - sessions.commitBatch(batch);
+        int skippedCount = batch.getRecordCount() - newCount;
         for (int index = 0; index < skippedCount; index++) {
             batch.next();
             results.addSkipped();
@@ -323,7 +375,11 @@ public final class ShardState {
             case GRANT_EPOCH -> grants.grantEpoch((Command.GrantEpoch) command, getGeneration());
             case OPEN -> openSession(((Command.Open) command).session());
             case CLOSE -> closeSession(((Command.Close) command).session());
-            case TRIM -> retention.trim(((Command.Trim) command).beforeOffset(), endOffset);
+            case TRIM ->
+                retention.trim(
+                        ((Command.Trim) command).beforeOffset(),
+                        endOffset,
+                        messages.getOutbox().getRetainedOffset());
             case SET_CHECKPOINT ->
                 isRetired(((Command.SetCheckpoint) command).consumer())
                         ? describe()
@@ -332,6 +388,7 @@ public final class ShardState {
             case ADMINISTER -> applyChange(((Command.Administer) command).change(), machine::apply);
             case CHECK_HASH -> recordHash((Command.CheckHash) command, index);
             case START_GENERATION -> startGeneration((Command.StartGeneration) command);
+            case RESUME_MESSAGES -> resumeMessages();
             case RAISE_VERSION -> raiseVersions((Command.RaiseVersion) command);
         };
     }
@@ -351,6 +408,8 @@ public final class ShardState {
         versions.raise(raise.formatVersion(), raise.machineVersion());
         if (previousFormatVersion == ReplicatedFormat.V1 && getFormatVersion() > ReplicatedFormat.V1) {
             retention.removeConsumers(machine.getRetiredConsumers());
+            messages.initialize();
+            view.enableMessages();
             machine.onMessagesEnabled();
         }
         return new Reply.Done();
@@ -359,7 +418,13 @@ public final class ShardState {
     private Reply startGeneration(Command.StartGeneration start) {
         if (generations.startGeneration(start, endOffset)) {
             retention.setGeneration(start.generation());
+            messages.getOutbox().startGeneration(start.generation());
         }
+        return new Reply.Done();
+    }
+
+    private Reply resumeMessages() {
+        messages.getOutbox().startGeneration(0);
         return new Reply.Done();
     }
 

@@ -53,7 +53,7 @@ final class VerdictCollector {
         this.attempt = attempt == null ? null : new RecordBatch().wrap(attempt, 0);
         this.appliedFromOffset = appliedFromOffset;
         sessionClosed = settledThrough == SessionTable.CLOSED;
-        missing = state.getSessions().findCommitted(session, firstSequence, count);
+        missing = state.findCommitted(session, firstSequence, count);
         verdicts = new RecordVerdict[count];
         for (int index = 0; index < count; index++) {
             verdicts[index] = missing.get(index) ? TRIMMED : NEVER;

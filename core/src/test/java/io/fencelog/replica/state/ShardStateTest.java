@@ -111,7 +111,8 @@ class ShardStateTest {
     void initialConsumerPreventsTrim() {
         Retention retention = new Retention(Set.of("relay"));
 
-        assertThat(retention.trim(5, 5)).isEqualTo(new Reply.ShardInfo(0, 5, new TreeMap<>(Map.of("relay", 0L)), 0));
+        assertThat(retention.trim(5, 5, Long.MAX_VALUE))
+                .isEqualTo(new Reply.ShardInfo(0, 5, new TreeMap<>(Map.of("relay", 0L)), 0));
     }
 
     @Test

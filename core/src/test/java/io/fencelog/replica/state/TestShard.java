@@ -76,7 +76,7 @@ final class TestShard {
     }
 
     TestShard(Function<RecordView, byte[]> machine) {
-        state = new ShardState(new FunctionMachine(machine));
+        state = new ShardState(0, 1, new FunctionMachine(machine));
         reader = new RecordReader(state, createStore());
     }
 
@@ -113,7 +113,7 @@ final class TestShard {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         snapshot.writeTo(output);
         state = ShardState.restore(
-                new FunctionMachine(RecordView::copyPayload), new ByteArrayInputStream(output.toByteArray()));
+                0, 1, new FunctionMachine(RecordView::copyPayload), new ByteArrayInputStream(output.toByteArray()));
         reader = new RecordReader(state, createStore());
     }
 

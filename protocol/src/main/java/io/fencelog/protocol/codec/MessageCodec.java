@@ -17,6 +17,7 @@ import io.fencelog.protocol.codec.sbe.CallDecoder;
 import io.fencelog.protocol.codec.sbe.CallEncoder;
 import io.fencelog.protocol.codec.sbe.CallReplyDecoder;
 import io.fencelog.protocol.codec.sbe.CallReplyEncoder;
+import io.fencelog.protocol.codec.sbe.DeliveriesDecoder;
 import io.fencelog.protocol.codec.sbe.HeartbeatDecoder;
 import io.fencelog.protocol.codec.sbe.HeartbeatEncoder;
 import io.fencelog.protocol.codec.sbe.HelloDecoder;
@@ -25,6 +26,7 @@ import io.fencelog.protocol.codec.sbe.LeadersDecoder;
 import io.fencelog.protocol.codec.sbe.LeadersEncoder;
 import io.fencelog.protocol.codec.sbe.PingDecoder;
 import io.fencelog.protocol.codec.sbe.PingEncoder;
+import io.fencelog.protocol.codec.sbe.ReceiptsDecoder;
 import io.fencelog.protocol.codec.sbe.SnapshotFetchDecoder;
 import io.fencelog.protocol.codec.sbe.TopologyDecoder;
 import io.fencelog.protocol.codec.sbe.TopologyPollDecoder;
@@ -43,6 +45,7 @@ public final class MessageCodec {
     private final MessageInput input = new MessageInput();
     private final RequestCodec requestCodec = new RequestCodec();
     private final ReplyCodec replyCodec = new ReplyCodec();
+    private final DeliveryCodec deliveryCodec = new DeliveryCodec();
     private final HelloEncoder helloEncoder = new HelloEncoder();
     private final CallEncoder callEncoder = new CallEncoder();
     private final CallReplyEncoder callReplyEncoder = new CallReplyEncoder();
@@ -73,6 +76,10 @@ public final class MessageCodec {
             replyCodec.encode(callReply.reply(), output);
         } else if (message instanceof RaftMessage raftMessage) {
             getRaftCodec().encode(raftMessage, output);
+        } else if (message instanceof PeerMessage.Deliveries deliveries) {
+            deliveryCodec.encodeDeliveries(deliveries, output);
+        } else if (message instanceof PeerMessage.Receipts receipts) {
+            deliveryCodec.encodeReceipts(receipts, output);
         } else if (message instanceof PeerMessage.Heartbeat heartbeat) {
             encodeHeartbeat(heartbeat);
         } else if (message instanceof Message.Ping) {
@@ -123,6 +130,8 @@ public final class MessageCodec {
             }
             case CallReplyDecoder.TEMPLATE_ID ->
                 new Message.CallReply(input.begin(callReplyDecoder).callId(), replyCodec.decode(input));
+            case DeliveriesDecoder.TEMPLATE_ID -> deliveryCodec.decodeDeliveries(input);
+            case ReceiptsDecoder.TEMPLATE_ID -> deliveryCodec.decodeReceipts(input);
             case HeartbeatDecoder.TEMPLATE_ID -> decodeHeartbeat();
             case PingDecoder.TEMPLATE_ID -> {
                 input.begin(pingDecoder);

@@ -8,10 +8,16 @@ import io.fencelog.protocol.codec.sbe.AdministerDecoder;
 import io.fencelog.protocol.codec.sbe.AdministerEncoder;
 import io.fencelog.protocol.codec.sbe.AppendDecoder;
 import io.fencelog.protocol.codec.sbe.AppendEncoder;
+import io.fencelog.protocol.codec.sbe.AwaitDeliveryDecoder;
+import io.fencelog.protocol.codec.sbe.AwaitDeliveryEncoder;
+import io.fencelog.protocol.codec.sbe.CheckGrowthDecoder;
+import io.fencelog.protocol.codec.sbe.CheckGrowthEncoder;
 import io.fencelog.protocol.codec.sbe.CloseDecoder;
 import io.fencelog.protocol.codec.sbe.CloseEncoder;
 import io.fencelog.protocol.codec.sbe.DescribeDecoder;
 import io.fencelog.protocol.codec.sbe.DescribeEncoder;
+import io.fencelog.protocol.codec.sbe.DescribeMessagesDecoder;
+import io.fencelog.protocol.codec.sbe.DescribeMessagesEncoder;
 import io.fencelog.protocol.codec.sbe.EncodedCommandDecoder;
 import io.fencelog.protocol.codec.sbe.EncodedCommandEncoder;
 import io.fencelog.protocol.codec.sbe.GetEpochDecoder;
@@ -52,6 +58,9 @@ final class RequestCodec {
     private final DescribeEncoder describeEncoder = new DescribeEncoder();
     private final GetMembershipEncoder getMembershipEncoder = new GetMembershipEncoder();
     private final TransferLeaderEncoder transferLeaderEncoder = new TransferLeaderEncoder();
+    private final DescribeMessagesEncoder describeMessagesEncoder = new DescribeMessagesEncoder();
+    private final AwaitDeliveryEncoder awaitDeliveryEncoder = new AwaitDeliveryEncoder();
+    private final CheckGrowthEncoder checkGrowthEncoder = new CheckGrowthEncoder();
     private final AppendDecoder appendDecoder = new AppendDecoder();
     private final QueryDecoder queryDecoder = new QueryDecoder();
     private final ResolveDecoder resolveDecoder = new ResolveDecoder();
@@ -67,6 +76,9 @@ final class RequestCodec {
     private final DescribeDecoder describeDecoder = new DescribeDecoder();
     private final GetMembershipDecoder getMembershipDecoder = new GetMembershipDecoder();
     private final TransferLeaderDecoder transferLeaderDecoder = new TransferLeaderDecoder();
+    private final DescribeMessagesDecoder describeMessagesDecoder = new DescribeMessagesDecoder();
+    private final AwaitDeliveryDecoder awaitDeliveryDecoder = new AwaitDeliveryDecoder();
+    private final CheckGrowthDecoder checkGrowthDecoder = new CheckGrowthDecoder();
 
     void encode(Request request, MessageOutput output) {
         if (request instanceof Command.Append append) {
@@ -117,6 +129,15 @@ final class RequestCodec {
             output.begin(getMembershipEncoder);
         } else if (request instanceof Request.TransferLeader transferLeader) {
             output.begin(transferLeaderEncoder).nodeId(transferLeader.nodeId());
+        } else if (request instanceof Request.DescribeMessages) {
+            output.begin(describeMessagesEncoder);
+        } else if (request instanceof Request.AwaitDelivery delivery) {
+            output.begin(awaitDeliveryEncoder)
+                    .destinationShard(delivery.destinationShard())
+                    .pairNumber(delivery.pairNumber())
+                    .generation(delivery.generation());
+        } else if (request instanceof Request.CheckGrowth check) {
+            output.begin(checkGrowthEncoder).putBatch(check.batch(), 0, check.batch().length);
         } else if (request instanceof Command command) {
             byte[] body = command.encodeBody();
             output.begin(encodedCommandEncoder)
@@ -201,6 +222,18 @@ final class RequestCodec {
             case TransferLeaderDecoder.TEMPLATE_ID -> {
                 TransferLeaderDecoder fields = input.begin(transferLeaderDecoder);
                 yield new Request.TransferLeader(fields.nodeId());
+            }
+            case DescribeMessagesDecoder.TEMPLATE_ID -> {
+                input.begin(describeMessagesDecoder);
+                yield new Request.DescribeMessages();
+            }
+            case AwaitDeliveryDecoder.TEMPLATE_ID -> {
+                AwaitDeliveryDecoder fields = input.begin(awaitDeliveryDecoder);
+                yield new Request.AwaitDelivery(fields.destinationShard(), fields.pairNumber(), fields.generation());
+            }
+            case CheckGrowthDecoder.TEMPLATE_ID -> {
+                input.begin(checkGrowthDecoder);
+                yield new Request.CheckGrowth(input.readBytes());
             }
             default -> throw input.createUnknownTemplateError("Request");
         };

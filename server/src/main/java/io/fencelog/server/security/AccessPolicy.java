@@ -72,6 +72,7 @@ public final class AccessPolicy {
         return request instanceof Request.Query
                 || request instanceof Request.Read
                 || request instanceof Request.Describe
+                || request instanceof Request.MessageRequest
                 || request instanceof Request.GetMembership
                 || request instanceof Request.GetEpoch;
     }

@@ -1,0 +1,44 @@
+package io.fencelog.node;
+
+import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.Request;
+import io.fencelog.replica.Replica;
+import java.util.function.Consumer;
+
+/** Asks a shard at its state limit which messages would grow it. */
+final class GrowthChecks {
+    /** Covers a change of leader, during which the check would otherwise refuse records that add nothing. */
+    private static final int MAX_ATTEMPTS = 4;
+
+    private final NodeState node;
+    private final CallRouter router;
+
+    GrowthChecks(NodeState node, CallRouter router) {
+        this.node = node;
+        this.router = router;
+    }
+
+    /** A local replica saves the call if it finds no growth. It may lag, so only the leader's answer refuses a record. */
+    void checkGrowth(int shard, Request.CheckGrowth request, Consumer<Reply> callback) {
+        Replica replica = node.replicas.find(shard);
+        if (replica != null
+                && replica.getHaltReason() == null
+                && replica.getState().findGrowingRecords(request.batch()).isEmpty()) {
+            callback.accept(new Reply.Done());
+        } else {
+            askLeader(shard, request, MAX_ATTEMPTS, callback);
+        }
+    }
+
+    private void askLeader(int shard, Request.CheckGrowth request, int attemptCount, Consumer<Reply> callback) {
+        router.route(shard, request, false, reply -> {
+            if (!(reply instanceof Reply.Failure)) {
+                node.stateLimit.reportFull(shard, reply instanceof Reply.Value);
+            } else if (attemptCount > 1) {
+                askLeader(shard, request, attemptCount - 1, callback);
+                return;
+            }
+            callback.accept(reply);
+        });
+    }
+}

@@ -1,0 +1,201 @@
+package io.fencelog.node.delivery;
+
+import io.fencelog.protocol.ClusterMetadata;
+import io.fencelog.protocol.Message;
+import io.fencelog.protocol.MessageReceipt;
+import io.fencelog.protocol.NodeInfo;
+import io.fencelog.protocol.PeerMessage;
+import io.fencelog.protocol.ShardLeader;
+import io.fencelog.replica.Replica;
+import io.fencelog.replica.messages.MessageCommands;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delivers the messages of the shards that this node leads, and receives theirs.
+ *
+ * <p>While the node is busy, a delivery waits briefly for a frame to its destination's node, and there for an entry with a
+ * client's command. See journal/messages.md for what that saves.
+ */
+public final class MessageDelivery {
+    private static final long MAX_FRAME_WAIT_NANOS = 250_000;
+    private static final long MAX_ENTRY_WAIT_NANOS = 1_000_000;
+
+    private final DeliveryHost host;
+    private final List<Route> routes;
+    private final @Nullable LedShard[] ledShards;
+    private final Queue<Route> routesToFlush = new ArrayDeque<>();
+    private final Map<ReturnPath, List<MessageReceipt>> receiptsByPath = new LinkedHashMap<>();
+
+    /** The replicas with message commands that wait for an entry. */
+    private final List<Replica> waitingReplicas = new ArrayList<>();
+
+    private long entryWaitStartNanos;
+
+    private record LedShard(long term, ShardSender sender, ShardReceiver receiver) {}
+
+    /** Receipts return to {@code originId} through the node that passed on its deliveries, which is usually the same. */
+    private record ReturnPath(int senderId, int originId) {}
+
+    public MessageDelivery(DeliveryHost host) {
+        this.host = host;
+        ledShards = new LedShard[host.getMetadata().shardCount()];
+        routes = IntStream.range(0, ledShards.length)
+                .mapToObj(shard -> new Route(shard, host, this))
+                .toList();
+    }
+
+    public void onDeliveries(int senderId, PeerMessage.Deliveries deliveries) {
+        LedShard destination = findLedShard(deliveries.shard());
+        if (destination != null) {
+            destination.receiver().onDeliveries(senderId, deliveries);
+            return;
+        }
+        Replica replica = host.findReplica(deliveries.shard());
+        int leaderId = replica == null ? NodeInfo.NO_NODE : replica.getLeaderId();
+        boolean fromOtherOrigin = senderId == deliveries.originId() && senderId != host.getNodeId();
+        if (replica != null && leaderId != NodeInfo.NO_NODE && leaderId != host.getNodeId() && fromOtherOrigin) {
+            ShardLeader leader = new ShardLeader(replica.getShard(), replica.getTerm(), leaderId);
+            host.send(senderId, new Message.Leaders(List.of(leader)));
+            host.send(leaderId, deliveries);
+        }
+    }
+
+    public void onReceipts(int senderId, PeerMessage.Receipts receipts) {
+        if (receipts.targetId() != host.getNodeId()) {
+            host.send(receipts.targetId(), new PeerMessage.Receipts(receipts.targetId(), true, receipts.receipts()));
+            return;
+        }
+        for (MessageReceipt receipt : receipts.receipts()) {
+            host.reportStateFull(receipt.destinationShard(), receipt.stateFull());
+            LedShard source = findLedShard(receipt.sourceShard());
+            if (source != null) {
+                if (receipt.kind() == MessageReceipt.Kind.RESEND) {
+                    getRoute(receipt.destinationShard()).onProbeAnswered(senderId, receipts.relayed());
+                }
+                source.sender().onReceipt(receipt);
+            }
+        }
+    }
+
+    /** Reports that {@code shard} has a leader in a new term. */
+    public void onLeaderChanged(int shard) {
+        if (shard != ClusterMetadata.METADATA_SHARD) {
+            getRoute(shard).onLeaderChanged();
+        }
+    }
+
+    public void tick() {
+        long nowMillis = host.getNowMillis();
+        for (Route route : routes) {
+            route.tick(nowMillis);
+        }
+        for (int shard = 0; shard < ledShards.length; shard++) {
+            LedShard led = findLedShard(shard);
+            if (led != null) {
+                led.sender().tick(nowMillis);
+                led.receiver().tick(nowMillis);
+            }
+        }
+        receiptsByPath.forEach(
+                (path, receipts) -> send(path.senderId(), new PeerMessage.Receipts(path.originId(), false, receipts)));
+        receiptsByPath.clear();
+    }
+
+    /**
+     * Sends and proposes what is due, after the replicas were flushed. Returns whether they need another flush.
+     *
+     * @param writing whether a WAL write is in progress, whose completion will start another loop iteration
+     */
+    public boolean flush(boolean writing) {
+        if (routesToFlush.isEmpty() && waitingReplicas.isEmpty()) {
+            return false;
+        }
+        long nowNanos = host.getTime().getMonotonicNanos();
+        for (int remaining = routesToFlush.size(); remaining > 0; remaining--) {
+            Route route = routesToFlush.remove();
+            if (!route.tryFlush(writing ? nowNanos - MAX_FRAME_WAIT_NANOS : Long.MAX_VALUE)) {
+                routesToFlush.add(route);
+            }
+        }
+        if (waitingReplicas.isEmpty() || (writing && nowNanos - entryWaitStartNanos < MAX_ENTRY_WAIT_NANOS)) {
+            return false;
+        }
+        waitingReplicas.forEach(Replica::proposeMessageCommands);
+        waitingReplicas.clear();
+        return true;
+    }
+
+    public DeliveryStatus getStatus() {
+        return DeliveryStatus.collect(routes);
+    }
+
+    Route getRoute(int destinationShard) {
+        return routes.get(destinationShard);
+    }
+
+    void requestFlush(Route route) {
+        routesToFlush.add(route);
+    }
+
+    /** Returns the buffer of message commands for the next entry of {@code replica}, which must be serving. */
+    MessageCommands openLogCommands(Replica replica) {
+        MessageCommands commands = replica.openMessageCommands();
+        if (commands.getLength() == 0) {
+            if (waitingReplicas.isEmpty()) {
+                entryWaitStartNanos = host.getTime().getMonotonicNanos();
+            }
+            waitingReplicas.add(replica);
+        }
+        return commands;
+    }
+
+    void queueReceipt(int senderId, int originId, MessageReceipt receipt) {
+        receiptsByPath
+                .computeIfAbsent(new ReturnPath(senderId, originId), unused -> new ArrayList<>())
+                .add(receipt);
+    }
+
+    /** Sends to any node, this one included. Drops the message for {@link NodeInfo#NO_NODE}. */
+    void send(int nodeId, PeerMessage.Deliveries deliveries) {
+        if (nodeId == host.getNodeId()) {
+            onDeliveries(nodeId, deliveries);
+        } else if (nodeId != NodeInfo.NO_NODE) {
+            host.send(nodeId, deliveries);
+        }
+    }
+
+    private void send(int nodeId, PeerMessage.Receipts receipts) {
+        if (nodeId == host.getNodeId()) {
+            onReceipts(nodeId, receipts);
+        } else {
+            host.send(nodeId, receipts);
+        }
+    }
+
+    /** Returns null unless this node serves {@code shard} in a format with messages. Replaces the state of an earlier term. */
+    private @Nullable LedShard findLedShard(int shard) {
+        Replica replica = host.findReplica(shard);
+        boolean serving = replica != null && replica.canExchangeMessages();
+        LedShard led = ledShards[shard];
+        if (led != null
+                && !(serving
+                        && led.sender().replica == replica
+                        && led.term() == led.sender().replica.getTerm())) {
+            led.sender().close();
+            led = null;
+        }
+        if (led == null && replica != null && serving) {
+            led = new LedShard(
+                    replica.getTerm(), new ShardSender(replica, host, this), new ShardReceiver(replica, host, this));
+        }
+        ledShards[shard] = led;
+        return led;
+    }
+}

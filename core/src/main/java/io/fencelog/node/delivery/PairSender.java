@@ -1,0 +1,208 @@
+package io.fencelog.node.delivery;
+
+import io.fencelog.protocol.MessageReceipt;
+import io.fencelog.protocol.Reply;
+import io.fencelog.replica.messages.MessageQueue;
+import io.fencelog.replica.messages.OutboundPair;
+import io.fencelog.replica.messages.SpilledChunk;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the messages of one shard pair, with a window of bytes that have no receipt yet. After a timeout it sends only
+ * probes until a receipt says where to continue, so a destination that is down costs no reads and little traffic.
+ */
+final class PairSender {
+    private static final long RECEIPT_TIMEOUT_MILLIS = 250;
+    private static final int MAX_BATCH_BYTES = 256 << 10;
+
+    /** A deposed leader sees receipts beyond its own state, but it steps down within this time. */
+    private static final long MISMATCH_REPORT_MILLIS = 2000;
+
+    private static final long NO_MISMATCH = Long.MAX_VALUE;
+
+    final ShardSender source;
+    final Route route;
+    final OutboundPair pair;
+
+    /** Whether {@link #route} lists this sender as ready, and as active. */
+    boolean ready;
+
+    boolean active;
+    long activeSinceMillis;
+
+    private long receivedCount;
+    private long transmittedCount;
+    private long inFlightBytes;
+    private long deadlineMillis;
+    private long destinationGeneration;
+    private long mismatchSinceMillis = NO_MISMATCH;
+    private boolean probing;
+    private @Nullable MessageReceipt unloggedReceipt;
+    private @Nullable MessageQueue loadedChunk;
+    private boolean loadingChunk;
+
+    PairSender(ShardSender source, Route route, OutboundPair pair) {
+        this.source = source;
+        this.route = route;
+        this.pair = pair;
+        receivedCount = pair.getAcknowledgedCount();
+        transmittedCount = receivedCount;
+        destinationGeneration = pair.getDestinationGeneration();
+    }
+
+    /** Adds as many messages to the route's next frame as the window allows. */
+    void transmit() {
+        while (!probing && transmittedCount < pair.getSentCount() && hasWindow()) {
+            MessageQueue messages = findMessages(getNextNumber());
+            if (messages == null) {
+                return;
+            }
+            transmitBatch(messages);
+        }
+    }
+
+    void transmitBatch(MessageQueue messages) {
+        long firstNumber = getNextNumber();
+        long maxBytes = Math.min(MAX_BATCH_BYTES, source.windowBytes);
+        recordTransmission(pair.addDelivery(route.openCommands(), messages, firstNumber, maxBytes));
+        inFlightBytes += messages.getRecordBytes(firstNumber, transmittedCount);
+    }
+
+    void transmitSkip(long lastNumber) {
+        pair.addSkip(route.openCommands(), getNextNumber(), lastNumber);
+        recordTransmission(lastNumber);
+    }
+
+    void onReceipt(MessageReceipt receipt) {
+        if (receipt.destinationGeneration() < destinationGeneration) {
+            return;
+        }
+        long count = pair.countReceived(receipt.generation(), receipt.receivedCount(), receipt.receivedHash());
+        boolean historyLost = receipt.destinationGeneration() > destinationGeneration;
+        boolean resending = historyLost || receipt.kind() == MessageReceipt.Kind.RESEND;
+        // A position that moved back in the same generation comes from a deposed leader, or from a volume rollback.
+        if (count == OutboundPair.MISMATCH
+                || receipt.kind() == MessageReceipt.Kind.HASH_MISMATCH
+                || (resending && !historyLost && count < receivedCount)) {
+            mismatchSinceMillis = Math.min(mismatchSinceMillis, source.host.getNowMillis());
+            startProbing();
+            return;
+        }
+        if (!resending && count <= receivedCount) {
+            return;
+        }
+        if (count > receivedCount || count == pair.getSentCount()) {
+            mismatchSinceMillis = NO_MISMATCH;
+        }
+        if (resending || count >= transmittedCount) {
+            probing = false;
+            transmittedCount = count;
+            inFlightBytes = 0;
+        } else {
+            inFlightBytes = inFlightBytes * (transmittedCount - count) / (transmittedCount - receivedCount);
+        }
+        receivedCount = count;
+        destinationGeneration = receipt.destinationGeneration();
+        unloggedReceipt = receipt;
+        deadlineMillis = source.host.getNowMillis() + RECEIPT_TIMEOUT_MILLIS;
+        if (transmittedCount < pair.getSentCount()) {
+            route.addReady(this);
+        }
+    }
+
+    void startProbing() {
+        probing = true;
+        loadedChunk = null;
+        route.addActive(this);
+    }
+
+    void checkTimeout(long nowMillis) {
+        if (transmittedCount > receivedCount && nowMillis >= deadlineMillis) {
+            startProbing();
+        }
+    }
+
+    /** Returns the latest receipt, unless it was taken before. */
+    @Nullable
+    MessageReceipt takeReceipt() {
+        MessageReceipt receipt = unloggedReceipt;
+        unloggedReceipt = null;
+        return receipt;
+    }
+
+    boolean isProbing() {
+        return probing;
+    }
+
+    boolean isIdle() {
+        return !probing && getUndeliveredCount() == 0;
+    }
+
+    boolean hasWindow() {
+        return inFlightBytes < source.windowBytes;
+    }
+
+    boolean isStopped() {
+        return mismatchSinceMillis <= source.host.getNowMillis() - MISMATCH_REPORT_MILLIS;
+    }
+
+    /** Returns whether the next message is no longer in the outbox. */
+    boolean needsBackfill() {
+        return !probing && transmittedCount < pair.getDroppedCount();
+    }
+
+    long getNextNumber() {
+        return transmittedCount + 1;
+    }
+
+    long getUndeliveredCount() {
+        return pair.getSentCount() - receivedCount;
+    }
+
+    /** The send time of a dropped message is unknown, so its age counts from when this leader missed it. */
+    long getOldestAgeMillis() {
+        if (getUndeliveredCount() == 0) {
+            return 0;
+        }
+        return receivedCount < pair.getDroppedCount()
+                ? source.host.getNowMillis() - activeSinceMillis
+                : source.host.getTime().getWallMillis() - pair.getTimestampMillis(receivedCount + 1);
+    }
+
+    private void recordTransmission(long lastNumber) {
+        if (transmittedCount == receivedCount) {
+            deadlineMillis = source.host.getNowMillis() + RECEIPT_TIMEOUT_MILLIS;
+        }
+        transmittedCount = lastNumber;
+    }
+
+    /** Returns null if message {@code number} has to be read from the history first. */
+    private @Nullable MessageQueue findMessages(long number) {
+        if (loadedChunk != null && loadedChunk.contains(number)) {
+            return loadedChunk;
+        }
+        loadedChunk = null;
+        if (pair.getQueue().contains(number)) {
+            return pair.getQueue();
+        }
+        SpilledChunk chunk = pair.findChunk(number);
+        if (chunk == null) {
+            source.backfill.add(this);
+        } else if (!loadingChunk) {
+            loadingChunk = true;
+            source.readEntries(chunk.offset(), 1, reply -> onChunkRead(chunk, reply));
+        }
+        return loadedChunk;
+    }
+
+    private void onChunkRead(SpilledChunk chunk, Reply reply) {
+        loadingChunk = false;
+        if (reply instanceof Reply.Entries page) {
+            loadedChunk = chunk.decodeMessages(page.entries().get(0));
+            route.addReady(this);
+        } else {
+            // The entry lies in a gap that peers have yet to fill. The probes pace the next attempts.
+            startProbing();
+        }
+    }
+}

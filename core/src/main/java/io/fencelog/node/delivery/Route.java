@@ -1,0 +1,168 @@
+package io.fencelog.node.delivery;
+
+import io.fencelog.protocol.NodeInfo;
+import io.fencelog.protocol.PeerMessage;
+import io.fencelog.replica.Replica;
+import io.fencelog.replica.messages.MessageCommands;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+
+/** The path from all shards that this node leads to one destination. Their deliveries share one peer message. */
+final class Route {
+    private static final long MIN_PROBE_INTERVAL_MILLIS = 10;
+    private static final long MAX_PROBE_INTERVAL_MILLIS = 250;
+
+    /** How long deliveries go through another replica before the direct path is tried again. */
+    private static final long RELAY_MILLIS = 5000;
+
+    final int destinationShard;
+
+    private final DeliveryHost host;
+    private final MessageDelivery delivery;
+    private final MessageCommands commands = new MessageCommands();
+
+    /** The senders with messages to transmit, and those that wait for a receipt. */
+    private final Queue<PairSender> readySenders = new ArrayDeque<>();
+
+    private final List<PairSender> activeSenders = new ArrayList<>();
+
+    private boolean flushRequested;
+    private long flushRequestNanos;
+    private int probeCount;
+    private long nextProbeMillis;
+    private int relayId = NodeInfo.NO_NODE;
+    private long relayEndMillis = Long.MIN_VALUE;
+
+    Route(int destinationShard, DeliveryHost host, MessageDelivery delivery) {
+        this.destinationShard = destinationShard;
+        this.host = host;
+        this.delivery = delivery;
+    }
+
+    void addReady(PairSender sender) {
+        if (!sender.ready && !sender.isProbing()) {
+            sender.ready = true;
+            readySenders.add(sender);
+            addActive(sender);
+            requestFlush();
+        }
+    }
+
+    void addActive(PairSender sender) {
+        if (!sender.active) {
+            sender.active = true;
+            sender.activeSinceMillis = host.getNowMillis();
+            activeSenders.add(sender);
+        }
+    }
+
+    List<PairSender> getActiveSenders() {
+        return activeSenders;
+    }
+
+    void removeSenders(ShardSender source) {
+        readySenders.removeIf(sender -> sender.source == source);
+        activeSenders.removeIf(sender -> sender.source == source);
+    }
+
+    /** Returns the buffer that the next {@link #tryFlush} sends. */
+    MessageCommands openCommands() {
+        requestFlush();
+        return commands;
+    }
+
+    /**
+     * Sends the deliveries that are ready. Returns false if they wait for the connection or, having become ready after {@code
+     * dueNanos}, for a frame to share.
+     */
+    boolean tryFlush(long dueNanos) {
+        int targetId = findTarget();
+        boolean remote = targetId != host.getNodeId() && targetId != NodeInfo.NO_NODE;
+        if (remote && ((flushRequestNanos > dueNanos && !host.hasOpenFrame(targetId)) || host.isCongested(targetId))) {
+            return false;
+        }
+        for (PairSender sender = readySenders.poll(); sender != null; sender = readySenders.poll()) {
+            if (targetId == NodeInfo.NO_NODE) {
+                sender.startProbing();
+            }
+            sender.transmit();
+            sender.ready = false;
+        }
+        flushRequested = false;
+        if (commands.getLength() > 0) {
+            delivery.send(
+                    targetId,
+                    new PeerMessage.Deliveries(destinationShard, host.getNodeId(), List.of(), commands.takeBytes()));
+        }
+        return true;
+    }
+
+    void tick(long nowMillis) {
+        if (activeSenders.isEmpty()) {
+            return;
+        }
+        List<Integer> probedShards = new ArrayList<>();
+        for (PairSender sender : activeSenders) {
+            sender.checkTimeout(nowMillis);
+            sender.active = !sender.isIdle();
+            if (sender.isProbing() && nowMillis >= nextProbeMillis) {
+                probedShards.add(sender.source.getShard());
+            }
+        }
+        activeSenders.removeIf(sender -> !sender.active);
+        if (!probedShards.isEmpty()) {
+            sendProbes(probedShards, nowMillis);
+        }
+    }
+
+    /** The former leader may have lost any delivery that has no receipt. */
+    void onLeaderChanged() {
+        relayEndMillis = Long.MIN_VALUE;
+        probeCount = 0;
+        nextProbeMillis = 0;
+        for (PairSender sender : activeSenders) {
+            if (!sender.isIdle()) {
+                sender.startProbing();
+            }
+        }
+    }
+
+    /** Adopts the path on which a probe was answered. */
+    void onProbeAnswered(int senderId, boolean relayed) {
+        relayId = senderId;
+        relayEndMillis = relayed && probeCount > 2 ? host.getNowMillis() + RELAY_MILLIS : Long.MIN_VALUE;
+    }
+
+    /** From the third on, every other probe goes through a replica, which names the leader or may be able to reach it. */
+    private void sendProbes(List<Integer> sourceShards, long nowMillis) {
+        if (nowMillis - nextProbeMillis > MAX_PROBE_INTERVAL_MILLIS) {
+            probeCount = 0;
+        }
+        int targetId = findTarget();
+        List<Integer> placement = host.getMetadata().getPlacement(destinationShard);
+        if (probeCount >= 2 && probeCount % 2 == 0 && targetId != host.getNodeId() && !placement.isEmpty()) {
+            targetId = placement.get(probeCount / 2 % placement.size());
+        }
+        nextProbeMillis = nowMillis + Math.min(MAX_PROBE_INTERVAL_MILLIS, MIN_PROBE_INTERVAL_MILLIS * ++probeCount);
+        delivery.send(
+                targetId, new PeerMessage.Deliveries(destinationShard, host.getNodeId(), sourceShards, new byte[0]));
+    }
+
+    private int findTarget() {
+        Replica replica = host.findReplica(destinationShard);
+        if (replica != null && replica.isServing()) {
+            return host.getNodeId();
+        }
+        return host.getNowMillis() < relayEndMillis ? relayId : host.findLeader(destinationShard);
+    }
+
+    private void requestFlush() {
+        if (!flushRequested) {
+            flushRequested = true;
+            flushRequestNanos = host.getTime().getMonotonicNanos();
+            delivery.requestFlush(this);
+        }
+    }
+}

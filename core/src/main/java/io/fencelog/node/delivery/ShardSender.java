@@ -1,0 +1,124 @@
+package io.fencelog.node.delivery;
+
+import io.fencelog.protocol.MessageReceipt;
+import io.fencelog.protocol.Reply;
+import io.fencelog.replica.Replica;
+import io.fencelog.replica.messages.OutboundPair;
+import io.fencelog.replica.messages.Outbox;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Delivers the outbox of a shard during one term of its leader, and logs the acknowledgements. */
+final class ShardSender {
+    /** Most pairs carry a few messages per second, so more frequent acknowledgements would be as many as the messages. */
+    private static final long ACKNOWLEDGEMENT_INTERVAL_MILLIS = 1000;
+
+    private static final long LARGE_BACKLOG_BYTES = 256 << 10;
+    private static final long LARGE_BACKLOG_INTERVAL_MILLIS = 20;
+    private static final int MAX_READ_BYTES = 256 << 10;
+
+    final DeliveryHost host;
+    final Replica replica;
+    final Backfill backfill;
+    final int windowBytes;
+
+    private final MessageDelivery delivery;
+    private final Outbox outbox;
+
+    /** By destination; null while all its messages are acknowledged. */
+    private final @Nullable PairSender[] senders;
+
+    private long acknowledgementMillis;
+    private boolean closed;
+
+    ShardSender(Replica replica, DeliveryHost host, MessageDelivery delivery) {
+        this.replica = replica;
+        this.host = host;
+        this.delivery = delivery;
+        outbox = replica.getState().getMessages().getOutbox();
+        senders = new PairSender[host.getMetadata().shardCount()];
+        windowBytes = ShardReceiver.getWindowBytes(senders.length);
+        backfill = new Backfill(this);
+        acknowledgementMillis = host.getNowMillis();
+        for (int destination = 0; destination < senders.length; destination++) {
+            reviewIdlePair(destination);
+        }
+        outbox.setSendListener(destination -> {
+            PairSender sender = getSender(destination);
+            sender.route.addReady(sender);
+        });
+    }
+
+    int getShard() {
+        return replica.getShard();
+    }
+
+    void onReceipt(MessageReceipt receipt) {
+        if (outbox.getPair(receipt.destinationShard()).getSentCount() > 0) {
+            getSender(receipt.destinationShard()).onReceipt(receipt);
+        }
+    }
+
+    void tick(long nowMillis) {
+        long intervalMillis = outbox.getBacklogBytes() >= LARGE_BACKLOG_BYTES
+                ? LARGE_BACKLOG_INTERVAL_MILLIS
+                : ACKNOWLEDGEMENT_INTERVAL_MILLIS;
+        if (nowMillis - acknowledgementMillis >= intervalMillis) {
+            acknowledgementMillis = nowMillis;
+            for (int destination = 0; destination < senders.length; destination++) {
+                logAcknowledgement(destination);
+            }
+        }
+        backfill.advance();
+    }
+
+    /** Reads this shard's history. {@code callback} does not run once the term has ended. */
+    void readEntries(long fromOffset, int maxRecords, Consumer<Reply> callback) {
+        replica.getRecordReader().read(fromOffset, maxRecords, MAX_READ_BYTES, reply -> {
+            if (!closed) {
+                callback.accept(reply);
+            }
+        });
+    }
+
+    void close() {
+        closed = true;
+        outbox.setSendListener(null);
+        for (PairSender sender : senders) {
+            if (sender != null) {
+                sender.route.removeSenders(this);
+            }
+        }
+    }
+
+    private void logAcknowledgement(int destination) {
+        PairSender sender = senders[destination];
+        MessageReceipt receipt = sender == null ? null : sender.takeReceipt();
+        if (receipt != null) {
+            delivery.openLogCommands(replica).addAcknowledgement(receipt);
+        } else if (sender == null || !(sender.active || sender.ready)) {
+            reviewIdlePair(destination);
+        }
+    }
+
+    /** Probes a destination that has not acknowledged every message since it last lost history. */
+    private void reviewIdlePair(int destination) {
+        OutboundPair pair = outbox.getPair(destination);
+        boolean historyLost = pair.getSentCount() > 0
+                && pair.getDestinationGeneration() < host.getMetadata().getLostGeneration(destination);
+        if (historyLost || pair.getAcknowledgedCount() < pair.getSentCount()) {
+            getSender(destination).startProbing();
+        } else {
+            senders[destination] = null;
+        }
+    }
+
+    private PairSender getSender(int destination) {
+        PairSender sender = senders[destination];
+        if (sender == null) {
+            sender = new PairSender(this, delivery.getRoute(destination), outbox.getPair(destination));
+            senders[destination] = sender;
+        }
+        return sender;
+    }
+}

@@ -1,0 +1,124 @@
+package io.fencelog.replica.messages;
+
+import io.fencelog.protocol.CommandCursor;
+import io.fencelog.protocol.LittleEndian;
+import io.fencelog.protocol.RecordBatch;
+import java.util.zip.CRC32C;
+
+/**
+ * How far a destination has received the messages of one source. Apply advances it, and a leader advances a copy to keep
+ * commands without effect out of the log.
+ *
+ * <p>Invariant: (generation, count) only rises, in lexicographic order, so no message is accepted twice.
+ */
+public final class InboundPosition {
+    private long generation;
+    private long count;
+    private long hash;
+
+    /** What a command does to a position. */
+    public enum Effect {
+        ADVANCED,
+        DUPLICATE,
+        /** An earlier message is missing. */
+        GAP,
+        /** The sender's messages differ from those received so far. */
+        HASH_MISMATCH
+    }
+
+    InboundPosition(long generation, long count, long hash) {
+        this.generation = generation;
+        this.count = count;
+        this.hash = hash;
+    }
+
+    /** Returns the generation of the current {@link MessageStream}. */
+    public long getGeneration() {
+        return generation;
+    }
+
+    /** Returns the last pair number that was received or skipped. */
+    public long getCount() {
+        return count;
+    }
+
+    public long getHash() {
+        return hash;
+    }
+
+    public boolean hasReached(long otherGeneration, long number) {
+        return generation == otherGeneration ? count >= number : generation > otherGeneration;
+    }
+
+    /** Moves past a delivery, a skip or the start of a stream, if that is the next in order. */
+    public Effect advance(CommandCursor command, CRC32C checksum) {
+        long streamGeneration = MessageCommands.getStream(command).generation();
+        long number = MessageCommands.getField(command, 1);
+        return switch (command.getType()) {
+            case MessageCommands.START_STREAM ->
+                startStream(streamGeneration, number, MessageCommands.getField(command, 2));
+            case MessageCommands.SKIP -> skipMessages(streamGeneration, number, MessageCommands.getField(command, 2));
+            default -> receiveBatch(streamGeneration, command, checksum);
+        };
+    }
+
+    InboundPosition copy() {
+        return new InboundPosition(generation, count, hash);
+    }
+
+    private Effect startStream(long streamGeneration, long previousNumber, long previousGeneration) {
+        if (streamGeneration <= generation) {
+            return Effect.DUPLICATE;
+        }
+        if (!hasReached(previousGeneration, previousNumber)) {
+            return Effect.GAP;
+        }
+        generation = streamGeneration;
+        return moveTo(previousNumber, RunningHash.UNKNOWN);
+    }
+
+    private Effect skipMessages(long streamGeneration, long firstNumber, long lastNumber) {
+        Effect effect = checkOrder(streamGeneration, firstNumber, lastNumber);
+        return effect == Effect.ADVANCED ? moveTo(lastNumber, RunningHash.UNKNOWN) : effect;
+    }
+
+    private Effect receiveBatch(long streamGeneration, CommandCursor command, CRC32C checksum) {
+        byte[] data = command.getData();
+        RecordBatch batch = new RecordBatch().wrap(data, command.getBodyIndex());
+        long lastNumber = batch.getFirstSequence() + batch.getRecordCount() - 1;
+        Effect effect = checkOrder(streamGeneration, batch.getFirstSequence(), lastNumber);
+        if (effect != Effect.ADVANCED) {
+            return effect;
+        }
+        long lastHash = LittleEndian.getLong(data, command.getBodyIndex() + command.getBodyLength() - Long.BYTES);
+        boolean comparable = lastHash != RunningHash.UNKNOWN && (hash != RunningHash.UNKNOWN || count == 0);
+        return comparable && computeHashAfter(batch, checksum) != lastHash
+                ? Effect.HASH_MISMATCH
+                : moveTo(lastNumber, lastHash);
+    }
+
+    private long computeHashAfter(RecordBatch batch, CRC32C checksum) {
+        long newHash = hash;
+        while (batch.next()) {
+            if (batch.getSequence() > count) {
+                int startIndex = batch.getKeyIndex() - RecordBatch.RECORD_HEADER_BYTES;
+                int endIndex = batch.getPayloadIndex() + batch.getPayloadLength();
+                newHash = RunningHash.extend(newHash, batch.getArray(), startIndex, endIndex, checksum);
+            }
+        }
+        return newHash;
+    }
+
+    private Effect checkOrder(long streamGeneration, long firstNumber, long lastNumber) {
+        if (hasReached(streamGeneration, lastNumber)) {
+            return Effect.DUPLICATE;
+        }
+        return streamGeneration == generation && firstNumber <= count + 1 ? Effect.ADVANCED : Effect.GAP;
+    }
+
+    private Effect moveTo(long newCount, long newHash) {
+        count = newCount;
+        hash = newHash;
+        return Effect.ADVANCED;
+    }
+}

@@ -1,0 +1,155 @@
+package io.fencelog.replica.messages;
+
+import io.fencelog.api.MessageStream;
+import io.fencelog.api.StateMachine;
+import io.fencelog.api.table.Hashing;
+import io.fencelog.protocol.CommandCursor;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
+import java.util.zip.CRC32C;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/** What a shard has received from each source. */
+public final class Inbox {
+    private static final int POSITION_HEAP_BYTES = 56;
+    private static final int OMISSION_HEAP_BYTES = 112;
+
+    /** Only the sources that ever sent a message. */
+    private final Int2ObjectHashMap<InboundPosition> positions = new Int2ObjectHashMap<>();
+
+    private final List<Omission> omissions = new ArrayList<>();
+    private final CRC32C checksum = new CRC32C();
+    private long contentHash;
+
+    /** The position of {@code sourceShard} moved from {@code before} to {@code after} with no message in between. */
+    private record Omission(int sourceShard, InboundPosition before, InboundPosition after) {
+        boolean contains(long generation, long number) {
+            return after.hasReached(generation, number) && !before.hasReached(generation, number);
+        }
+    }
+
+    Inbox() {}
+
+    public InboundPosition copyPosition(int sourceShard) {
+        InboundPosition position = positions.get(sourceShard);
+        return position == null ? new InboundPosition(0, 0, RunningHash.UNKNOWN) : position.copy();
+    }
+
+    /** Returns the last pair number of {@code stream} that has a verdict, or {@link Long#MAX_VALUE} once it is closed. */
+    public long getSettledThrough(MessageStream stream) {
+        InboundPosition position = copyPosition(stream.sourceShard());
+        if (position.getGeneration() == stream.generation()) {
+            return position.getCount();
+        }
+        return position.getGeneration() > stream.generation() ? Long.MAX_VALUE : 0;
+    }
+
+    /** Returns which of {@code count} settled pair numbers were applied; bit 0 stands for {@code firstNumber}. */
+    public BitSet findApplied(MessageStream stream, long firstNumber, int count) {
+        BitSet applied = new BitSet();
+        applied.set(0, count);
+        for (Omission omission : omissions) {
+            for (int index = 0; omission.sourceShard() == stream.sourceShard() && index < count; index++) {
+                if (omission.contains(stream.generation(), firstNumber + index)) {
+                    applied.clear(index);
+                }
+            }
+        }
+        return applied;
+    }
+
+    void initialize(int sourceShard, long receivedCount) {
+        if (receivedCount > 0) {
+            positions.put(sourceShard, new InboundPosition(0, receivedCount, RunningHash.UNKNOWN));
+        }
+    }
+
+    /** Returns how many records at the end of a delivery are new, and 0 for the other commands. */
+    int apply(CommandCursor command, StateMachine machine) {
+        int sourceShard = MessageCommands.getStream(command).sourceShard();
+        InboundPosition position = positions.get(sourceShard);
+        if (position == null) {
+            position = copyPosition(sourceShard);
+            positions.put(sourceShard, position);
+        }
+        long previousGeneration = position.getGeneration();
+        long previousCount = position.getCount();
+        if (position.advance(command, checksum) != InboundPosition.Effect.ADVANCED) {
+            return 0;
+        }
+        contentHash = Hashing.combine(Hashing.combine(contentHash, position.getCount()), position.getHash());
+        if (command.getType() == CommandCursor.BATCH_TYPE) {
+            return (int) (position.getCount() - previousCount);
+        }
+        InboundPosition previous = new InboundPosition(previousGeneration, previousCount, RunningHash.UNKNOWN);
+        omissions.add(new Omission(sourceShard, previous, position.copy()));
+        if (command.getType() == MessageCommands.SKIP) {
+            machine.onMessagesSkipped(sourceShard, previousCount + 1, position.getCount());
+        }
+        return 0;
+    }
+
+    long countSkipped(int sourceShard) {
+        return getCountChanges(sourceShard).filter(change -> change > 0).sum();
+    }
+
+    long countOrphaned(int sourceShard) {
+        return -getCountChanges(sourceShard).filter(change -> change < 0).sum();
+    }
+
+    long getHeapBytes() {
+        return (long) positions.size() * POSITION_HEAP_BYTES + (long) omissions.size() * OMISSION_HEAP_BYTES;
+    }
+
+    long getContentHash() {
+        return contentHash;
+    }
+
+    void writeTo(DataOutput output) throws IOException {
+        output.writeLong(contentHash);
+        output.writeInt(positions.size());
+        for (int sourceShard : new TreeSet<>(positions.keySet())) {
+            output.writeInt(sourceShard);
+            writePosition(output, copyPosition(sourceShard));
+        }
+        output.writeInt(omissions.size());
+        for (Omission omission : omissions) {
+            output.writeInt(omission.sourceShard());
+            writePosition(output, omission.before());
+            writePosition(output, omission.after());
+        }
+    }
+
+    void restore(DataInput input) throws IOException {
+        contentHash = input.readLong();
+        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            positions.put(input.readInt(), readPosition(input));
+        }
+        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            omissions.add(new Omission(input.readInt(), readPosition(input), readPosition(input)));
+        }
+    }
+
+    private LongStream getCountChanges(int sourceShard) {
+        return omissions.stream()
+                .filter(omission -> omission.sourceShard() == sourceShard)
+                .mapToLong(omission ->
+                        omission.after().getCount() - omission.before().getCount());
+    }
+
+    private static void writePosition(DataOutput output, InboundPosition position) throws IOException {
+        output.writeLong(position.getGeneration());
+        output.writeLong(position.getCount());
+        output.writeLong(position.getHash());
+    }
+
+    private static InboundPosition readPosition(DataInput input) throws IOException {
+        return new InboundPosition(input.readLong(), input.readLong(), input.readLong());
+    }
+}

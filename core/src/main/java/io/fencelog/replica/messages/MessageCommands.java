@@ -1,0 +1,99 @@
+package io.fencelog.replica.messages;
+
+import io.fencelog.api.MessageStream;
+import io.fencelog.protocol.CommandCursor;
+import io.fencelog.protocol.LittleEndian;
+import io.fencelog.protocol.MessageReceipt;
+import io.fencelog.protocol.RecordBatch;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+
+/**
+ * A reusable buffer of message commands in the layout of {@link CommandCursor}, which they keep from the sender to the
+ * destination's disk. They are not {@link io.fencelog.protocol.Command}s: no client can send one, and none has a reply.
+ *
+ * <pre>
+ * type             body (little-endian; fields are int64)
+ *  0 delivery      a RecordBatch with the epoch of a MessageStream, then the running hash after its last record
+ * 32 start stream  epoch, previousNumber, previousGeneration
+ * 33 skip          epoch, firstNumber, lastNumber
+ * 34 acknowledge   destinationShard, destinationGeneration, generation, receivedCount, receivedHash
+ * </pre>
+ */
+public final class MessageCommands {
+    static final byte START_STREAM = 32;
+    static final byte SKIP = 33;
+    static final byte ACKNOWLEDGE = 34;
+
+    private static final byte[] CLIENT_ID = MessageStream.CLIENT_ID.getBytes(StandardCharsets.US_ASCII);
+    private static final int MAX_RETAINED_BYTES = 32 << 10;
+
+    private ByteBuffer buffer = LittleEndian.wrap(new byte[0]);
+
+    public static boolean isMessageCommand(CommandCursor command) {
+        byte type = command.getType();
+        return type == CommandCursor.BATCH_TYPE
+                ? MessageStream.isStreamEpoch(getField(command, 0))
+                : type >= START_STREAM && type <= ACKNOWLEDGE;
+    }
+
+    /** Returns the stream of a message command other than an acknowledgement. */
+    public static MessageStream getStream(CommandCursor command) {
+        return MessageStream.ofEpoch(getField(command, 0));
+    }
+
+    static long getField(CommandCursor command, int fieldIndex) {
+        return LittleEndian.getLong(command.getData(), command.getBodyIndex() + fieldIndex * Long.BYTES);
+    }
+
+    public void addAcknowledgement(MessageReceipt receipt) {
+        addFields(
+                ACKNOWLEDGE,
+                receipt.destinationShard(),
+                receipt.destinationGeneration(),
+                receipt.generation(),
+                receipt.receivedCount(),
+                receipt.receivedHash());
+    }
+
+    public void addCopy(CommandCursor command) {
+        beginCommand(command.getType(), command.getBodyLength());
+        buffer.put(command.getData(), command.getBodyIndex(), command.getBodyLength());
+    }
+
+    public int getLength() {
+        return buffer.position();
+    }
+
+    /** Returns the commands and empties this buffer. */
+    public byte[] takeBytes() {
+        byte[] bytes = new byte[buffer.position()];
+        buffer.get(0, bytes);
+        buffer = buffer.capacity() > MAX_RETAINED_BYTES ? LittleEndian.wrap(new byte[0]) : buffer.clear();
+        return bytes;
+    }
+
+    void addDelivery(long epoch, MessageQueue messages, long firstNumber, long lastNumber, long lastHash) {
+        int batchBytes = RecordBatch.HEADER_BYTES + CLIENT_ID.length + messages.getRecordBytes(firstNumber, lastNumber);
+        beginCommand(CommandCursor.BATCH_TYPE, batchBytes + Long.BYTES);
+        RecordBatch.putHeader(buffer, CLIENT_ID, epoch, firstNumber, (int) (lastNumber - firstNumber + 1));
+        messages.copyRecords(firstNumber, lastNumber, buffer);
+        buffer.putLong(lastHash);
+    }
+
+    void addFields(byte type, long... fields) {
+        beginCommand(type, fields.length * Long.BYTES);
+        for (long field : fields) {
+            buffer.putLong(field);
+        }
+    }
+
+    private void beginCommand(byte type, int bodyLength) {
+        int requiredBytes = buffer.position() + CommandCursor.COMMAND_HEADER_BYTES + bodyLength;
+        if (requiredBytes > buffer.capacity()) {
+            buffer = LittleEndian.wrap(new byte[Math.max(requiredBytes, 2 * buffer.capacity())])
+                    .put(buffer.flip());
+        }
+        buffer.put(type).putInt(bodyLength);
+    }
+}

@@ -1,0 +1,199 @@
+package io.fencelog.replica.messages;
+
+import io.fencelog.api.Limits;
+import io.fencelog.api.StateMachine;
+import io.fencelog.api.table.Hashing;
+import io.fencelog.protocol.AppliedEntry;
+import io.fencelog.protocol.CommandCursor;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.IntConsumer;
+import java.util.zip.CRC32C;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The messages that a shard has sent. They stay on the heap until they are acknowledged, which costs no disk write. The
+ * backlog of a destination that does not acknowledge is spilled to the history.
+ *
+ * <p>Spilling is an apply rule, so changing one of its limits needs a new {@link io.fencelog.protocol.ReplicatedFormat}.
+ */
+public final class Outbox {
+    private static final int MIN_CHUNK_BYTES = 16 << 10;
+    private static final int MAX_CHUNK_BYTES = 256 << 10;
+
+    /** Twice the interval between logged acknowledgements, so that a healthy pair does not spill. */
+    private static final long SPILL_AGE_MILLIS = 2000;
+
+    /** Above this backlog of all pairs, chunks are spilled at any age. */
+    private static final long SPILL_BACKLOG_BYTES = 4 << 20;
+
+    /** Keeps an entry with its results small enough for a frame. */
+    private static final int MAX_SPILL_BYTES_PER_ENTRY = 2 << 20;
+
+    private static final int PAIR_HEAP_BYTES = 128;
+
+    private final int shard;
+    private final int shardCount;
+
+    /** Only the destinations that were ever sent a message. */
+    private final Int2ObjectHashMap<OutboundPair> pairs = new Int2ObjectHashMap<>();
+
+    private final OutboundPair unusedPair = new OutboundPair(this, 0);
+    private final CRC32C checksum = new CRC32C();
+
+    /** The pairs that became due for spilling in the current entry. */
+    private final Set<OutboundPair> spillCandidates = new LinkedHashSet<>();
+
+    private long generation;
+    private long contentHash;
+    private long backlogBytes;
+    private @Nullable IntConsumer sendListener;
+
+    Outbox(int shard, int shardCount) {
+        this.shard = shard;
+        this.shardCount = shardCount;
+    }
+
+    /** See {@link io.fencelog.api.RecordView#sendMessage(int, byte[], byte[])}. */
+    public long send(
+            int destinationShard, byte[] key, int keyLength, byte[] payload, int payloadLength, long timestampMillis) {
+        Limits.checkRange("destinationShard", destinationShard, 0, shardCount - 1L);
+        Limits.checkRecord(keyLength, payloadLength);
+        OutboundPair pair = pairs.get(destinationShard);
+        if (pair == null) {
+            pair = new OutboundPair(this, 0);
+            pairs.put(destinationShard, pair);
+        }
+        long previousBytes = pair.getQueue().getUsedBytes();
+        long number = pair.send(key, keyLength, payload, payloadLength, timestampMillis, checksum);
+        backlogBytes += pair.getQueue().getUsedBytes() - previousBytes;
+        contentHash = Hashing.combine(contentHash + destinationShard, pair.getSentHash());
+        if (isSpillDue(pair.getQueue(), timestampMillis)) {
+            spillCandidates.add(pair);
+        }
+        if (sendListener != null) {
+            sendListener.accept(destinationShard);
+        }
+        return number;
+    }
+
+    /** Sets what receives the destination of each message, during apply. */
+    public void setSendListener(@Nullable IntConsumer sendListener) {
+        this.sendListener = sendListener;
+    }
+
+    public OutboundPair getPair(int destinationShard) {
+        return pairs.getOrDefault(destinationShard, unusedPair);
+    }
+
+    /** Returns the last generation in which this shard may have lost history. It names the streams of new messages. */
+    public long getGeneration() {
+        return generation;
+    }
+
+    /** Closes the current streams, because this shard may have lost messages that their destinations have applied. */
+    public void startGeneration(long minGeneration) {
+        generation = Math.max(generation + 1, minGeneration);
+    }
+
+    /** Returns the heap that acknowledgements would free. */
+    public long getBacklogBytes() {
+        return backlogBytes;
+    }
+
+    /** Returns the offset that no trim may pass, because unacknowledged messages lie there. */
+    public long getRetainedOffset() {
+        return pairs.values().stream()
+                .mapToLong(OutboundPair::getRetainedOffset)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    /** Ends an entry, and returns it with the messages that it spills after its results. */
+    public AppliedEntry spillInto(AppliedEntry entry, long timestampMillis) {
+        // History is read by offset, so an entry without records cannot hold a chunk.
+        if (spillCandidates.isEmpty() || entry.recordCount() == 0) {
+            spillCandidates.clear();
+            return entry;
+        }
+        ByteArrayOutputStream results = new ByteArrayOutputStream();
+        results.writeBytes(entry.results());
+        for (OutboundPair pair : spillCandidates) {
+            while (isSpillDue(pair.getQueue(), timestampMillis)
+                    && results.size() - entry.results().length < MAX_SPILL_BYTES_PER_ENTRY) {
+                backlogBytes -= pair.getBacklogBytes();
+                results.writeBytes(pair.spill(MAX_CHUNK_BYTES, entry.firstOffset(), results.size()));
+                backlogBytes += pair.getBacklogBytes();
+            }
+        }
+        spillCandidates.clear();
+        return new AppliedEntry(entry.entry(), entry.firstOffset(), entry.recordCount(), results.toByteArray());
+    }
+
+    int getShard() {
+        return shard;
+    }
+
+    void initialize(StateMachine machine) {
+        for (int destination = 0; destination < shardCount; destination++) {
+            long sentCount = machine.getInitialSentCount(destination);
+            if (sentCount > 0) {
+                pairs.put(destination, new OutboundPair(this, sentCount));
+            }
+        }
+    }
+
+    void acknowledge(CommandCursor command) {
+        OutboundPair pair = Objects.requireNonNull(pairs.get((int) MessageCommands.getField(command, 0)));
+        backlogBytes -= pair.getBacklogBytes();
+        pair.acknowledge(
+                MessageCommands.getField(command, 1),
+                MessageCommands.getField(command, 2),
+                MessageCommands.getField(command, 3),
+                MessageCommands.getField(command, 4));
+        backlogBytes += pair.getBacklogBytes();
+        contentHash = Hashing.combine(contentHash, pair.getAcknowledgedCount());
+    }
+
+    /** Arrays grow by doubling, so they take up to twice their contents. */
+    long getHeapBytes() {
+        return (long) pairs.size() * PAIR_HEAP_BYTES + 2 * backlogBytes;
+    }
+
+    long getContentHash() {
+        return contentHash;
+    }
+
+    void writeTo(DataOutput output) throws IOException {
+        output.writeLong(generation);
+        output.writeLong(contentHash);
+        output.writeInt(pairs.size());
+        for (int destination : new TreeSet<>(pairs.keySet())) {
+            output.writeInt(destination);
+            getPair(destination).writeTo(output);
+        }
+    }
+
+    void restore(DataInput input) throws IOException {
+        generation = input.readLong();
+        contentHash = input.readLong();
+        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            int destination = input.readInt();
+            pairs.put(destination, new OutboundPair(this, input));
+            backlogBytes += getPair(destination).getBacklogBytes();
+        }
+    }
+
+    private boolean isSpillDue(MessageQueue queue, long timestampMillis) {
+        return queue.getUsedBytes() >= MIN_CHUNK_BYTES
+                && (backlogBytes > SPILL_BACKLOG_BYTES
+                        || timestampMillis - queue.getTimestampMillis(queue.getFirstNumber()) >= SPILL_AGE_MILLIS);
+    }
+}

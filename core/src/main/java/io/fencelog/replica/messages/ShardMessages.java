@@ -1,0 +1,97 @@
+package io.fencelog.replica.messages;
+
+import io.fencelog.api.MessagePair;
+import io.fencelog.api.StateMachine;
+import io.fencelog.api.table.Hashing;
+import io.fencelog.protocol.CommandCursor;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInput;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The part of a shard's state that makes each message apply exactly once, in the order of its shard pair. */
+public final class ShardMessages {
+    private final int shardCount;
+    private final StateMachine machine;
+    private final Outbox outbox;
+    private final Inbox inbox;
+
+    public ShardMessages(int shard, int shardCount, StateMachine machine) {
+        this.shardCount = shardCount;
+        this.machine = machine;
+        outbox = new Outbox(shard, shardCount);
+        inbox = new Inbox();
+    }
+
+    /** Continues the machine's own numbering. Called at the entry from which the shard's format has messages. */
+    public void initialize() {
+        outbox.initialize(machine);
+        for (int source = 0; source < shardCount; source++) {
+            inbox.initialize(source, machine.getInitialReceivedCount(source));
+        }
+    }
+
+    public Outbox getOutbox() {
+        return outbox;
+    }
+
+    public Inbox getInbox() {
+        return inbox;
+    }
+
+    /** Applies one of the {@link MessageCommands}, and returns how many of its last records the machine must apply. */
+    public int apply(CommandCursor command) {
+        if (command.getType() == MessageCommands.ACKNOWLEDGE) {
+            outbox.acknowledge(command);
+            return 0;
+        }
+        return inbox.apply(command, machine);
+    }
+
+    /** Returns one element for each shard. */
+    public List<MessagePair> describePairs() {
+        return IntStream.range(0, shardCount).mapToObj(this::describePair).toList();
+    }
+
+    public long getHeapBytes() {
+        return outbox.getHeapBytes() + inbox.getHeapBytes();
+    }
+
+    public long getContentHash() {
+        return Hashing.combine(outbox.getContentHash(), inbox.getContentHash());
+    }
+
+    /** Copies the state, which spilling keeps small. */
+    public StateMachine.Snapshot snapshot() {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (DataOutputStream output = new DataOutputStream(bytes)) {
+            outbox.writeTo(output);
+            inbox.writeTo(output);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        return bytes::writeTo;
+    }
+
+    public void restore(DataInput input) throws IOException {
+        outbox.restore(input);
+        inbox.restore(input);
+    }
+
+    private MessagePair describePair(int otherShard) {
+        OutboundPair sent = outbox.getPair(otherShard);
+        InboundPosition received = inbox.copyPosition(otherShard);
+        return new MessagePair(
+                otherShard,
+                sent.getSentCount(),
+                sent.getSentHash(),
+                sent.getAcknowledgedCount(),
+                received.getCount(),
+                received.getHash(),
+                inbox.countSkipped(otherShard),
+                inbox.countOrphaned(otherShard));
+    }
+}
