@@ -1,6 +1,7 @@
 package io.fencelog.cli;
 
 import io.fencelog.server.ClusterInitializer;
+import io.fencelog.server.FileSystemCheck;
 import io.fencelog.server.config.ClusterConfig;
 import io.fencelog.server.config.ConfigFile;
 import java.io.IOException;
@@ -47,6 +48,9 @@ final class InitCommand implements Callable<Integer> {
             config = config.withNodes(config.nodes().stream()
                     .map(node -> nodeIds.contains(node.id()) ? node.withDataDirectory(directory) : node)
                     .toList());
+        }
+        for (int id : nodeIds) {
+            FileSystemCheck.checkDurable(config, config.getNode(id));
         }
         ClusterInitializer.initialize(config, nodeIds);
         output.printResult(

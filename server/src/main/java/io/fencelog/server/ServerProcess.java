@@ -27,6 +27,7 @@ public final class ServerProcess {
                 LoggerFactory::getILoggerFactory, task -> new Thread(task, "start-logging").start());
         ClusterConfig config = ConfigFile.load(configFile);
         NodeConfig node = nodeSelector.apply(config);
+        FileSystemCheck.checkDurable(config, node);
         logging.join();
 
         Thread.setDefaultUncaughtExceptionHandler((thread, cause) -> haltProcess(cause));

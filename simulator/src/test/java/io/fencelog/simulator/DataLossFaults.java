@@ -1,6 +1,7 @@
 package io.fencelog.simulator;
 
 import io.fencelog.storage.disk.MemoryDisk;
+import io.fencelog.storage.disk.RestoreTool;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,12 +15,12 @@ import java.util.TreeSet;
 final class DataLossFaults {
     private final SimulationContext context;
     private final SimulatedCluster cluster;
-    private final Map<Integer, MemoryDisk> backups = new HashMap<>();
+    private final Map<Integer, DirectoryBackup> backups = new HashMap<>();
 
     /** The nodes that count as failed until they have caught up. */
     private final Set<Integer> damagedNodeIds = new TreeSet<>();
 
-    /** These stay damaged for the whole run, because a flipped bit is not noticed before something reads it. */
+    /** These stay damaged for the whole run, because a flipped bit or a bad sector is not noticed before something reads it. */
     private final Set<Integer> corruptedNodeIds = new TreeSet<>();
 
     DataLossFaults(SimulationContext context, SimulatedCluster cluster) {
@@ -29,7 +30,7 @@ final class DataLossFaults {
     }
 
     void takeBackup(SimulatedNode node) {
-        backups.put(node.id, node.disk.getFiles().copy(true));
+        backups.put(node.id, DirectoryBackup.take(node));
     }
 
     /** Returns the nodes that have lost data and have not durably recovered from it. */
@@ -44,30 +45,59 @@ final class DataLossFaults {
     }
 
     ActiveFault restoreCopy(SimulatedNode node) {
-        return replaceDirectory(
-                node, backups.getOrDefault(node.id, new MemoryDisk()).copy(false));
+        return replaceDirectory(node, getBackupFiles(node).copy(false));
+    }
+
+    /** Restores an earlier backup at once, or takes one of the stopped node and restores it when the fault ends. */
+    ActiveFault restoreOverDirectory(SimulatedNode node) {
+        DirectoryBackup earlier = backups.get(node.id);
+        if (earlier != null && context.drawChance(0.5)) {
+            restoreIfTolerated(earlier);
+            return node::start;
+        }
+        node.crash(context.drawElement(List.of(SimulatedNode.CrashMode.values())));
+        DirectoryBackup backup = DirectoryBackup.take(node);
+        node.start();
+        return () -> {
+            restoreIfTolerated(backup);
+            node.start();
+        };
+    }
+
+    /** Makes the end of the WAL or a part of any file unreadable, often across a restart. */
+    ActiveFault failReads(SimulatedNode node) {
+        if (!tryMarkCorrupted(node)) {
+            return ActiveFault.NONE;
+        }
+        MemoryDisk files = node.disk.getFiles();
+        String name = drawFileName(files);
+        int position = context.random().nextInt(files.getFileBytes(name));
+        int length = context.random().nextInt(1, 64 << 10);
+        boolean isWalTail = context.drawChance(0.5);
+        ActiveFault fault = isWalTail
+                ? node.disk.failReadsOfWalTail(length)
+                : files.failReads(name, position, position + length, context.drawChance(0.3))::run;
+        if (isWalTail || context.drawChance(0.5)) {
+            node.crash(SimulatedNode.CrashMode.KILL);
+            node.start();
+        }
+        return fault;
     }
 
     /** The caller keeps a majority of up-to-date nodes reachable until {@code node} has recovered. */
     ActiveFault rollBackSilently(SimulatedNode node) {
-        return replaceDirectory(
-                node, backups.getOrDefault(node.id, new MemoryDisk()).copy(true));
+        return replaceDirectory(node, getBackupFiles(node).copy(true));
     }
 
     /** Flips bits after a clean stop. After a crash, damage to the last write would be a rollback without evidence. */
     ActiveFault flipBits(SimulatedNode node) {
-        if (!tryMarkDamaged(node)) {
+        if (!tryMarkCorrupted(node)) {
             return ActiveFault.NONE;
         }
-        corruptedNodeIds.add(node.id);
-        cluster.replicaChecker.recordFlippedBit(node.id);
         node.replaceDirectory(node.disk.getFiles().copy(true));
         node.editStorageOffline(storage -> {});
         MemoryDisk files = node.disk.getFiles();
-        List<String> names = files.listFiles().stream()
-                .filter(name -> files.getFileBytes(name) > 0)
-                .toList();
-        String name = context.drawElement(names);
+        String name = drawFileName(files);
         long bitIndex = context.random().nextLong((long) Byte.SIZE * files.getFileBytes(name));
         Trace.LOG.info("flipping bitIndex={} of file={} on node={}", bitIndex, name, node.id);
         files.flipBit(name, bitIndex);
@@ -81,6 +111,33 @@ final class DataLossFaults {
         Trace.LOG.info("replacing the directory of node={}", node.id);
         node.replaceDirectory(replacement);
         return node::start;
+    }
+
+    private void restoreIfTolerated(DirectoryBackup backup) {
+        SimulatedNode node = backup.node();
+        if (!node.isDecommissioned() && backup.isRestoreEvident() && tryMarkDamaged(node)) {
+            cluster.replicaChecker.allowReportedLoss(node.id);
+            backup.restoreOverDirectory(context.drawElement(List.of(RestoreTool.values())));
+        }
+    }
+
+    private MemoryDisk getBackupFiles(SimulatedNode node) {
+        return backups.containsKey(node.id) ? backups.get(node.id).files() : new MemoryDisk();
+    }
+
+    private String drawFileName(MemoryDisk files) {
+        return context.drawElement(files.listFiles().stream()
+                .filter(name -> files.getFileBytes(name) > 0)
+                .toList());
+    }
+
+    private boolean tryMarkCorrupted(SimulatedNode node) {
+        if (!tryMarkDamaged(node)) {
+            return false;
+        }
+        corruptedNodeIds.add(node.id);
+        cluster.replicaChecker.allowReportedLoss(node.id);
+        return true;
     }
 
     private boolean tryMarkDamaged(SimulatedNode node) {

@@ -62,9 +62,9 @@ final class ReplicaChecker {
         for (Replica replica : node.getReplicas()) {
             Progress previous = getProgressByShard(node.id).get(replica.getShard());
             boolean deleted = previous == null || previous.replica.getHaltReason() != null;
-            boolean foundFlippedBit =
-                    corruptedNodeIds.get(node.id) && replica.getRaft().getDiskTrust() == DiskTrust.LOST;
-            if (!deleted && !foundFlippedBit) {
+            boolean reportedLoss = corruptedNodeIds.get(node.id)
+                    && !replica.getRaft().getDiskTrust().isTrusted();
+            if (!deleted && !reportedLoss) {
                 checkRestartedReplica(node.id, replica, previous);
             }
         }
@@ -77,8 +77,9 @@ final class ReplicaChecker {
         damagedNodeIds.set(nodeId);
     }
 
-    /** Unlike a wipe or a rollback, a flipped bit can stay unread until any later restart. */
-    void recordFlippedBit(int nodeId) {
+    /** Lets the replicas of {@code nodeId} lose fsynced state at any later restart, if they then start as untrusted. */
+    void allowReportedLoss(int nodeId) {
+        damagedNodeIds.set(nodeId);
         corruptedNodeIds.set(nodeId);
     }
 

@@ -138,8 +138,11 @@ abstract class Scenario {
     }
 
     final CompletableFuture<Reply> sendAppend(int nodeId, long sequence) {
-        return sendCall(
-                nodeId, new Command.Append(RecordBatch.encode(SESSION, sequence, List.of(createPayment(SHARD)))));
+        return sendCall(nodeId, createAppend(sequence));
+    }
+
+    final Request createAppend(long sequence) {
+        return new Command.Append(RecordBatch.encode(SESSION, sequence, List.of(createPayment(SHARD))));
     }
 
     /** Commits sequence 1 on nodes 1, 2 and 3. Nodes 4 and 5 stay without it until the result is healed. */

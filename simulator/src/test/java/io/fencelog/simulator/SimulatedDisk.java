@@ -13,6 +13,8 @@ final class SimulatedDisk {
     private final Coverage coverage;
     private final BooleanSupplier isNodeRunning;
     private MemoryDisk files;
+    private int replacementCount;
+    private String lastWalName = "";
 
     private long extraDelayMicros;
     private int operationsBeforeCrash = DISARMED;
@@ -36,8 +38,22 @@ final class SimulatedDisk {
     }
 
     void replaceFiles(MemoryDisk replacement) {
+        replacementCount++;
         files = replacement;
         files.setHook(this::beforeOperation);
+    }
+
+    int getReplacementCount() {
+        return replacementCount;
+    }
+
+    /** Makes the latest WAL write and the {@code earlierBytes} before it unreadable, if its file still exists. */
+    ActiveFault failReadsOfWalTail(int earlierBytes) {
+        if (!files.listFiles().contains(lastWalName)) {
+            return ActiveFault.NONE;
+        }
+        int position = files.getLastWritePosition(lastWalName);
+        return files.failReads(lastWalName, position - earlierBytes, position + 1, false)::run;
     }
 
     long getExtraDelayMicros() {
@@ -94,6 +110,9 @@ final class SimulatedDisk {
             return;
         }
         Trace.LOG.trace("disk {} {}", operation, name);
+        if (operation == MemoryDisk.Operation.WRITE && (name.startsWith("wal") || name.startsWith("archive"))) {
+            lastWalName = name;
+        }
         boolean counted = operationsBeforeCrash != DISARMED && crashNameFilter.test(name);
         if (triggeredFailure == RareState.CRASH_INSIDE_STORAGE_TASK || (counted && operationsBeforeCrash == 0)) {
             triggeredFailure = RareState.CRASH_INSIDE_STORAGE_TASK;
