@@ -1,6 +1,7 @@
 package io.fencelog.cli;
 
 import io.fencelog.api.RequestId;
+import io.fencelog.api.Version;
 import io.fencelog.api.internal.Futures;
 import io.fencelog.server.status.StatusClient;
 import java.nio.file.FileSystemException;
@@ -17,7 +18,7 @@ import picocli.CommandLine.Command;
         name = "fencelog",
         description = "A sharded, replicated log that settles every request as committed or never.",
         mixinStandardHelpOptions = true,
-        version = "fencelog 0.4.0",
+        version = "fencelog " + Version.CURRENT,
         scope = CommandLine.ScopeType.INHERIT,
         showDefaultValues = true,
         exitCodeListHeading = "Exit codes:%n",

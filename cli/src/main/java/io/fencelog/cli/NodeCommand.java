@@ -98,7 +98,7 @@ final class NodeCommand {
             description = "Exits 0 if every shard keeps a healthy majority without a node, and 1 otherwise.")
     int checkSafeToStop(
             @Mixin ClusterOptions cluster, @Mixin Output output, @Parameters(paramLabel = "N") Integer nodeId)
-            throws IOException {
+            throws IOException, InterruptedException {
         try (FencelogTransport transport = cluster.connectTransport()) {
             List<String> blockers = ProcedureOptions.createWatcher(cluster, Duration.ZERO)
                     .findStopBlockers(transport.getMetadata(), nodeId);

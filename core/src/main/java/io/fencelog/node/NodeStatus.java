@@ -19,4 +19,5 @@ public record NodeStatus(
         long maxStateBytes,
         List<Integer> unreachablePeers,
         List<String> problems,
-        List<ReplicaStatus> replicas) {}
+        List<ReplicaStatus> replicas,
+        boolean diskFull) {}

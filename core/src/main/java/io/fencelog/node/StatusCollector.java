@@ -28,6 +28,7 @@ final class StatusCollector {
                 node.tuning.maxStateBytes(),
                 peerIds.stream().filter(peerId -> !node.peers.isAlive(peerId)).toList(),
                 List.copyOf(problems),
-                node.replicas.getAll().stream().map(Replica::getStatus).toList());
+                node.replicas.getAll().stream().map(Replica::getStatus).toList(),
+                node.environment.storage().isFull());
     }
 }

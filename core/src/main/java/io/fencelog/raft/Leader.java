@@ -14,6 +14,8 @@ public final class Leader implements Role, Leadership {
     /** A follower that stores what was committed this long ago counts as caught up. */
     private static final long CAUGHT_UP_MILLIS = 50;
 
+    private static final long LAGGING_MILLIS = 1000;
+
     private final ShardContext context;
     private final RoleTransitions roles;
     private final RaftLog log;
@@ -31,9 +33,8 @@ public final class Leader implements Role, Leadership {
     private long readRound;
     private long confirmedReadRound;
     private boolean readRequested;
-    private long caughtUpIndex;
-    private long sampledCommitIndex;
-    private long sampleMillis;
+    private final DelayedIndex caughtUpIndex = new DelayedIndex(CAUGHT_UP_MILLIS);
+    private final DelayedIndex laggingIndex = new DelayedIndex(LAGGING_MILLIS);
     private @Nullable Progress transferTarget;
     private boolean timeoutNowSent;
     private long transferDeadlineMillis;
@@ -111,7 +112,19 @@ public final class Leader implements Role, Leadership {
                 && context.getPeers().isAlive(nodeId)
                 && follower.isInContact()
                 && follower.isHistoryComplete()
-                && follower.getCountedIndex() >= Math.max(fenceIndex, caughtUpIndex);
+                && follower.getCountedIndex() >= Math.max(fenceIndex, caughtUpIndex.getIndex());
+    }
+
+    @Override
+    public List<Integer> findLaggingVoters() {
+        long requiredIndex = Math.max(fenceIndex, laggingIndex.getIndex());
+        List<Integer> laggingIds = new ArrayList<>();
+        for (Progress voter : voters) {
+            if (voter != null && (!voter.isInContact() || voter.getCountedIndex() < requiredIndex)) {
+                laggingIds.add(voter.nodeId);
+            }
+        }
+        return laggingIds;
     }
 
     @Override
@@ -160,12 +173,10 @@ public final class Leader implements Role, Leadership {
         for (Progress follower : followers) {
             follower.tick();
         }
-        if (nowMillis - sampleMillis >= CAUGHT_UP_MILLIS) {
-            sampleMillis = nowMillis;
-            caughtUpIndex = sampledCommitIndex;
-            sampledCommitIndex = log.getCommitIndex();
+        laggingIndex.addSample(log.getCommitIndex(), nowMillis);
+        if (caughtUpIndex.addSample(log.getCommitIndex(), nowMillis)) {
             for (Progress follower : followers) {
-                follower.sampleLag(caughtUpIndex);
+                follower.sampleLag(caughtUpIndex.getIndex());
             }
         }
         if (transferTarget != null

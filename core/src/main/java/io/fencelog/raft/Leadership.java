@@ -1,6 +1,7 @@
 package io.fencelog.raft;
 
 import io.fencelog.protocol.Membership;
+import java.util.List;
 
 /** What a node's placement policies may do with a shard that it leads. */
 public interface Leadership {
@@ -12,6 +13,9 @@ public interface Leadership {
 
     /** Returns when {@code nodeId} last stored entries much later than the majority did, or 0 if it never has. */
     long getLastLagMillis(int nodeId);
+
+    /** Returns the voters that do not answer, or that have not stored what was committed one to two seconds ago. */
+    List<Integer> findLaggingVoters();
 
     /** Starts a transfer to a caught-up voter. Returns false if there is none, or if a transfer has just failed. */
     boolean transferTo(int nodeId);

@@ -1,6 +1,7 @@
 package io.fencelog.replica;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param leader the known leader, or 0
  * @param missingRecords retained records that this replica has yet to fetch from peers
  * @param problem why this replica is unhealthy, or null
+ * @param laggingVoters on a leader, the voters that do not answer it or lack entries that were committed a second ago
  */
 public record ReplicaStatus(
         int shard,
@@ -28,4 +30,10 @@ public record ReplicaStatus(
         List<Integer> voters,
         List<Integer> learners,
         SortedMap<String, Long> checkpoints,
-        @Nullable String problem) {}
+        @Nullable String problem,
+        List<Integer> laggingVoters) {
+    public ReplicaStatus {
+        // The JSON of release 0.3.0 has no such field.
+        laggingVoters = Objects.requireNonNullElse(laggingVoters, List.of());
+    }
+}

@@ -3,8 +3,10 @@ package io.fencelog.replica;
 import io.fencelog.api.internal.MachineFailures;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.Reply;
+import io.fencelog.raft.Leadership;
 import io.fencelog.raft.Raft;
 import io.fencelog.raft.RaftLog;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the immutable status of a replica. */
@@ -32,7 +34,8 @@ final class ReplicaStatusCollector {
                 log.getMembership().voters(),
                 log.getMembership().learners(),
                 info.checkpoints(),
-                findProblem(replica));
+                findProblem(replica),
+                findLaggingVoters(replica));
     }
 
     /** Returns 0 if the state machine throws. The next hash check then halts the shard, with the reason. */
@@ -43,6 +46,15 @@ final class ReplicaStatusCollector {
             MachineFailures.rethrowIfFatal(exception);
             return 0;
         }
+    }
+
+    /** No voter has shown that it keeps up until the leader serves. */
+    private static List<Integer> findLaggingVoters(Replica replica) {
+        Leadership leader = replica.findLeadership();
+        if (leader != null) {
+            return leader.findLaggingVoters();
+        }
+        return replica.isLeading() ? replica.getMembership().voters() : List.of();
     }
 
     private static ReplicaRole getRole(int nodeId, Replica replica) {

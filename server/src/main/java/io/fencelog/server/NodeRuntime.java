@@ -4,6 +4,7 @@ import io.fencelog.api.ErrorCode;
 import io.fencelog.api.StateMachine;
 import io.fencelog.node.Node;
 import io.fencelog.node.NodeEnvironment;
+import io.fencelog.node.NodeObservation;
 import io.fencelog.node.PeerAdmission;
 import io.fencelog.node.StartupMonitor;
 import io.fencelog.protocol.ClusterMetadata;
@@ -36,6 +37,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +69,8 @@ final class NodeRuntime implements NodeService {
     private final ClientTransport clients;
     private final InProcessCalls inProcessCalls;
     private final StatusPublisher status;
+    private final AtomicBoolean probeQueued = new AtomicBoolean();
+    private volatile @Nullable Storage openedStorage;
     private volatile Phase phase = Phase.STARTING;
 
     NodeRuntime(
@@ -114,6 +118,7 @@ final class NodeRuntime implements NodeService {
         PeerAdmission admission = PeerAdmission.load(nodeConfig.id(), seedMetadata, storage, TimeSource.SYSTEM, random);
 
         loop.executeGuarded(() -> peers.setAdmission(admission));
+        openedStorage = storage;
         NodeEnvironment environment = new NodeEnvironment(
                 storage, peers, admission, TimeSource.SYSTEM, random, stateMachines, metrics, this::onMetadata);
 
@@ -151,7 +156,18 @@ final class NodeRuntime implements NodeService {
 
     @Override
     public ServerStatus getStatus() {
-        return status.getStatus();
+        return status.getStatus().withTlsProblem(tls == null ? null : tls.findProblem());
+    }
+
+    @Override
+    public void probeDisk() {
+        Storage storage = openedStorage;
+        if (storage != null && phase != Phase.STARTING && probeQueued.compareAndSet(false, true)) {
+            loop.executeGuarded(() -> {
+                probeQueued.set(false);
+                NodeObservation.probeDisk(storage);
+            });
+        }
     }
 
     @Override

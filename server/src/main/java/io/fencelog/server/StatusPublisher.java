@@ -26,7 +26,7 @@ final class StatusPublisher {
     StatusPublisher(int nodeId, ClusterMetadata seedMetadata, TimeSource time) {
         this.time = time;
         NodeStatus recovering = new NodeStatus(
-                nodeId, seedMetadata, 0, 0, 0, List.of(), List.of("recovering the data directory"), List.of());
+                nodeId, seedMetadata, 0, 0, 0, List.of(), List.of("recovering the data directory"), List.of(), false);
         published = new ServerStatus(recovering, Phase.STARTING, 0, 0);
     }
 

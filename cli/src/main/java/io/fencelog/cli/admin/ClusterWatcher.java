@@ -1,16 +1,15 @@
 package io.fencelog.cli.admin;
 
+import io.fencelog.node.MembershipChecks;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.replica.ReplicaStatus;
-import io.fencelog.server.status.MembershipChecks;
 import io.fencelog.server.status.StatusClient;
 import io.fencelog.server.status.StatusReport;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Function;
 
 /** Evaluates conditions on the status of all nodes, and reports progress while it waits for one. */
 public final class ClusterWatcher {
@@ -21,6 +20,11 @@ public final class ClusterWatcher {
     private final Duration timeout;
     private final Consumer<String> progress;
 
+    @FunctionalInterface
+    interface Condition {
+        List<String> findBlockers(MembershipChecks checks) throws InterruptedException;
+    }
+
     /** {@code timeout} limits each wait, and {@code progress} receives lines for the operator. */
     public ClusterWatcher(StatusClient statusClient, Duration timeout, Consumer<String> progress) {
         this.statusClient = statusClient;
@@ -29,9 +33,15 @@ public final class ClusterWatcher {
     }
 
     /** Returns one reason for each shard that would have no healthy majority without the node. */
-    public List<String> findStopBlockers(ClusterMetadata metadata, int nodeId) {
+    public List<String> findStopBlockers(ClusterMetadata metadata, int nodeId) throws InterruptedException {
         NodeInfo node = getNode(metadata, nodeId);
-        return new MembershipChecks(fetchReports(metadata.nodes())).findStopBlockers(node.id());
+        return probeCluster(metadata).findStopBlockers(node.id());
+    }
+
+    /** Returns checks on statuses that also show the hung disks of idle nodes. It takes over a second. */
+    MembershipChecks probeCluster(ClusterMetadata metadata) throws InterruptedException {
+        statusClient.probeDisks(metadata.nodes());
+        return createChecks(metadata, fetchReports(metadata.nodes()));
     }
 
     /** Returns the first of one or more reasons, and the number of the others. */
@@ -54,13 +64,12 @@ public final class ClusterWatcher {
     }
 
     /** Waits until {@code check} finds no blocker, or throws {@link OperationException} at the timeout. */
-    void awaitCondition(String condition, ClusterMetadata metadata, Function<MembershipChecks, List<String>> check)
-            throws InterruptedException {
+    void awaitCondition(String condition, ClusterMetadata metadata, Condition check) throws InterruptedException {
         long startNanos = System.nanoTime();
         long nextProgressNanos = 0;
         while (true) {
             List<StatusReport> reports = fetchReports(metadata.nodes());
-            List<String> blockers = check.apply(new MembershipChecks(reports));
+            List<String> blockers = check.findBlockers(createChecks(metadata, reports));
             if (blockers.isEmpty()) {
                 return;
             }
@@ -77,6 +86,15 @@ public final class ClusterWatcher {
             }
             Thread.sleep(POLL_MILLIS);
         }
+    }
+
+    private static MembershipChecks createChecks(ClusterMetadata metadata, List<StatusReport> reports) {
+        return new MembershipChecks(
+                metadata.shardCount(),
+                reports.stream()
+                        .filter(report -> report.clusterId().equals(metadata.clusterId()))
+                        .map(StatusReport::toObservation)
+                        .toList());
     }
 
     private static String describeMissingRecords(List<StatusReport> reports) {

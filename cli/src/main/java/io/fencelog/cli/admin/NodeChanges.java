@@ -2,9 +2,9 @@ package io.fencelog.cli.admin;
 
 import io.fencelog.api.internal.Futures;
 import io.fencelog.client.admin.ClusterAdmin;
+import io.fencelog.node.MembershipChecks;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.NodeInfo;
-import io.fencelog.server.status.MembershipChecks;
 import java.util.List;
 
 /** Adds, drains, replaces and removes nodes, and waits until the shards have followed. */
@@ -72,12 +72,8 @@ public final class NodeChanges {
                                 .contains(nodeId));
     }
 
-    /** A draining node votes until its successors do, so only the failure of other nodes can cost a shard its majority. */
-    private void checkMajorityRemains(ClusterMetadata metadata, int nodeId) {
-        if (watcher.fetchReports(metadata.nodes()).size() == metadata.nodes().size()) {
-            return;
-        }
-        List<String> blockers = watcher.findStopBlockers(metadata, nodeId);
+    private void checkMajorityRemains(ClusterMetadata metadata, int nodeId) throws InterruptedException {
+        List<String> blockers = watcher.probeCluster(metadata).findDrainBlockers(nodeId);
         if (!blockers.isEmpty()) {
             throw new OperationException("cannot drain node " + nodeId + ": without it, "
                     + ClusterWatcher.summarizeBlockers(blockers) + "; start or replace the failed nodes first");

@@ -47,7 +47,9 @@ public final class RollingRestart {
     private void restartNode(NodeInfo node, ClusterMetadata metadata) throws IOException, InterruptedException {
         int nodeId = node.id();
         watcher.awaitCondition(
-                "node " + nodeId + " is safe to stop", metadata, checks -> checks.findStopBlockers(nodeId));
+                "node " + nodeId + " is safe to stop",
+                metadata,
+                unprobed -> watcher.findStopBlockers(metadata, nodeId));
         watcher.reportProgress("restarting node " + nodeId);
         restarter.restartNode(node);
         watcher.awaitCondition(

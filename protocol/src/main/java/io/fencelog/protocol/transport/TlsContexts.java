@@ -38,6 +38,7 @@ public final class TlsContexts {
     private final TlsFiles files;
     private final @Nullable String ownHost;
     private volatile Generation current;
+    private volatile @Nullable String reloadFailure;
 
     private TlsContexts(TlsFiles files, @Nullable String ownHost) throws IOException {
         this.files = files;
@@ -64,14 +65,27 @@ public final class TlsContexts {
      * @throws IOException if the files are invalid; the previous contents then stay in use
      */
     public boolean reloadIfChanged() throws IOException {
-        PemContents contents = readFiles(files);
-        if (contents.equals(current.contents())) {
-            return false;
+        try {
+            PemContents contents = readFiles(files);
+            boolean changed = !contents.equals(current.contents());
+            if (changed) {
+                Generation next = createGeneration(contents);
+                next.authorities().cacheChainsOf(current.authorities());
+                current = next;
+            }
+            reloadFailure = null;
+            return changed;
+        } catch (IOException | RuntimeException e) {
+            reloadFailure = "keeping the previous certificates: " + e.getMessage();
+            throw e;
         }
-        Generation next = createGeneration(contents);
-        next.authorities().cacheChainsOf(current.authorities());
-        current = next;
-        return true;
+    }
+
+    /** Returns why the files need attention, or null. A failed reload also leaves new revocations without effect. */
+    public @Nullable String findProblem() {
+        return getExpiry().isBefore(Instant.now())
+                ? "the certificate, or one on its path to the CA, expired at " + getExpiry()
+                : reloadFailure;
     }
 
     /** Returns when the certificate in use expires, or for a node the first certificate on the path to its CA. */
@@ -115,6 +129,7 @@ public final class TlsContexts {
             TrustedAuthorities authorities = new TrustedAuthorities(new PemFile(pem.ca()));
             List<X509Certificate> chain = new PemFile(pem.certificate()).parseCertificates();
             PrivateKey key = new PemFile(pem.key()).parsePrivateKey(chain.get(0).getPublicKey());
+            // Netty cannot make BoringSSL accept Ed25519 and P-521 keys; see journal/tls.md.
             SslContext client = SslContextBuilder.forClient()
                     .sslProvider(SslProvider.JDK)
                     .keyManager(key, chain)

@@ -1,6 +1,8 @@
 package io.fencelog.server.http;
 
 import io.fencelog.api.Limits;
+import io.fencelog.node.MembershipChecks;
+import io.fencelog.node.NodeObservation;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Membership;
 import io.fencelog.protocol.NodeInfo;
@@ -11,7 +13,6 @@ import io.fencelog.protocol.admin.MetadataCalls;
 import io.fencelog.protocol.admin.MetadataChange;
 import io.fencelog.protocol.admin.MetadataResult;
 import io.fencelog.protocol.admin.ShardMembers;
-import io.fencelog.server.status.MembershipChecks;
 import io.fencelog.server.status.StatusReport;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
@@ -19,16 +20,17 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Calls that read and change nodes, leaders and settings. The node authorizes and logs each change. */
 final class AdminRoutes {
 
-    private final ClusterStatusFetcher clusterStatus;
+    private final Supplier<CompletableFuture<List<ClusterStatusFetcher.NodeReport>>> probedStatuses;
 
     AdminRoutes(ClusterStatusFetcher clusterStatus) {
-        this.clusterStatus = clusterStatus;
+        probedStatuses = clusterStatus.createProbingFetcher();
     }
 
     List<Route> getRoutes() {
@@ -83,11 +85,13 @@ final class AdminRoutes {
         if (exchange.gateway().getLocalMetadata().findNode(nodeId).isEmpty()) {
             throw new IllegalArgumentException("node=" + nodeId + " is not in the cluster");
         }
-        return clusterStatus.fetchStatuses().thenApply(nodes -> {
-            List<StatusReport> reports = nodes.stream()
+        return probedStatuses.get().thenApply(nodes -> {
+            List<NodeObservation> observations = nodes.stream()
                     .flatMap(node -> Stream.ofNullable(node.status()))
+                    .map(StatusReport::toObservation)
                     .toList();
-            List<String> blockers = new MembershipChecks(reports).findStopBlockers(nodeId);
+            List<String> blockers =
+                    new MembershipChecks(exchange.gateway().getShardCount(), observations).findStopBlockers(nodeId);
             if (!blockers.isEmpty()) {
                 throw createRefusal(String.join("; ", blockers));
             }

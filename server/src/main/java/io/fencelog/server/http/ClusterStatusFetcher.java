@@ -3,9 +3,11 @@ package io.fencelog.server.http;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.fencelog.api.internal.Futures;
+import io.fencelog.node.NodeObservation;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.transport.TlsContexts;
 import io.fencelog.server.service.NodeService;
+import io.fencelog.server.status.StatusClient;
 import io.fencelog.server.status.StatusReport;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBufUtil;
@@ -30,8 +32,10 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +48,7 @@ final class ClusterStatusFetcher {
 
     private final NodeService service;
     private final EventLoop eventLoop;
+    private final String path;
     private CompletableFuture<List<NodeReport>> currentRound = completedFuture(List.of());
 
     /** Holds either the status of a node or the reason why there is none. */
@@ -53,6 +58,11 @@ final class ClusterStatusFetcher {
             @Nullable String error) {}
 
     ClusterStatusFetcher(NodeService service, EventLoop eventLoop) {
+        this(service, eventLoop, "/v1/status");
+    }
+
+    private ClusterStatusFetcher(NodeService service, EventLoop eventLoop, String path) {
+        this.path = path;
         this.service = service;
         this.eventLoop = eventLoop;
     }
@@ -65,6 +75,14 @@ final class ClusterStatusFetcher {
         return CompletableFuture.supplyAsync(() -> currentRound, eventLoop)
                 .thenCompose(earlierRound -> earlierRound)
                 .thenComposeAsync(unused -> joinRound(), eventLoop);
+    }
+
+    /** Returns a source of reports that were taken long enough after a disk probe on every node. */
+    Supplier<CompletableFuture<List<NodeReport>>> createProbingFetcher() {
+        ClusterStatusFetcher probes = new ClusterStatusFetcher(service, eventLoop, StatusClient.PROBE_PATH);
+        Executor afterProbe =
+                CompletableFuture.delayedExecutor(NodeObservation.PROBE_MILLIS, TimeUnit.MILLISECONDS, Runnable::run);
+        return () -> probes.fetchStatuses().thenComposeAsync(unused -> fetchStatuses(), afterProbe);
     }
 
     private CompletableFuture<List<NodeReport>> joinRound() {
@@ -116,7 +134,7 @@ final class ClusterStatusFetcher {
         });
     }
 
-    private static final class StatusCall extends SimpleChannelInboundHandler<FullHttpResponse> {
+    private final class StatusCall extends SimpleChannelInboundHandler<FullHttpResponse> {
         private final NodeInfo node;
         private final CompletableFuture<StatusReport> result;
 
@@ -127,7 +145,7 @@ final class ClusterStatusFetcher {
 
         @Override
         public void channelActive(ChannelHandlerContext context) {
-            FullHttpRequest request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/v1/status");
+            FullHttpRequest request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, path);
             request.headers().set(HttpHeaderNames.HOST, NetUtil.toSocketAddressString(node.host(), node.httpPort()));
             context.writeAndFlush(request);
         }
@@ -137,7 +155,7 @@ final class ClusterStatusFetcher {
             if (!response.status().equals(HttpResponseStatus.OK)) {
                 throw new IOException("HTTP status " + response.status());
             }
-            StatusReport report = Response.JSON.readValue(ByteBufUtil.getBytes(response.content()), StatusReport.class);
+            StatusReport report = StatusReport.createReader().readValue(ByteBufUtil.getBytes(response.content()));
             if (report.node() != node.id()) {
                 throw new IOException("expected node " + node.id() + " at this address, found node " + report.node());
             }

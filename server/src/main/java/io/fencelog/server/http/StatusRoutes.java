@@ -3,6 +3,7 @@ package io.fencelog.server.http;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.fencelog.api.ErrorCode;
+import io.fencelog.api.Version;
 import io.fencelog.node.NodeStatus;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.replica.ReplicaRole;
@@ -70,7 +71,7 @@ final class StatusRoutes {
 
     List<Route> getRoutes() throws IOException {
         Stream<Route> otherRoutes = Stream.of(
-                Route.of("GET /v1/status", exchange -> completedFuture(renderStatus(service.getStatus()))),
+                Route.of("GET /v1/status?probeDisk", this::getStatus),
                 Route.of(
                         "GET /v1/cluster/status",
                         exchange -> clusterStatus
@@ -103,7 +104,8 @@ final class StatusRoutes {
                 List.of(node.nodeId()),
                 List.of(),
                 Collections.unmodifiableSortedMap(new TreeMap<>(Map.of("", 0L))),
-                "");
+                "",
+                List.of());
         NodeStatus sample = new NodeStatus(
                 node.nodeId(),
                 node.metadata(),
@@ -112,8 +114,16 @@ final class StatusRoutes {
                 0,
                 List.of(),
                 List.of(),
-                Collections.nCopies(WARM_UP_REPLICA_COUNT, replica));
+                Collections.nCopies(WARM_UP_REPLICA_COUNT, replica),
+                false);
         return renderStatus(new ServerStatus(sample, ServerStatus.Phase.STARTING, 0, 0));
+    }
+
+    private CompletableFuture<Response> getStatus(Exchange exchange) {
+        if (exchange.getOptionalLong("probeDisk", 0, 1, 0) == 1) {
+            service.probeDisk();
+        }
+        return completedFuture(renderStatus(service.getStatus()));
     }
 
     private Response renderStatus(ServerStatus status) {
@@ -139,7 +149,9 @@ final class StatusRoutes {
                 metadata.placement(),
                 metrics.getEventCounts(),
                 node.replicas().stream().filter(isMetadataShard).findFirst().orElse(null),
-                node.replicas().stream().filter(isMetadataShard.negate()).toList()));
+                node.replicas().stream().filter(isMetadataShard.negate()).toList(),
+                node.diskFull(),
+                Version.CURRENT));
     }
 
     private CompletableFuture<Response> scrapeMetrics() {

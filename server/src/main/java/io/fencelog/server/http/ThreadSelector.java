@@ -19,7 +19,7 @@ import java.util.regex.Pattern;
  * it asks for anything else. The start of each read decides; a wrong choice costs isolation, never a response.
  */
 final class ThreadSelector extends ChannelInboundHandlerAdapter {
-    private static final Pattern STATUS_REQUEST = Pattern.compile("(GET|HEAD) /(v1/status|livez|readyz) ");
+    private static final Pattern STATUS_REQUEST = Pattern.compile("(GET|HEAD) /(v1/status|livez|readyz)[ ?]");
     private static final int PREFIX_BYTES = 16;
 
     private final EventLoop statusThread;

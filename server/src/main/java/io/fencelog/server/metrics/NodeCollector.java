@@ -1,7 +1,9 @@
 package io.fencelog.server.metrics;
 
+import io.fencelog.api.Version;
 import io.fencelog.node.NodeStatus;
 import io.fencelog.protocol.NodeInfo;
+import io.fencelog.protocol.transport.TlsContexts;
 import io.fencelog.replica.ReplicaMetrics;
 import io.fencelog.replica.ReplicaRole;
 import io.fencelog.replica.ReplicaStatus;
@@ -12,6 +14,7 @@ import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.InfoSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
@@ -81,6 +84,18 @@ final class NodeCollector implements MultiCollector {
         ServerStatus status = service.getStatus();
         List<ReplicaStatus> replicas = status.node().replicas();
         List<MetricSnapshot> snapshots = new ArrayList<>(createNodeGauges(status));
+        snapshots.add(InfoSnapshot.builder()
+                .name(PREFIX + "build")
+                .help("The release that this node runs.")
+                .dataPoint(new InfoSnapshot.InfoDataPointSnapshot(Labels.of("version", Version.CURRENT)))
+                .build());
+        TlsContexts tls = service.getTls();
+        snapshots.add(createGauge(
+                "certificate_expiry_timestamp_seconds",
+                "When the first certificate on the path from this node's to its CA expires.",
+                tls == null
+                        ? Double.POSITIVE_INFINITY
+                        : (double) tls.getExpiry().getEpochSecond()));
         ReplicaGauge.ALL.forEach(gauge -> snapshots.add(gauge.createSnapshot(replicas)));
         snapshots.add(createGauge(
                 "consumer_lag_records",

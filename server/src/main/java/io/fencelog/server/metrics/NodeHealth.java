@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 
 /** The one definition of healthy and of ready, shared by status, probes and metrics. */
 public final class NodeHealth {
@@ -21,6 +22,7 @@ public final class NodeHealth {
     public static List<String> findProblems(ServerStatus status) {
         List<String> problems = findProcessProblems(status);
         problems.addAll(status.node().problems());
+        Optional.ofNullable(status.tlsProblem()).ifPresent(problems::add);
         for (ReplicaStatus replica : status.node().replicas()) {
             if (replica.problem() != null || !isServing(replica)) {
                 problems.add(describeReplica(replica));

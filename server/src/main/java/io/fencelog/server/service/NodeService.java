@@ -21,6 +21,9 @@ public interface NodeService {
     /** Returns the last published status without waiting for the event loop. */
     ServerStatus getStatus();
 
+    /** Starts a disk write on an idle node, so that a later status shows whether the disk hangs. */
+    void probeDisk();
+
     ClusterConfig getConfig();
 
     NodeConfig getNodeConfig();

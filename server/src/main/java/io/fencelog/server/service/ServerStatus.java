@@ -1,14 +1,29 @@
 package io.fencelog.server.service;
 
 import io.fencelog.node.NodeStatus;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The published state of one server.
  *
  * @param node has the seed metadata and no replicas while {@code phase} is {@code STARTING}
  * @param loopLagMillis the event loop's longest recent stall, including one that has not ended
+ * @param tlsProblem what is wrong with the certificates, or null
  */
-public record ServerStatus(NodeStatus node, Phase phase, long loopLagMillis, int clientConnections) {
+public record ServerStatus(
+        NodeStatus node,
+        Phase phase,
+        long loopLagMillis,
+        int clientConnections,
+        @Nullable String tlsProblem) {
+    public ServerStatus(NodeStatus node, Phase phase, long loopLagMillis, int clientConnections) {
+        this(node, phase, loopLagMillis, clientConnections, null);
+    }
+
+    public ServerStatus withTlsProblem(@Nullable String problem) {
+        return new ServerStatus(node, phase, loopLagMillis, clientConnections, problem);
+    }
+
     /** The life cycle of a server. */
     public enum Phase {
         STARTING,

@@ -1,5 +1,7 @@
 package io.fencelog.server.status;
 
+import io.fencelog.api.internal.Futures;
+import io.fencelog.node.NodeObservation;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.transport.TlsContexts;
 import io.fencelog.protocol.transport.TlsFiles;
@@ -18,10 +20,12 @@ import java.util.concurrent.Executors;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.json.JsonMapper;
 
 /** Sends GET requests to one node's HTTP port, with no retry through another node. Thread-safe. */
 public final class StatusClient {
+    /** The request that starts a disk probe. */
+    public static final String PROBE_PATH = "/v1/status?probeDisk=1";
+
     // Plain HTTP uses no Netty class: the first one starts the logging system, which takes a quarter of `fencelog
     // status`.
     private static final Executor EXECUTOR = Executors.newCachedThreadPool(task -> {
@@ -41,23 +45,34 @@ public final class StatusClient {
 
     /** Builds the decoder of reports in the background. Its classes take longer to load than the nodes to answer. */
     public static void preloadDecoder() {
-        EXECUTOR.execute(() -> JsonMapper.shared().readerFor(StatusReport.class));
+        EXECUTOR.execute(() -> StatusReport.createReader());
     }
 
     /** Returns a node's status. The future fails with {@link UncheckedIOException} if the node does not answer. */
     public CompletableFuture<StatusReport> fetchStatus(NodeInfo node) {
         return fetchBody(node, "/v1/status")
-                .thenApply(body -> JsonMapper.shared().readValue(body, StatusReport.class));
+                .thenApply(body -> StatusReport.createReader().readValue(body));
     }
 
     /** Queries all nodes at once, and returns the status of those that answered. */
     public List<StatusReport> fetchReachable(List<NodeInfo> nodes) {
         return nodes.stream()
-                .map(node -> fetchStatus(node).handle((report, failure) -> Optional.ofNullable(report)))
+                .map(node -> fetchStatus(node)
+                        .handle((report, failure) ->
+                                Optional.ofNullable(report).filter(answer -> answer.node() == node.id())))
                 .toList()
                 .stream()
                 .flatMap(report -> report.join().stream())
                 .toList();
+    }
+
+    /** Makes each node that answers write to its disk, and waits until its status would show a hang. */
+    public void probeDisks(List<NodeInfo> nodes) throws InterruptedException {
+        Futures.collectResults(
+                        nodes.stream().map(node -> fetchBody(node, PROBE_PATH)).toList())
+                .exceptionally(failure -> List.of())
+                .join();
+        Thread.sleep(NodeObservation.PROBE_MILLIS);
     }
 
     /** Returns the body of a successful response. The future fails for an error status too. */

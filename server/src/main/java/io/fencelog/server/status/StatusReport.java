@@ -1,12 +1,17 @@
 package io.fencelog.server.status;
 
+import io.fencelog.node.NodeObservation;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.replica.ReplicaMetrics;
 import io.fencelog.replica.ReplicaStatus;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * The body of {@code GET /v1/status}: one node's view of itself. Component names are the JSON keys.
@@ -20,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param counters the events since this process started
  * @param metadataShard this node's replica of the metadata shard, or null if it hosts none
  * @param shards this node's replicas of data shards, in shard order
+ * @param diskFull whether free space is below the reserve
+ * @param version the release that the node runs; null before 0.4.0
  */
 public record StatusReport(
         int node,
@@ -39,4 +46,23 @@ public record StatusReport(
         SortedMap<Integer, List<Integer>> placement,
         Map<ReplicaMetrics.Event, Long> counters,
         @Nullable ReplicaStatus metadataShard,
-        List<ReplicaStatus> shards) {}
+        List<ReplicaStatus> shards,
+        boolean diskFull,
+        @Nullable String version) {
+    public NodeObservation toObservation() {
+        return new NodeObservation(
+                node,
+                phase.equals("running"),
+                Math.max(maxLoopLagMillis, diskLagMillis),
+                diskFull,
+                unreachablePeers,
+                Stream.concat(Stream.ofNullable(metadataShard), shards.stream()).toList());
+    }
+
+    /** Returns a parser that also accepts the report of an earlier release, which lacks some fields. */
+    public static ObjectReader createReader() {
+        return JsonMapper.shared()
+                .readerFor(StatusReport.class)
+                .without(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES);
+    }
+}

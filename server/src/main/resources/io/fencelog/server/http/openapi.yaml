@@ -618,6 +618,7 @@ paths:
       operationId: getStatus
       tags: [status]
       summary: Returns the published status of this node
+      parameters: [{$ref: '#/components/parameters/probeDisk'}]
       responses:
         '200':
           description: Success
@@ -732,6 +733,7 @@ components:
   securitySchemes:
     mutualTls: {type: mutualTLS}
   parameters:
+    probeDisk: {name: probeDisk, in: query, description: 'With 1, an idle node starts a write, so that a later diskLagMillis shows a hung disk', schema: {type: integer, enum: [0, 1]}}
     shard: {name: shard, in: path, required: true, schema: {type: integer, format: int64, minimum: 0}}
     account: {name: account, in: path, required: true, schema: {type: integer, format: int64, minimum: 0}}
     node: {name: node, in: path, required: true, schema: {type: integer, format: int64, minimum: 1}}
@@ -897,6 +899,8 @@ components:
         counters: {type: object, additionalProperties: {type: integer, format: int64, minimum: 0}}
         metadataShard: {oneOf: [{$ref: '#/components/schemas/ReplicaStatus'}, {type: 'null'}]}
         shards: {type: array, items: {$ref: '#/components/schemas/ReplicaStatus'}}
+        diskFull: {type: boolean}
+        version: {type: string, description: The release that the node runs}
     ReplicaStatus:
       type: object
       required: [shard, role, term, leader, commitIndex, appliedIndex, uncommittedRecords]
@@ -918,3 +922,4 @@ components:
         learners: {type: array, items: {type: integer, format: int64, minimum: 1}}
         checkpoints: {type: object, additionalProperties: {type: integer, format: int64, minimum: 0}}
         problem: {type: [string, 'null']}
+        laggingVoters: {type: array, items: {type: integer}, description: 'On a leader, the voters that do not answer or are over a second behind'}

@@ -32,7 +32,8 @@ class OpenApiTest {
             String yaml = connection.fetchResponse("GET /openapi.yaml", "").body();
             document = Response.JSON.valueToTree(new Load(LoadSettings.builder().build()).loadFromString(yaml));
         }
-        routes = HttpListener.listRoutes(new StatusRoutes(null, null, null, null, null), new AdminRoutes(null));
+        routes = HttpListener.listRoutes(
+                new StatusRoutes(null, null, null, null, null), new AdminRoutes(new ClusterStatusFetcher(null, null)));
     }
 
     @Test

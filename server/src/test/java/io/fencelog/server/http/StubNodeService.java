@@ -73,7 +73,7 @@ final class StubNodeService implements NodeService, AutoCloseable {
         ClusterMetadata metadata = Placement.createInitial(
                 "test", 1, 1, "ledger", List.of(getNodeConfig().toNodeInfo()));
         status = new ServerStatus(
-                new NodeStatus(1, metadata, 0, 0, 0, List.of(), List.of(), replicas), phase, loopLagMillis, 0);
+                new NodeStatus(1, metadata, 0, 0, 0, List.of(), List.of(), replicas, false), phase, loopLagMillis, 0);
     }
 
     Call takeCall() throws InterruptedException {
@@ -93,6 +93,11 @@ final class StubNodeService implements NodeService, AutoCloseable {
     @Override
     public ServerStatus getStatus() {
         return status;
+    }
+
+    @Override
+    public void probeDisk() {
+        // The stub has no disk.
     }
 
     @Override

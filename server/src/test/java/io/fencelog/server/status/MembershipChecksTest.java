@@ -3,10 +3,10 @@ package io.fencelog.server.status;
 import static io.fencelog.server.status.TestStatuses.createReplica;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.node.MembershipChecks;
+import io.fencelog.node.NodeObservation;
 import io.fencelog.replica.ReplicaRole;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -37,30 +37,15 @@ class MembershipChecksTest {
     }
 
     private static MembershipChecks createChecks(ReplicaRole... roles) {
-        return new MembershipChecks(IntStream.range(0, roles.length)
-                .mapToObj(index -> createReport(index + 1, roles[index]))
-                .toList());
+        return new MembershipChecks(
+                1,
+                IntStream.range(0, roles.length)
+                        .mapToObj(index -> createReport(index + 1, roles[index]))
+                        .toList());
     }
 
-    private static StatusReport createReport(int nodeId, ReplicaRole role) {
-        return new StatusReport(
-                nodeId,
-                true,
-                "running",
-                0,
-                0,
-                List.of(),
-                List.of(),
-                0,
-                "test",
-                1,
-                1,
-                3,
-                "log",
-                List.of(),
-                new TreeMap<>(),
-                Map.of(),
-                createReplica(-1, role, 1),
-                List.of(createReplica(0, role, 1)));
+    private static NodeObservation createReport(int nodeId, ReplicaRole role) {
+        return new NodeObservation(
+                nodeId, true, 0, false, List.of(), List.of(createReplica(-1, role, 1), createReplica(0, role, 1)));
     }
 }

@@ -28,6 +28,7 @@ public final class TestStatuses {
                 List.of(1, 2, 3),
                 List.of(4),
                 new TreeMap<>(Map.of("billing", 20L)),
-                null);
+                null,
+                List.of());
     }
 }

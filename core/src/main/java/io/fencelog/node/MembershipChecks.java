@@ -1,4 +1,4 @@
-package io.fencelog.server.status;
+package io.fencelog.node;
 
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.NodeInfo;
@@ -11,35 +11,36 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides from the status of the reachable nodes whether one node can be stopped or removed. */
 public final class MembershipChecks {
     private final int shardCount;
+    private final List<NodeObservation> nodes;
     private final Map<Integer, Map<Integer, ReplicaStatus>> replicasByShardAndNode = new HashMap<>();
 
-    /** Takes one report from each node that answered. A node without a report counts as failed. */
-    public MembershipChecks(List<StatusReport> reports) {
-        shardCount = reports.stream().mapToInt(StatusReport::shardCount).max().orElse(0);
-        for (StatusReport report : reports) {
-            Stream.concat(Stream.ofNullable(report.metadataShard()), report.shards().stream())
-                    .forEach(replica -> getReplicas(replica.shard()).put(report.node(), replica));
+    /** Takes one observation of each node that answered. Any other node counts as failed. */
+    public MembershipChecks(int shardCount, List<NodeObservation> nodes) {
+        this.shardCount = shardCount;
+        this.nodes = nodes;
+        for (NodeObservation node : nodes) {
+            node.replicas().forEach(replica -> getReplicas(replica.shard()).put(node.nodeId(), replica));
         }
     }
 
-    /** Returns one reason for each shard that would have no healthy majority without the node. */
+    /**
+     * Returns one reason for each shard that would have no healthy, connected majority without the node. The
+     * observations must follow a {@link NodeObservation#probeDisk} on every node.
+     */
     public List<String> findStopBlockers(int nodeId) {
-        return findBlockers(leader -> {
-            long remainingCount = leader.voters().stream()
-                    .filter(voter -> voter != nodeId
-                            && isHealthyVoter(getReplicas(leader.shard()).get(voter), leader))
-                    .count();
-            int majority = leader.voters().size() / 2 + 1;
-            return remainingCount >= majority
-                    ? Optional.empty()
-                    : Optional.of("would have " + remainingCount + " healthy voters; a majority is " + majority);
-        });
+        return findBlockers(leader -> findStopBlocker(nodeId, leader));
+    }
+
+    /** Like {@link #findStopBlockers}. A draining node votes until its successor does, so only failed voters block it. */
+    public List<String> findDrainBlockers(int nodeId) {
+        return findBlockers(leader -> findStopBlocker(nodeId, leader)
+                .filter(reason -> countConnectedNodes(findHealthyVoters(leader))
+                        < leader.voters().size()));
     }
 
     /** Returns one reason for each shard that has, or may have, the node as a member. */
@@ -53,8 +54,7 @@ public final class MembershipChecks {
     /** Returns one reason for each shard that is placed on the node and does not, or may not, have it as a voter. */
     public List<String> findJoinBlockers(int nodeId, ClusterMetadata metadata) {
         return findBlockers(leader -> {
-            boolean joined = leader.voters().contains(nodeId)
-                    && isHealthyVoter(getReplicas(leader.shard()).get(nodeId), leader);
+            boolean joined = findHealthyVoters(leader).stream().anyMatch(voter -> voter.nodeId() == nodeId);
             return joined || !metadata.getPlacement(leader.shard()).contains(nodeId)
                     ? Optional.empty()
                     : Optional.of("has no healthy voter on node " + nodeId + " (voters " + leader.voters()
@@ -68,6 +68,38 @@ public final class MembershipChecks {
                 leader -> metadata.getPlacement(leader.shard()).indexOf(nodeId) == 0 && leader.leader() != nodeId
                         ? Optional.of("is led by node " + leader.leader())
                         : Optional.empty());
+    }
+
+    private Optional<String> findStopBlocker(int nodeId, ReplicaStatus leader) {
+        int remainingCount = countConnectedNodes(findHealthyVoters(leader).stream()
+                .filter(voter -> voter.nodeId() != nodeId)
+                .toList());
+        int majority = leader.voters().size() / 2 + 1;
+        return remainingCount >= majority
+                ? Optional.empty()
+                : Optional.of("would have " + remainingCount + " healthy voters; a majority is " + majority);
+    }
+
+    private List<NodeObservation> findHealthyVoters(ReplicaStatus leader) {
+        return nodes.stream()
+                .filter(node -> node.canStoreEntries()
+                        && leader.voters().contains(node.nodeId())
+                        && !leader.laggingVoters().contains(node.nodeId())
+                        && isHealthyVoter(getReplicas(leader.shard()).get(node.nodeId()), leader))
+                .toList();
+    }
+
+    /** Returns the size of the largest subset in which all nodes hear each other. */
+    private static int countConnectedNodes(List<NodeObservation> candidates) {
+        int maxCount = 0;
+        for (int index = 0; candidates.size() - index > maxCount; index++) {
+            List<NodeObservation> neighbors = candidates.stream()
+                    .skip(index + 1L)
+                    .filter(candidates.get(index)::isConnectedTo)
+                    .toList();
+            maxCount = Math.max(maxCount, 1 + countConnectedNodes(neighbors));
+        }
+        return maxCount;
     }
 
     private List<String> findBlockers(Function<ReplicaStatus, Optional<String>> leaderCheck) {

@@ -1,0 +1,8 @@
+package io.fencelog.api;
+
+/** The release of this build. */
+public final class Version {
+    public static final String CURRENT = "0.4.0";
+
+    private Version() {}
+}
