@@ -7,7 +7,7 @@
     <version>0.4.0</version>
   </parent>
   <artifactId>fencelog-ledger-client</artifactId>
-  <description>The typed ledger client, the relay and the audit</description>
+  <description>The typed ledger client and the audit</description>
 
   <dependencies>
     <dependency>

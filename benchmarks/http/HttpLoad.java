@@ -99,7 +99,7 @@ final class HttpLoad {
         Map<Long, Long> deposits = new HashMap<>();
         LongStream.of(debits).forEach(account -> deposits.merge(account, 1L, Long::sum));
         long[] fundedAccounts = LongStream.of(debits).distinct().toArray();
-        Map<Long, Long> expectedBalances = predictBalances(fundedAccounts, debits, credits);
+        Map<Long, Long> expectedBalances = predictBalances(fundedAccounts, credits);
 
         for (int client = 0; client < CLIENT_COUNT; client++) {
             String body = "{\"clientId\":\"" + clientPrefix + client + "\",\"nonce\":\"" + clientPrefix + "\"}";
@@ -123,22 +123,30 @@ final class HttpLoad {
         });
 
         expectedBalances.forEach((account, expected) ->
-                checkEqual("balance of account " + account, readBalance(account).join(), expected));
+                checkEqual("balance of account " + account, awaitBalance(account, expected), expected));
         printLatency("transfers", writeMicros);
         printLatency("reads", readMicros);
         printLatency("status", statusMicros);
         System.out.println("retries after 503: " + retryCount + "; correct balances: " + expectedBalances.size());
     }
 
-    /** Deposits equal debits, so a balance changes only by credits from the same shard. */
-    private Map<Long, Long> predictBalances(long[] accounts, long[] debits, long[] credits) {
+    /** Returns the balance once the credits in transit have raised it to {@code expected}, or after ten seconds. */
+    private long awaitBalance(long account, long expected) {
+        long deadlineNanos = System.nanoTime() + 10_000_000_000L;
+        long balance = readBalance(account).join();
+        while (balance < expected && System.nanoTime() < deadlineNanos) {
+            balance = readBalance(account).join();
+        }
+        return balance;
+    }
+
+    /** Deposits equal debits, so a balance changes only by credits. */
+    private Map<Long, Long> predictBalances(long[] accounts, long[] credits) {
         Map<Long, Long> balances = new HashMap<>();
         LongStream.of(accounts)
                 .limit(CHECKED_ACCOUNT_COUNT)
                 .forEach(account -> balances.put(account, readBalance(account).join()));
-        IntStream.range(0, debits.length)
-                .filter(index -> getShard(debits[index]) == getShard(credits[index]))
-                .forEach(index -> balances.computeIfPresent(credits[index], (account, balance) -> balance + 1));
+        LongStream.of(credits).forEach(payee -> balances.computeIfPresent(payee, (account, balance) -> balance + 1));
         return balances;
     }
 

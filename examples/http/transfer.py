@@ -83,24 +83,19 @@ class Session:
 
 
 def post_transfer(session: Session, debit_account: int, credit_account: int, amount: int) -> int:
-    """Prints the transfer's verdict, posts its credit if it crosses shards, and returns the exit code."""
-    fields = {"debitAccount": debit_account, "creditAccount": credit_account, "amount": amount}
+    """Prints the transfer's verdict, and returns the exit code."""
+    # Decimal strings carry all 64 bits; a bare number beyond 2^53 - 1 is refused.
+    accounts = {"debitAccount": str(debit_account), "creditAccount": str(credit_account)}
+    fields = {**accounts, "amount": str(amount), "waitForCredit": True}
     verdict = session.commit_once("/v1/ledger/transfers", debit_account, fields)
     print(json.dumps(verdict))
     if verdict.get("detailsTrimmed"):
         return EXIT_UNKNOWN
     if verdict["result"] != "ok":
         return 1
-    if "pairNumber" in verdict:
-        source = {"sourceShard": verdict["shard"], "pairNumber": verdict["pairNumber"]}
-        credit = {**source, "account": credit_account, "amount": amount}
-        try:
-            credit_result = session.commit_once("/v1/ledger/credits", credit_account, credit).get("result")
-        except (UnavailableError, RefusedError) as error:
-            credit_result = str(error)
+    if "pairNumber" in verdict and not verdict.get("credited"):
         # The debit is final, so a failure exit code here would invite a second payment.
-        if credit_result not in ("ok", "already_credited"):
-            print(f"credit is pending ({credit_result}); `fencelog ledger relay` posts it", file=sys.stderr)
+        print("the credit may still be in transit; the cluster pays it", file=sys.stderr)
     return 0
 
 

@@ -1,6 +1,7 @@
 """Runs clients against a temporary five-node cluster under faults, and checks their history against each promise."""
 
 import argparse
+import json
 import shutil
 import signal
 import subprocess
@@ -34,7 +35,8 @@ def parse_arguments() -> argparse.Namespace:
 
 
 @contextmanager
-def run_relay(cluster: Cluster) -> Iterator[None]:
+def run_old_relay(cluster: Cluster) -> Iterator[None]:
+    """Runs the relay of the release before the upgrade, which must keep working and pay nothing twice."""
     command = cluster.build_command("ledger relay --client-id relay", cluster.first_launcher)
     with (cluster.directory / "relay.log").open("w") as log, subprocess.Popen(command, stdout=log, stderr=log) as relay:
         try:
@@ -46,6 +48,10 @@ def run_relay(cluster: Cluster) -> Iterator[None]:
             relay.kill()
 
 
+def count_uncredited(cluster: Cluster) -> int:
+    return int(json.loads(cluster.run_command("ledger audit --json"))["uncreditedCount"])
+
+
 def record_history(cluster: Cluster, arguments: argparse.Namespace) -> None:
     injector = FaultInjector(cluster, Random(f"faults {arguments.seed}"))
     with cluster.run_nodes():
@@ -55,18 +61,17 @@ def record_history(cluster: Cluster, arguments: argparse.Namespace) -> None:
             if arguments.control:
                 injector.roll_back_nodes(cluster.nodes, keep_identity=False)
                 time.sleep(5)
-            else:
-                with run_relay(cluster):
+            elif arguments.upgrade_from:
+                with run_old_relay(cluster):
                     injector.inject_archive_faults()
-                    if arguments.upgrade_from:
-                        injector.upgrade_nodes(arguments.duration)
-                    else:
-                        injector.inject_faults(arguments.duration)
+                    injector.upgrade_nodes(arguments.duration)
+            else:
+                injector.inject_archive_faults()
+                injector.inject_faults(arguments.duration)
             cluster.wait_until_healthy()
         injector.kill_all(cluster.nodes)
         cluster.wait_until_healthy()
-        cluster.run_command("ledger relay --once --client-id relay")
-        cluster.run_command("ledger audit")
+        wait_until("every payee is paid", lambda: count_uncredited(cluster) == 0)
         read_final_state(cluster)
 
 

@@ -7,7 +7,7 @@ from itertools import pairwise
 
 from .analysis import Analysis
 from .history import NO_REPLY, Call, RequestId
-from .ledger import CREDIT, SHARD_COUNT, decode_result, encode_payload, get_shard
+from .ledger import CREDIT, FIRST_STREAM_EPOCH, SHARD_COUNT, decode_result, encode_payload, get_shard
 
 Check = Callable[[Analysis], Iterator[str]]
 
@@ -69,10 +69,12 @@ def check_sequence_order(analysis: Analysis) -> Iterator[str]:
         previous_ids: dict[str, RequestId] = {}
         for offset, record in log.items():
             request_id = RequestId.parse(record["requestId"])
-            previous_id = previous_ids.get(request_id.client)
+            # Delivered credits share one client ID, with an epoch for each source shard.
+            sender = f":{request_id.epoch}" if request_id.epoch >= FIRST_STREAM_EPOCH else request_id.client
+            previous_id = previous_ids.get(sender)
             if previous_id is not None and request_id <= previous_id:
                 yield f"request={request_id} at offset={offset} follows request={previous_id}"
-            previous_ids[request_id.client] = request_id
+            previous_ids[sender] = request_id
 
 
 def check_payments(analysis: Analysis) -> Iterator[str]:

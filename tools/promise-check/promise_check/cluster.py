@@ -54,12 +54,13 @@ class Cluster:
     def build_command(self, arguments: str, launcher: Path) -> list[str]:
         return [str(launcher), *arguments.split(), "--dir", str(self.directory)]
 
-    def run_command(self, arguments: str, launcher: Path = LAUNCHER) -> None:
+    def run_command(self, arguments: str, launcher: Path = LAUNCHER) -> str:
         result = subprocess.run(
             self.build_command(arguments, launcher), capture_output=True, text=True, timeout=COMMAND_TIMEOUT_SECONDS
         )
         if result.returncode != 0:
             raise RuntimeError(f"`fencelog {arguments}` exited {result.returncode}: {result.stdout}{result.stderr}")
+        return result.stdout
 
     @contextmanager
     def run_nodes(self) -> Iterator[None]:

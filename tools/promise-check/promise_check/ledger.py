@@ -12,6 +12,7 @@ from .payloads import expand_memo, shorten_payload
 SHARD_COUNT = 8
 ACCOUNTS = range(1, 49)
 DEPOSIT, TRANSFER, CREDIT = 1, 2, 3
+FIRST_STREAM_EPOCH = 9 * 10**17
 RESULT_NAMES = [
     "ok",
     "insufficient_funds",

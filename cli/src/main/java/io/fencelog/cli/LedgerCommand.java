@@ -12,13 +12,12 @@ import io.fencelog.ledger.client.LedgerAudit;
 import io.fencelog.ledger.client.LedgerClient;
 import io.fencelog.ledger.client.LedgerOutcome;
 import io.fencelog.ledger.client.PreparedPosting;
-import io.fencelog.ledger.client.Relay;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "ledger", description = "Moves money and reads balances. Amounts are positive integers in minor units.")
@@ -30,21 +29,26 @@ final class LedgerCommand {
     int deposit(
             @Mixin ClusterOptions cluster,
             @Mixin ClientIdOption clientId,
+            @Mixin MemoOption memo,
             @Mixin Output output,
             @Parameters(paramLabel = "ACCOUNT", description = "An account number.") Long account,
             @Parameters(paramLabel = "AMOUNT", description = "A positive integer, in minor units.") Long amount)
             throws IOException {
         UsageException.checkArguments(() -> new LedgerOperation.Deposit(account, amount));
-        return post(clientId.connectClient(cluster), output, ledger -> ledger.prepareDeposit(account, amount));
+        return post(
+                clientId.connectClient(cluster),
+                output,
+                ledger -> ledger.prepareDeposit(account, amount, memo.getBytes()));
     }
 
     @Command(
             name = "transfer",
-            description = "Moves money, and returns once the credit is posted too. A refused transfer exits with 1.",
+            description = "Moves money, and returns once the payee has it. A refused transfer exits with 1.",
             footer = "Example: fencelog ledger transfer 1001 1002 1250")
     int transfer(
             @Mixin ClusterOptions cluster,
             @Mixin ClientIdOption clientId,
+            @Mixin MemoOption memo,
             @Mixin Output output,
             @Parameters(paramLabel = "DEBIT_ACCOUNT", description = "The account that pays.") Long debitAccount,
             @Parameters(paramLabel = "CREDIT_ACCOUNT", description = "The account that is paid.") Long creditAccount,
@@ -54,7 +58,7 @@ final class LedgerCommand {
         return post(
                 clientId.connectClient(cluster),
                 output,
-                ledger -> ledger.prepareTransfer(debitAccount, creditAccount, amount));
+                ledger -> ledger.prepareTransfer(debitAccount, creditAccount, amount, memo.getBytes()));
     }
 
     @Command(name = "balance", description = "Reads an account's balance linearizably.")
@@ -69,26 +73,41 @@ final class LedgerCommand {
         }
     }
 
-    @Command(name = "relay", description = "Posts the credits of cross-shard transfers until it is stopped.")
-    void runRelay(
+    @Command(
+            name = "post-missing",
+            description =
+                    "Pays a credit that the audit lists as missing, from your own record of its transfer. Safe to repeat.",
+            footer = "Example: fencelog ledger post-missing 7 1532 1002 1250")
+    int postMissingCredit(
             @Mixin ClusterOptions cluster,
-            @Mixin ClientIdOption clientId,
             @Mixin Output output,
-            @Option(names = "--once", description = "Exits when all earlier transfers are credited.") boolean once)
+            @Parameters(paramLabel = "SOURCE_SHARD", description = "The shard of the account that paid.")
+                    Integer sourceShard,
+            @Parameters(paramLabel = "PAIR_NUMBER", description = "The pair number in the transfer's result.")
+                    Long pairNumber,
+            @Parameters(paramLabel = "ACCOUNT", description = "The account that is paid.") Long account,
+            @Parameters(paramLabel = "AMOUNT", description = "The amount of the transfer.") Long amount)
             throws IOException {
-        try (FencelogClient client = clientId.connectClient(cluster);
-                Relay relay = Relay.start(client)) {
-            Output.printProgress("relaying the credits of " + client.getShardCount() + " shards");
-            (once ? relay.awaitCaughtUp() : relay.getCompletion()).join();
-            output.printResult(
-                    Map.of("credited", relay.getCreditedCount()), "Posted " + relay.getCreditedCount() + " credits.");
+        UsageException.checkArguments(() -> new LedgerOperation.Credit(sourceShard, pairNumber, account, amount));
+        try (FencelogTransport transport = cluster.connectTransport()) {
+            LedgerStatus status = LedgerAudit.postMissingCredit(
+                            transport, new LedgerOperation.Credit(sourceShard, pairNumber, account, amount))
+                    .join();
+            String text = switch (status) {
+                case OK -> "Posted the credit.";
+                case ALREADY_CREDITED -> "That pair number is already credited.";
+                case OVERFLOW -> "The credit is held until it fits the account.";
+                default ->
+                    "Nothing was posted: the audit does not list that pair number as missing on the account's shard.";
+            };
+            output.printResult(Map.of("result", status.getText()), text);
+            return ExitCodes.of(status != LedgerStatus.CREDIT_OUT_OF_ORDER && status != LedgerStatus.MALFORMED);
         }
     }
 
     @Command(
             name = "audit",
-            description =
-                    "Checks that every shard's balances sum to zero and that the shards' clearing accounts agree.")
+            description = "Checks that every shard's balances sum to zero and that every credit matches its transfer.")
     int runAudit(@Mixin ClusterOptions cluster, @Mixin Output output) throws IOException {
         try (FencelogTransport transport = cluster.connectTransport()) {
             AuditReport report = LedgerAudit.run(transport).join();
@@ -122,7 +141,8 @@ final class LedgerCommand {
                             output,
                             posting.id(),
                             "creditPending",
-                            "its credit is pending; run `fencelog ledger relay --once`");
+                            "its credit is pending: "
+                                    + Objects.requireNonNull(e.getCause()).getMessage());
                 }
                 return printCommitted(output, posting.id(), posted.offset(), LedgerStatus.OK);
             }

@@ -38,6 +38,7 @@ final class ReadCommand extends TransportCommand {
         // A read that is refused prints nothing.
         RecordPage firstPage =
                 transport.read(shard, offset, limit, previous.generation).join();
+        RecordFormat format = new RecordFormat(transport);
         if (output.json) {
             JsonGenerator json = JsonIntegers.MAPPER
                     .writer()
@@ -48,7 +49,7 @@ final class ReadCommand extends TransportCommand {
                     transport,
                     shard,
                     firstPage,
-                    records -> records.forEach(record -> json.writeTree(RecordFormat.createRecordFields(record))));
+                    records -> records.forEach(record -> json.writeTree(format.createRecordFields(record))));
             json.writeEndArray()
                     .writeNumberProperty("nextOffset", lastPage.nextOffset())
                     .writeNumberProperty("endOffset", lastPage.endOffset())
@@ -57,7 +58,7 @@ final class ReadCommand extends TransportCommand {
                     .writeRaw('\n')
                     .flush();
         } else {
-            RecordFormat format = new RecordFormat(transport);
+
             RecordPage lastPage =
                     printPages(transport, shard, firstPage, records -> format.printRecords(output, records));
             System.out.println("nextOffset=" + lastPage.nextOffset() + " endOffset=" + lastPage.endOffset()

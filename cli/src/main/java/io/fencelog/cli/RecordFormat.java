@@ -71,11 +71,17 @@ final class RecordFormat {
         return fields;
     }
 
-    static ObjectNode createRecordFields(LogRecord record) {
+    ObjectNode createRecordFields(LogRecord record) {
         ObjectNode json = JsonNodeFactory.instance
                 .objectNode()
                 .put("shard", record.requestId().shard());
-        return RecordJson.putFields(json, record);
+        RecordJson.putFields(json, record);
+        Map<String, Object> operation = decodeOperation(record);
+        return operation.isEmpty() ? json : json.putPOJO("ledger", operation);
+    }
+
+    private Map<String, Object> decodeOperation(LogRecord record) {
+        return ledger ? LedgerFields.decodeRecord(record) : Map.of();
     }
 
     /** Prints one line per record, in a single write. */
@@ -92,9 +98,18 @@ final class RecordFormat {
     }
 
     private String formatRecord(LogRecord record) {
-        return "shard=" + record.requestId().shard() + " offset=" + record.offset() + " " + record.requestId() + " key="
-                + formatBytes(record.key()) + " payload=" + formatBytes(record.payload()) + " result="
-                + formatResult(record.result());
+        StringBuilder line = new StringBuilder(
+                "shard=" + record.requestId().shard() + " offset=" + record.offset() + " " + record.requestId());
+        Map<String, Object> operation = decodeOperation(record);
+        if (operation.isEmpty()) {
+            return line + " key=" + formatBytes(record.key()) + " payload=" + formatBytes(record.payload()) + " result="
+                    + formatResult(record.result());
+        }
+        operation.forEach((name, value) -> line.append(' ')
+                .append(name)
+                .append('=')
+                .append(value instanceof byte[] bytes ? formatBytes(bytes) : value));
+        return line.toString();
     }
 
     private String formatResult(byte[] result) {

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.Limits;
 import io.fencelog.client.FencelogClient;
+import io.fencelog.client.FencelogTransport;
 import io.fencelog.harness.cluster.ClusterSpec;
 import io.fencelog.harness.cluster.LocalCluster;
+import io.fencelog.ledger.client.LedgerClient;
 import io.fencelog.server.config.ClusterConfig;
 import io.fencelog.server.config.ConfigFile;
 import io.fencelog.server.config.Endpoints;
@@ -172,11 +174,13 @@ class CommandLineIT {
         assertThat(outcome.get("outcome").stringValue()).isEqualTo("committed");
         assertThat(outcome.get("creditPending").booleanValue()).isTrue();
 
-        installation.runCommand("fencelog cluster up --dir split && fencelog ledger relay --once --dir split");
-        assertThat(installation
-                        .runCommand("fencelog ledger balance 4 --dir split")
-                        .output())
-                .isEqualTo("30\n");
+        installation.runCommand("fencelog cluster up --dir split");
+        try (FencelogTransport transport = cluster.createClientBuilder().connectTransport()) {
+            Polling.waitUntil(
+                    Duration.ofMinutes(1),
+                    () -> "the credit",
+                    () -> LedgerClient.getBalance(transport, 4).join() == 30);
+        }
         cluster.destroy();
     }
 

@@ -7,7 +7,6 @@ import io.fencelog.examples.PaymentStore.State;
 import io.fencelog.ledger.client.LedgerClient;
 import io.fencelog.ledger.client.LedgerOutcome;
 import io.fencelog.ledger.client.PreparedPosting;
-import io.fencelog.ledger.client.Relay;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.LinkedHashMap;
@@ -38,10 +37,8 @@ public final class TransferEngine {
         try (FencelogClient client = Clients.createBuilder(arguments[0])
                         .clientId(System.getenv().getOrDefault("FENCELOG_CLIENT_ID", "transfer-engine"))
                         .connect();
-                Relay relay = Relay.start(client);
                 PaymentStore store = new PaymentStore(Path.of(arguments[1]))) {
             new TransferEngine(new LedgerClient(client), store).settleAllPayments();
-            relay.awaitCaughtUp().join();
         }
     }
 

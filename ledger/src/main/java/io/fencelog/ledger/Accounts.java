@@ -7,7 +7,7 @@ import java.util.zip.CRC32;
 
 /** Maps account numbers, which are 0 or more, to record keys and shards. */
 public final class Accounts {
-    private static final int MAX_DIGITS = 19;
+    static final int MAX_DIGITS = 19;
     private static final int GROUP_DIGITS = 3;
     private static final int GROUP_VALUES = 1000;
     private static final int GROUP_COUNT = 7;
@@ -54,6 +54,18 @@ public final class Accounts {
         int digitCount = group * GROUP_DIGITS + 1 + (remainder >= 10 ? 1 : 0) + (remainder >= 100 ? 1 : 0);
         checksum ^= GROUP_CHECKSUMS[group * GROUP_VALUES + (int) remainder] ^ ZERO_CHECKSUMS[digitCount];
         return Integer.remainderUnsigned(checksum, shardCount);
+    }
+
+    /** Writes {@link #getKey} to the start of {@code key} without allocation, and returns its length. */
+    static int writeKey(long account, byte[] key) {
+        int startIndex = key.length;
+        long remainder = account;
+        do {
+            key[--startIndex] = (byte) ('0' + remainder % 10);
+            remainder /= 10;
+        } while (remainder > 0);
+        System.arraycopy(key, startIndex, key, 0, key.length - startIndex);
+        return key.length - startIndex;
     }
 
     static void checkAccount(String field, long account) {

@@ -51,10 +51,17 @@ final class InternalAccounts {
         return incrementCounter(getPairAddress(targetShard) + SENT_COUNT);
     }
 
-    /** Draws {@code amount} from the clearing account for {@code sourceShard}, and uses up the pair's next number. */
+    /** Draws {@code amount} from the clearing account for {@code sourceShard}. */
     void postIncoming(int sourceShard, long amount) {
         addToBalance(getPairAddress(sourceShard) + CLEARING, -amount);
-        incrementCounter(getPairAddress(sourceShard) + CREDITED_COUNT);
+    }
+
+    long getSentCount(int targetShard) {
+        return values.get(getPairAddress(targetShard) + SENT_COUNT);
+    }
+
+    void setCreditedCount(int sourceShard, long pairNumber) {
+        values.set(getPairAddress(sourceShard) + CREDITED_COUNT, pairNumber);
     }
 
     long getCreditedCount(int sourceShard) {

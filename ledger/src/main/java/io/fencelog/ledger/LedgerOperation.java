@@ -78,12 +78,15 @@ public sealed interface LedgerOperation {
         }
     }
 
-    /** The second half of the cross-shard transfer that took {@code pairNumber} on {@code sourceShard}. */
+    /**
+     * The second half of the cross-shard transfer that took {@code pairNumber} on {@code sourceShard}. The cluster delivers it; one that a
+     * client appends moves no money. See also {@link CreditOrigin}.
+     */
     record Credit(int sourceShard, long pairNumber, long account, long amount) implements LedgerOperation {
         /** The index of the memo in the payload. */
         public static final int BYTES = 29;
 
-        /** The consumer whose checkpoint keeps transfers in the log until their credits are posted. */
+        /** The consumer whose checkpoint retains uncredited transfers in a shard of a release before 0.4.0. */
         public static final String RELAY_CONSUMER = "ledger-relay";
 
         public Credit {

@@ -10,6 +10,8 @@ import java.util.Arrays;
  * <pre>
  * balances: int8 1, an int64 per account; answered with an int64 balance per account
  * totals:   int8 2; answered with {@link LedgerTotals}                                  (little-endian)
+ * credits:  int8 3; answered with {@link CreditTotals}
+ * status:   int8 4, int32 sourceShard, int64 pairNumber; answered with a {@link LedgerResult}
  * </pre>
  */
 public final class LedgerQuery {
@@ -18,6 +20,9 @@ public final class LedgerQuery {
 
     static final byte BALANCES = 1;
     static final byte TOTALS = 2;
+    static final byte CREDIT_TOTALS = 3;
+    static final byte CREDIT_STATUS = 4;
+    static final int CREDIT_STATUS_BYTES = 1 + Integer.BYTES + Long.BYTES;
 
     private LedgerQuery() {}
 
@@ -41,6 +46,23 @@ public final class LedgerQuery {
     /** Returns the query for a shard's totals; see {@link LedgerTotals#decode}. */
     public static byte[] encodeTotals() {
         return new byte[] {TOTALS};
+    }
+
+    /** Returns the query for what the audit needs; see {@link CreditTotals#decode}. */
+    public static byte[] encodeCreditTotals() {
+        return new byte[] {CREDIT_TOTALS};
+    }
+
+    /**
+     * Returns the query for one credit on its payee's shard. The status is {@link LedgerStatus#ALREADY_CREDITED} if it is
+     * paid, {@link LedgerStatus#OVERFLOW} if it is held, and otherwise {@link LedgerStatus#CREDIT_OUT_OF_ORDER}.
+     */
+    public static byte[] encodeCreditStatus(int sourceShard, long pairNumber) {
+        return OperationLayout.wrap(new byte[CREDIT_STATUS_BYTES])
+                .put(CREDIT_STATUS)
+                .putInt(sourceShard)
+                .putLong(pairNumber)
+                .array();
     }
 
     public static long decodeBalance(byte[] answer) {

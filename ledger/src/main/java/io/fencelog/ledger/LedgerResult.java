@@ -3,7 +3,7 @@ package io.fencelog.ledger;
 /**
  * The result of a ledger record: int8 status, then a little-endian int64 {@code pairNumber} unless it is 0.
  *
- * @param pairNumber for a posted cross-shard transfer, the number that its credit must carry; for {@link
+ * @param pairNumber for a posted cross-shard transfer, the number of its credit; for {@link
  *     LedgerStatus#CREDIT_OUT_OF_ORDER}, the number that the shard expects next; otherwise 0
  */
 public record LedgerResult(LedgerStatus status, long pairNumber) {

@@ -2,6 +2,7 @@ package io.fencelog.ledger;
 
 import io.fencelog.api.Limits;
 import io.fencelog.api.RecordView;
+import io.fencelog.api.ShardMessage;
 import io.fencelog.api.StateMachine;
 import io.fencelog.api.table.Hashing;
 import io.fencelog.api.table.LongTable;
@@ -10,13 +11,19 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@code ledger} state machine: the balances of the accounts of one shard.
  *
  * <p>Invariants: every user's balance is between 0 and {@link Long#MAX_VALUE}; all balances, internal ones included,
  * sum to zero; and a refusal changes nothing, because an operation passes every check before its first write.
+ *
+ * <p>Until {@link #onMessagesEnabled}, the shard has the rules, hash and snapshot of releases before 0.4.0, in which clients
+ * append the credits. From then on, only a message pays a payee.
  */
 public final class LedgerStateMachine implements StateMachine {
     /** The value of {@code stateMachine} that selects this class. */
@@ -25,6 +32,10 @@ public final class LedgerStateMachine implements StateMachine {
     /** With more shards, too few credit accounts are local to repay a load for each transfer. */
     private static final int MAX_SHARDS_FOR_CREDIT_PREFETCH = 8;
 
+    /** Set beside the shard count in a snapshot that includes {@link CreditAccounts}. */
+    private static final long CREDITS_FLAG = 1L << Integer.SIZE;
+
+    private final CreditMessage outgoingCredit = new CreditMessage();
     private final byte[] plainResult = new byte[1];
     private final byte[] numberedResult = new byte[LedgerResult.NUMBERED_BYTES];
     private final ByteBuffer numberedResultBuffer = OperationLayout.wrap(numberedResult);
@@ -38,6 +49,9 @@ public final class LedgerStateMachine implements StateMachine {
     private LongTable balances = new LongTable();
     private InternalAccounts internalAccounts = new InternalAccounts(shardCount);
 
+    /** Null until {@link #onMessagesEnabled}. */
+    private @Nullable CreditAccounts credits;
+
     @Override
     public void initialize(int shard, int shardCount) {
         Limits.checkRange("shard", shard, 0, shardCount - 1L);
@@ -49,6 +63,69 @@ public final class LedgerStateMachine implements StateMachine {
     @Override
     public Set<String> getInitialConsumers() {
         return Set.of(LedgerOperation.Credit.RELAY_CONSUMER);
+    }
+
+    @Override
+    public Set<String> getRetiredConsumers() {
+        return getInitialConsumers();
+    }
+
+    @Override
+    public void onMessagesEnabled() {
+        credits = new CreditAccounts(shardCount);
+    }
+
+    @Override
+    public long getInitialSentCount(int destinationShard) {
+        return internalAccounts.getSentCount(destinationShard);
+    }
+
+    @Override
+    public long getInitialReceivedCount(int sourceShard) {
+        return internalAccounts.getCreditedCount(sourceShard);
+    }
+
+    @Override
+    public void onMessagesSkipped(int sourceShard, long firstPairNumber, long lastPairNumber) {
+        if (sourceShard != shard) {
+            requireCredits().recordSkipped(new MissingCredits(sourceShard, shard, firstPairNumber, lastPairNumber));
+            internalAccounts.setCreditedCount(sourceShard, lastPairNumber);
+        }
+    }
+
+    @Override
+    public List<ShardMessage> predictMessages(RecordView record) {
+        return createMessages(record, 0);
+    }
+
+    @Override
+    public List<ShardMessage> recoverMessages(RecordView record, byte[] result) {
+        LedgerResult decoded = LedgerResult.decode(result);
+        return decoded.needsCredit() ? createMessages(record, decoded.pairNumber()) : List.of();
+    }
+
+    /** A client of an earlier release appends a credit to learn that the payee is paid, so its record waits for the delivery. */
+    @Override
+    public boolean isReady(RecordView record) {
+        if (credits == null || !hasType(record, OperationLayout.CREDIT)) {
+            return true;
+        }
+        int sourceShard = OperationLayout.getSourceShard(record.getArray(), record.getPayloadIndex());
+        return !isOtherShard(sourceShard)
+                || OperationLayout.getPairNumber(record.getArray(), record.getPayloadIndex())
+                        <= internalAccounts.getCreditedCount(sourceShard);
+    }
+
+    /** Posts a missing credit. The shard sends it to itself, so that subscribers see it; the result has that message's number. */
+    @Override
+    public byte[] applyChange(RecordView change) {
+        if (!(LedgerOperation.decode(change.copyPayload()) instanceof LedgerOperation.Credit credit)) {
+            throw new IllegalArgumentException("an administrative change of the ledger must be a credit");
+        }
+        checkLocalAccount(credit.account());
+        return requireCredits().isMissing(credit.sourceShard(), credit.pairNumber())
+                ? encodeResult(LedgerStatus.OK, change.sendMessage(shard, credit.getKey(), credit.encode()))
+                : encodeCreditStatus(credit.sourceShard(), credit.pairNumber());
     }
 
     @Override
@@ -89,13 +166,8 @@ public final class LedgerStateMachine implements StateMachine {
         }
         return switch (array[index]) {
             case OperationLayout.TRANSFER ->
-                applyTransfer(account, OperationLayout.getCreditAccount(array, index), amount);
-            case OperationLayout.CREDIT ->
-                applyCredit(
-                        OperationLayout.getSourceShard(array, index),
-                        OperationLayout.getPairNumber(array, index),
-                        account,
-                        amount);
+                applyTransfer(record, account, OperationLayout.getCreditAccount(array, index), amount);
+            case OperationLayout.CREDIT -> applyCredit(record, account, amount);
             default -> applyDeposit(account, amount);
         };
     }
@@ -103,20 +175,28 @@ public final class LedgerStateMachine implements StateMachine {
     @Override
     public byte[] query(byte[] query) {
         Limits.checkRange("query length", query.length, 1, Limits.MAX_PAYLOAD_BYTES);
-        Limits.checkRange("query type", query[0], LedgerQuery.BALANCES, LedgerQuery.TOTALS);
-        if (query[0] == LedgerQuery.TOTALS) {
+        Limits.checkRange("query type", query[0], LedgerQuery.BALANCES, LedgerQuery.CREDIT_STATUS);
+        if (query[0] == LedgerQuery.CREDIT_STATUS) {
+            Limits.checkRange(
+                    "status query length",
+                    query.length,
+                    LedgerQuery.CREDIT_STATUS_BYTES,
+                    LedgerQuery.CREDIT_STATUS_BYTES);
+            ByteBuffer input = OperationLayout.wrap(query).position(1);
+            return encodeCreditStatus(input.getInt(), input.getLong()).clone();
+        }
+        if (query[0] != LedgerQuery.BALANCES) {
             Limits.checkRange("totals query length", query.length, 1, 1);
-            return internalAccounts.getTotals(balances.size()).encode();
+            LedgerTotals totals = internalAccounts.getTotals(balances.size());
+            return query[0] == LedgerQuery.TOTALS
+                    ? totals.encode()
+                    : (credits == null ? new CreditAccounts(shardCount) : credits).encodeTotals(totals);
         }
         long[] accounts = LedgerQuery.decodeAccounts(query);
         byte[] answer = new byte[accounts.length * Long.BYTES];
         ByteBuffer output = OperationLayout.wrap(answer);
         for (long account : accounts) {
-            int accountShard = Accounts.getShard(account, shardCount);
-            if (accountShard != shard) {
-                throw new IllegalArgumentException(
-                        "account=" + account + " belongs to shard=" + accountShard + ", not to shard=" + shard);
-            }
+            checkLocalAccount(account);
             output.putLong(balances.get(account));
         }
         return answer;
@@ -124,44 +204,83 @@ public final class LedgerStateMachine implements StateMachine {
 
     @Override
     public Snapshot snapshot() {
-        return Snapshot.concat(Snapshot.ofLongs(shard, shardCount), internalAccounts.snapshot(), balances.snapshot());
+        Snapshot accounts = Snapshot.concat(internalAccounts.snapshot(), balances.snapshot());
+        return credits == null
+                ? Snapshot.concat(Snapshot.ofLongs(shard, shardCount), accounts)
+                : Snapshot.concat(Snapshot.ofLongs(shard, shardCount | CREDITS_FLAG), accounts, credits.snapshot());
     }
 
     @Override
     public void restore(InputStream stream) throws IOException {
         DataInput input = new DataInputStream(stream);
         long storedShard = input.readLong();
-        long storedShardCount = input.readLong();
+        long countAndFlag = input.readLong();
+        long storedShardCount = countAndFlag & ~CREDITS_FLAG;
         if (storedShard != shard || storedShardCount != shardCount) {
             throw new IOException("cannot restore the ledger: expected shard %d of %d, found shard %d of %d"
                     .formatted(shard, shardCount, storedShard, storedShardCount));
         }
         internalAccounts = new InternalAccounts(input);
         balances = LongTable.restore(input);
+        credits = (countAndFlag & CREDITS_FLAG) == 0 ? null : new CreditAccounts(input);
     }
 
     @Override
     public long getStateHash() {
-        return Hashing.combine(internalAccounts.getContentHash(), balances.getContentHash());
+        long hash = Hashing.combine(internalAccounts.getContentHash(), balances.getContentHash());
+        return credits == null ? hash : Hashing.combine(hash, credits.getContentHash());
     }
 
     @Override
     public long getHeapBytes() {
-        return balances.getHeapBytes();
+        return balances.getHeapBytes() + (credits == null ? 0 : credits.getHeapBytes());
     }
 
-    /** A credit is exempt: its money has left the debit account, and all later credits of its shard pair wait for it. */
+    /** A delivered credit adds state if it creates its account or must be held. A credit that a client appends is exempt. */
     @Override
     public boolean growsState(RecordView record) {
         byte[] array = record.getArray();
         int index = record.getPayloadIndex();
-        if (isTruncated(record) || array[index] == OperationLayout.CREDIT) {
+        if (isTruncated(record) || (array[index] == OperationLayout.CREDIT && !record.isMessage())) {
             return false;
         }
         long account = array[index] == OperationLayout.TRANSFER
                 ? OperationLayout.getCreditAccount(array, index)
                 : OperationLayout.getAccount(array, index);
-        return account >= 0 && Accounts.getShard(account, shardCount) == shard && !balances.containsKey(account);
+        return account >= 0
+                && Accounts.getShard(account, shardCount) == shard
+                && (!balances.containsKey(account)
+                        || (record.isMessage()
+                                && OperationLayout.getAmount(array, index) > Long.MAX_VALUE - balances.get(account)));
+    }
+
+    private List<ShardMessage> createMessages(RecordView record, long pairNumber) {
+        long creditAccount = hasType(record, OperationLayout.TRANSFER)
+                ? OperationLayout.getCreditAccount(record.getArray(), record.getPayloadIndex())
+                : -1;
+        int creditShard = creditAccount < 0 ? shard : Accounts.getShard(creditAccount, shardCount);
+        return creditShard == shard ? List.of() : List.of(CreditMessage.create(record, shard, creditShard, pairNumber));
+    }
+
+    private void checkLocalAccount(long account) {
+        int accountShard = Accounts.getShard(account, shardCount);
+        if (accountShard != shard) {
+            throw new IllegalArgumentException(
+                    "account=" + account + " belongs to shard=" + accountShard + ", not to shard=" + shard);
+        }
+    }
+
+    private boolean isOtherShard(int otherShard) {
+        return otherShard >= 0 && otherShard < shardCount && otherShard != shard;
+    }
+
+    private CreditAccounts requireCredits() {
+        return Objects.requireNonNull(credits, "onMessagesEnabled was not called");
+    }
+
+    private static boolean hasType(RecordView record, byte type) {
+        return record.getPayloadLength() >= OperationLayout.getLength(type)
+                && record.getArray()[record.getPayloadIndex()] == type;
     }
 
     private static boolean isTruncated(RecordView record) {
@@ -177,7 +296,7 @@ public final class LedgerStateMachine implements StateMachine {
         return encodeResult(LedgerStatus.OK);
     }
 
-    private byte[] applyTransfer(long debitAccount, long creditAccount, long amount) {
+    private byte[] applyTransfer(RecordView record, long debitAccount, long creditAccount, long amount) {
         if (creditAccount < 0) {
             return encodeResult(LedgerStatus.MALFORMED);
         }
@@ -193,28 +312,83 @@ public final class LedgerStateMachine implements StateMachine {
             return encodeResult(LedgerStatus.OVERFLOW);
         }
         changeBalance(debitAccount, debitBalance, -amount);
-        return creditShard == shard
-                ? encodeResult(LedgerStatus.OK)
-                : encodeResult(LedgerStatus.OK, internalAccounts.postOutgoing(creditShard, amount));
+        payHeldCredits(debitAccount);
+        if (creditShard == shard) {
+            return encodeResult(LedgerStatus.OK);
+        }
+        long pairNumber = internalAccounts.postOutgoing(creditShard, amount);
+        if (credits != null) {
+            credits.recordSent(creditShard, pairNumber, creditAccount, amount);
+            outgoingCredit.setTransfer(record, shard, pairNumber);
+            outgoingCredit.sendWithTotals(
+                    record, creditShard, credits.getSentAmount(creditShard), credits.getSentHash(creditShard));
+        }
+        return encodeResult(LedgerStatus.OK, pairNumber);
     }
 
-    private byte[] applyCredit(int sourceShard, long pairNumber, long account, long amount) {
-        if (sourceShard < 0 || sourceShard >= shardCount || sourceShard == shard || pairNumber <= 0) {
+    private byte[] applyCredit(RecordView record, long account, long amount) {
+        int sourceShard = OperationLayout.getSourceShard(record.getArray(), record.getPayloadIndex());
+        long pairNumber = OperationLayout.getPairNumber(record.getArray(), record.getPayloadIndex());
+        if (credits == null) {
+            return applyClientCredit(sourceShard, pairNumber, account, amount);
+        }
+        if (isOtherShard(record.getSourceShard())) {
+            credits.recordReceived(record, internalAccounts.getCreditedCount(sourceShard), account, amount);
+            internalAccounts.setCreditedCount(sourceShard, pairNumber);
+        } else if (!record.isMessage() || credits.removeMissing(sourceShard, pairNumber, pairNumber) == 0) {
+            return encodeCreditStatus(sourceShard, pairNumber);
+        }
+        if (tryPayCredit(sourceShard, account, amount)) {
+            return encodeResult(LedgerStatus.OK);
+        }
+        credits.holdCredit(new HeldCredits.HeldCredit(sourceShard, pairNumber, account, amount, record.getOffset()));
+        return encodeResult(LedgerStatus.OVERFLOW);
+    }
+
+    /** The rule before {@link #onMessagesEnabled}: the next pair number is posted, and stays unused if it overflows. */
+    private byte[] applyClientCredit(int sourceShard, long pairNumber, long account, long amount) {
+        if (!isOtherShard(sourceShard) || pairNumber != internalAccounts.getCreditedCount(sourceShard) + 1) {
+            return encodeCreditStatus(sourceShard, pairNumber);
+        }
+        if (!tryPayCredit(sourceShard, account, amount)) {
+            return encodeResult(LedgerStatus.OVERFLOW);
+        }
+        internalAccounts.setCreditedCount(sourceShard, pairNumber);
+        return encodeResult(LedgerStatus.OK);
+    }
+
+    private byte[] encodeCreditStatus(int sourceShard, long pairNumber) {
+        if (!isOtherShard(sourceShard) || pairNumber <= 0) {
             return encodeResult(LedgerStatus.MALFORMED);
         }
         long expectedNumber = internalAccounts.getCreditedCount(sourceShard) + 1;
-        if (pairNumber < expectedNumber) {
-            return encodeResult(LedgerStatus.ALREADY_CREDITED);
+        if (pairNumber >= expectedNumber || (credits != null && credits.isMissing(sourceShard, pairNumber))) {
+            return encodeResult(LedgerStatus.CREDIT_OUT_OF_ORDER, Math.min(pairNumber, expectedNumber));
         }
-        if (pairNumber > expectedNumber) {
-            return encodeResult(LedgerStatus.CREDIT_OUT_OF_ORDER, expectedNumber);
+        return encodeResult(
+                credits != null && credits.isHeld(sourceShard, pairNumber)
+                        ? LedgerStatus.OVERFLOW
+                        : LedgerStatus.ALREADY_CREDITED);
+    }
+
+    /** Pays the held credits that fit after a debit of {@code account}. */
+    private void payHeldCredits(long account) {
+        while (credits != null && credits.hasHeldCredits()) {
+            HeldCredits.HeldCredit credit = credits.releaseCredit(account, Long.MAX_VALUE - balances.get(account));
+            if (credit == null) {
+                return;
+            }
+            tryPayCredit(credit.sourceShard(), account, credit.amount());
         }
-        if (!tryCredit(account, amount)) {
-            // The number stays unused, so the amount remains in transit and the credit can be sent again.
-            return encodeResult(LedgerStatus.OVERFLOW);
+    }
+
+    /** Moves {@code amount} from a clearing account to {@code account}, or returns false if that would overflow. */
+    private boolean tryPayCredit(int sourceShard, long account, long amount) {
+        boolean paid = tryCredit(account, amount);
+        if (paid) {
+            internalAccounts.postIncoming(sourceShard, amount);
         }
-        internalAccounts.postIncoming(sourceShard, amount);
-        return encodeResult(LedgerStatus.OK);
+        return paid;
     }
 
     /** Adds {@code amount} to a balance, or returns false if it would overflow. */

@@ -3,11 +3,11 @@ package io.fencelog.ledger;
 import java.util.List;
 import java.util.Locale;
 
-/** Whether a committed ledger record moved money. Every status but {@link #OK} is a refusal that changed nothing. */
+/** Whether a committed ledger record moved money. Every status but {@link #OK} means that no balance changed. */
 public enum LedgerStatus {
     OK(0),
     INSUFFICIENT_FUNDS(1),
-    /** The credited balance would exceed {@link Long#MAX_VALUE}. */
+    /** The credited balance would exceed {@link Long#MAX_VALUE}. A delivered credit is then held until it fits. */
     OVERFLOW(2),
     /** The payload is not a {@link LedgerOperation}, or a credit's source is not another shard of the cluster. */
     MALFORMED(3),
@@ -15,7 +15,7 @@ public enum LedgerStatus {
     WRONG_SHARD(4),
     /** The credit with this pair number was posted before. */
     ALREADY_CREDITED(5),
-    /** A credit with a lower pair number has yet to be posted. */
+    /** The cluster has not delivered the credit with this pair number. */
     CREDIT_OUT_OF_ORDER(6);
 
     private static final List<LedgerStatus> ALL = List.of(values());

@@ -23,7 +23,7 @@ public record LedgerTotals(long accountCount, BigInteger balanceSum, BigInteger 
      * @param clearingBalance the amounts sent to the other shard minus the amounts credited from it; the two shards'
      *     clearing balances add up to the amount in transit between them
      * @param sentCount the last pair number taken by a transfer to the other shard
-     * @param creditedCount the last pair number credited from the other shard
+     * @param creditedCount the last pair number from the other shard that is paid, held or known to be missing
      */
     public record Pair(BigInteger clearingBalance, long sentCount, long creditedCount) {}
 
@@ -34,6 +34,20 @@ public record LedgerTotals(long accountCount, BigInteger balanceSum, BigInteger 
     /** Returns the sum of every balance on the shard, internal accounts included, which must be zero. */
     public BigInteger getNetBalance() {
         return pairs.stream().map(Pair::clearingBalance).reduce(balanceSum.add(externalBalance), BigInteger::add);
+    }
+
+    /** Returns the transfers that {@code sources} have sent and {@code targets} have not received. Both list all shards in order. */
+    public static long countUndelivered(List<LedgerTotals> sources, List<LedgerTotals> targets) {
+        long count = 0;
+        for (int source = 0; source < sources.size(); source++) {
+            for (int target = 0; target < targets.size(); target++) {
+                count += Math.max(
+                        0,
+                        sources.get(source).pairs.get(target).sentCount
+                                - targets.get(target).pairs.get(source).creditedCount);
+            }
+        }
+        return count;
     }
 
     /** Decodes the answer to {@link LedgerQuery#encodeTotals}. */

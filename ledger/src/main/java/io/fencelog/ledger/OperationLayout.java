@@ -75,22 +75,26 @@ final class OperationLayout {
     }
 
     static long getAccount(byte[] array, int index) {
-        return (long) LONG.get(array, index + ACCOUNT_FIELD);
+        return getLong(array, index + ACCOUNT_FIELD);
     }
 
     static long getAmount(byte[] array, int index) {
-        return (long) LONG.get(array, index + AMOUNT_FIELD);
+        return getLong(array, index + AMOUNT_FIELD);
     }
 
     static long getCreditAccount(byte[] array, int index) {
-        return (long) LONG.get(array, index + CREDIT_ACCOUNT_FIELD);
+        return getLong(array, index + CREDIT_ACCOUNT_FIELD);
     }
 
     static long getPairNumber(byte[] array, int index) {
-        return (long) LONG.get(array, index + PAIR_NUMBER_FIELD);
+        return getLong(array, index + PAIR_NUMBER_FIELD);
     }
 
     static int getSourceShard(byte[] array, int index) {
         return (int) INT.get(array, index + SOURCE_SHARD_FIELD);
+    }
+
+    static long getLong(byte[] array, int index) {
+        return (long) LONG.get(array, index);
     }
 }

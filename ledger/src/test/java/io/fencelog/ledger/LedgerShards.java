@@ -1,19 +1,33 @@
 package io.fencelog.ledger;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.fencelog.api.RecordView;
 import io.fencelog.api.Sharding;
 import io.fencelog.api.StateMachine;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** The state machines of a small ledger, driven without a log. */
 final class LedgerShards {
     static final int SHARD_COUNT = 3;
 
     private final LedgerStateMachine[] machines = new LedgerStateMachine[SHARD_COUNT];
+
+    /** The undelivered messages, in the order in which they were sent. */
+    final Queue<Message> messages = new ArrayDeque<>();
+
+    private final long[][] sentCounts = new long[SHARD_COUNT][SHARD_COUNT];
+    private long nextOffset;
+
+    record Message(int sourceShard, int targetShard, long pairNumber, byte[] payload) {}
 
     LedgerShards() {
         Arrays.setAll(machines, LedgerShards::createMachine);
@@ -36,12 +50,40 @@ final class LedgerShards {
         return machines[shard];
     }
 
+    void enableMessages() {
+        Stream.of(machines).forEach(LedgerStateMachine::onMessagesEnabled);
+    }
+
+    LedgerStatus deliverMessage(Message message) {
+        RecordView view = new PayloadView(this, message, nextOffset++);
+        return LedgerResult.decode(machines[message.targetShard()].apply(view)).status();
+    }
+
+    void deliverMessages() {
+        while (!messages.isEmpty()) {
+            deliverMessage(messages.remove());
+        }
+    }
+
+    List<String> findViolations() {
+        List<CreditTotals> totals = Stream.of(machines)
+                .map(machine -> CreditTotals.decode(machine.query(LedgerQuery.encodeCreditTotals())))
+                .toList();
+        return AuditRules.findViolations(
+                totals, totals.stream().map(CreditTotals::ledger).toList());
+    }
+
+    /** Returns the view of a client's record. */
+    RecordView createView(int shard, byte[] payload) {
+        return new PayloadView(this, new Message(-1, shard, 0, payload), nextOffset++);
+    }
+
     LedgerResult apply(LedgerOperation operation) {
         return apply(getShard(operation.getKeyAccount()), operation.encode());
     }
 
     LedgerResult apply(int shard, byte[] payload) {
-        return LedgerResult.decode(machines[shard].apply(new PayloadView(payload)));
+        return LedgerResult.decode(machines[shard].apply(createView(shard, payload)));
     }
 
     long getBalance(long account) {
@@ -58,6 +100,7 @@ final class LedgerShards {
         snapshot.writeTo(output);
         machines[shard] = createMachine(shard);
         machines[shard].restore(new ByteArrayInputStream(output.toByteArray()));
+        Arrays.setAll(sentCounts[shard], machines[shard]::getInitialSentCount);
     }
 
     private static LedgerStateMachine createMachine(int shard) {
@@ -66,10 +109,30 @@ final class LedgerShards {
         return machine;
     }
 
-    private record PayloadView(byte[] payload) implements RecordView {
+    private record PayloadView(LedgerShards ledger, Message record, long offset) implements RecordView {
         @Override
         public long getOffset() {
-            return 0;
+            return offset;
+        }
+
+        @Override
+        public int getSourceShard() {
+            return record.sourceShard();
+        }
+
+        @Override
+        public long getPairNumber() {
+            return record.pairNumber();
+        }
+
+        @Override
+        public long sendMessage(int destinationShard, byte[] key, int keyLength, byte[] payload, int payloadLength) {
+            assertThat(Arrays.copyOf(key, keyLength))
+                    .isEqualTo(LedgerOperation.decode(payload).getKey());
+            long pairNumber = ++ledger.sentCounts[record.targetShard()][destinationShard];
+            ledger.messages.add(new Message(
+                    record.targetShard(), destinationShard, pairNumber, Arrays.copyOf(payload, payloadLength)));
+            return pairNumber;
         }
 
         @Override
@@ -84,7 +147,7 @@ final class LedgerShards {
 
         @Override
         public byte[] getArray() {
-            return payload;
+            return record.payload();
         }
 
         @Override
@@ -104,7 +167,7 @@ final class LedgerShards {
 
         @Override
         public int getPayloadLength() {
-            return payload.length;
+            return record.payload().length;
         }
     }
 }

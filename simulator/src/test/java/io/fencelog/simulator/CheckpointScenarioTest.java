@@ -3,7 +3,6 @@ package io.fencelog.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.ErrorCode;
-import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.Reply;
@@ -14,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 /** Checkpoint changes that reach the leader after a later change of the same consumer. */
 class CheckpointScenarioTest extends Scenario {
-    private static final String CONSUMER = LedgerOperation.Credit.RELAY_CONSUMER;
+    private static final String CONSUMER = "reports";
 
     @Test
     void duplicateDeletionKeepsACheckpointThatWasRegisteredAgain() {

@@ -1,6 +1,7 @@
 package io.fencelog.simulator;
 
 import io.fencelog.api.LogRecord;
+import io.fencelog.api.MessageStream;
 import io.fencelog.ledger.Accounts;
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.ledger.LedgerQuery;
@@ -63,6 +64,9 @@ final class LedgerModel {
             } else {
                 sentToOtherShardsAmount += transfer.amount();
             }
+        } else if (MessageStream.of(record.requestId()).isPresent()) {
+            balances[keyIndex] += operation.amount();
+            sentToOtherShardsAmount -= operation.amount();
         } else {
             posted = false;
         }
@@ -93,7 +97,7 @@ final class LedgerModel {
                 || totals.balanceSum().longValueExact() != depositedAmount - sentToOtherShardsAmount) {
             throw new Violation(
                     "money-conserved",
-                    totals + " contradicts deposits of " + depositedAmount + " and outgoing transfers of "
+                    totals + " contradicts deposits of " + depositedAmount + " and net outgoing transfers of "
                             + sentToOtherShardsAmount);
         }
     }

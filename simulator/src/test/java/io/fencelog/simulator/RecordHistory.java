@@ -1,6 +1,7 @@
 package io.fencelog.simulator;
 
 import io.fencelog.api.LogRecord;
+import io.fencelog.api.MessageStream;
 import io.fencelog.api.RequestId;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.CommandCursor;
@@ -109,7 +110,8 @@ final class RecordHistory {
         if (neverIds.contains(id)) {
             throw new Violation("verdict-final", "requestId=" + id + " was applied after it was answered never");
         }
-        RequestId previousId = lastIdByClient.put(id.clientId(), id);
+        RequestId previousId =
+                lastIdByClient.put(MessageStream.of(id).map(Object::toString).orElse(id.clientId()), id);
         if (previousId != null && SESSION_ORDER.compare(previousId, id) > 0) {
             throw new Violation("session-order", "requestId=" + id + " was applied after " + previousId);
         }

@@ -106,7 +106,8 @@ final class Workload {
         long checkpoint = context.drawChance(0.2) ? Command.SetCheckpoint.DELETE : offset;
         auditor.core.call(
                 shard,
-                new Command.SetCheckpoint(LedgerOperation.Credit.RELAY_CONSUMER, checkpoint),
+                new Command.SetCheckpoint(
+                        offset % 2 == 0 ? "reports" : LedgerOperation.Credit.RELAY_CONSUMER, checkpoint),
                 reply -> auditor.core.call(shard, new Command.Trim(offset), trimmed -> {}));
     }
 

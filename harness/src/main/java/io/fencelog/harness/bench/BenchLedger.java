@@ -1,6 +1,7 @@
 package io.fencelog.harness.bench;
 
 import io.fencelog.api.LogRecord;
+import io.fencelog.api.MessageStream;
 import io.fencelog.api.Never;
 import io.fencelog.api.OffsetTrimmedException;
 import io.fencelog.api.Outcome;
@@ -15,7 +16,11 @@ import io.fencelog.client.admin.ClusterAdmin;
 import io.fencelog.ledger.Accounts;
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.ledger.LedgerQuery;
+import io.fencelog.ledger.LedgerTotals;
+import io.fencelog.ledger.client.LedgerAudit;
 import io.fencelog.protocol.Setting;
+import io.fencelog.testkit.Polling;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +39,8 @@ final class BenchLedger {
     /** Covers the most popular account for weeks at the highest rates. */
     private static final long FUNDING_AMOUNT = 1_000_000_000_000_000L;
 
+    private static final Duration CREDIT_TIMEOUT = Duration.ofSeconds(60);
+
     private final RunContext context;
     private final List<IntArrayList> accountsByShard;
 
@@ -41,6 +48,7 @@ final class BenchLedger {
     private final List<Batch> batches = new ArrayList<>();
 
     private List<ShardDescription> initialShards = List.of();
+    private List<LedgerTotals> initialTotals = List.of();
 
     private record Batch(int shard, int firstIndex) {}
 
@@ -77,7 +85,8 @@ final class BenchLedger {
                         "all records of shard=" + shard.shard() + " are trimmed, so their writer is unknown" + advice);
             }
             scanLog(transport, shard.shard(), shard.trimOffset(), shard.endOffset(), record -> {
-                if (!record.requestId().clientId().startsWith(ownPrefix)) {
+                if (!record.requestId().clientId().startsWith(ownPrefix)
+                        && !MessageStream.isStreamEpoch(record.requestId().epoch())) {
                     throw new IllegalStateException("the cluster holds a record that bench did not write: requestId="
                             + record.requestId() + " at offset=" + record.offset() + advice);
                 }
@@ -85,13 +94,18 @@ final class BenchLedger {
         });
     }
 
-    /** Deletes the relay's checkpoint too, which would otherwise keep every record. */
     void setRetention(long retentionBytes) {
-        FencelogTransport transport = context.controlTransport;
-        Futures.await(new ClusterAdmin(transport).setSetting(Setting.RETENTION_BYTES.getKey(), retentionBytes));
-        Futures.await(Futures.collectShards(
-                transport.getShardCount(),
-                shard -> transport.deleteCheckpoint(LedgerOperation.Credit.RELAY_CONSUMER, shard)));
+        Futures.await(new ClusterAdmin(context.controlTransport)
+                .setSetting(Setting.RETENTION_BYTES.getKey(), retentionBytes));
+    }
+
+    /** Waits until the transfers so far are credited. After a timeout, the checker reports those of this run that are not. */
+    void awaitCredits(ScanPool pool) {
+        List<LedgerTotals> sources = queryTotals(pool);
+        Polling.pollCondition(
+                () -> context.measurements.awaitedCreditCount.sum() == 0
+                        && LedgerTotals.countUndelivered(sources, queryTotals(pool)) == 0,
+                CREDIT_TIMEOUT);
     }
 
     /** Deposits into every account that is not funded yet, and returns their number. */
@@ -122,7 +136,9 @@ final class BenchLedger {
 
     /** Records the balances from which the checker replays the log, and returns the shards as they are afterwards. */
     List<ShardDescription> recordInitialState(ScanPool pool) {
+        awaitCredits(pool);
         initialShards = pool.describeShards();
+        initialTotals = queryTotals(pool);
         recordBalances(pool, Event.InitialBalance::new);
         List<ShardDescription> shards = pool.describeShards();
         for (ShardDescription after : shards) {
@@ -136,8 +152,12 @@ final class BenchLedger {
         return shards;
     }
 
-    /** Records every balance, and every retained record since {@link #recordInitialState}. */
+    /** Records the audit, the pair counters, every balance, and every retained record since {@link #recordInitialState}. */
     void recordFinalState(ScanPool pool) {
+        Futures.await(LedgerAudit.run(pool.getFirstTransport()))
+                .violations()
+                .forEach(message -> context.recorder.recordEvent(new Event.AuditViolation(message)));
+        recordCreditRanges(queryTotals(pool));
         List<ShardDescription> before = pool.describeShards();
         recordBalances(pool, Event.FinalBalance::new);
         pool.runTasks(pool.describeShards(), (transport, after) -> {
@@ -151,6 +171,24 @@ final class BenchLedger {
             context.recorder.recordEvent(
                     new Event.ShardEnd(shard, retainedOffset, before.get(shard).endOffset(), after.endOffset()));
         });
+    }
+
+    private void recordCreditRanges(List<LedgerTotals> finalTotals) {
+        for (int shard = 0; shard < finalTotals.size(); shard++) {
+            for (int source = 0; source < finalTotals.size(); source++) {
+                context.recorder.recordEvent(new Event.CreditRange(
+                        shard,
+                        source,
+                        initialTotals.get(shard).pairs().get(source).creditedCount(),
+                        finalTotals.get(shard).pairs().get(source).creditedCount()));
+            }
+        }
+    }
+
+    private static List<LedgerTotals> queryTotals(ScanPool pool) {
+        FencelogTransport transport = pool.getFirstTransport();
+        return Futures.await(
+                Futures.collectShards(transport.getShardCount(), shard -> LedgerAudit.queryTotals(transport, shard)));
     }
 
     private static CompletableFuture<Outcome> fundAccount(FencelogClient client, long account) {

@@ -134,6 +134,7 @@ public final class BenchRun implements AutoCloseable {
         threads.addAll(load.startSenders());
         threads.addAll(faults.startSchedule());
         threads.add(RunContext.startThread("status", status::pollNodes));
+        threads.add(RunContext.startThread("credits", new CreditMonitor(context)::sampleUncredited));
         threads.add(RunContext.startThread("timeline", timeline::sampleSeconds));
         threads.forEach(thread -> thread.whenComplete((unused, failure) -> {
             if (failure != null) {
@@ -182,6 +183,11 @@ public final class BenchRun implements AutoCloseable {
         return extraTransfers.createUnscheduled(ledger.getAccounts(shard), recordBytes);
     }
 
+    /** Returns the number of transfers that have committed so far. */
+    public long getCommittedCount() {
+        return context.measurements.commitCount.sum();
+    }
+
     public Recorder getRecorder() {
         return context.recorder;
     }
@@ -200,6 +206,7 @@ public final class BenchRun implements AutoCloseable {
         context.reportProgress("reading the final logs and balances");
         try (ScanPool pool = new ScanPool(
                 context.target.withNodes(context.controlTransport.getMetadata().nodes()))) {
+            ledger.awaitCredits(pool);
             subscribers.awaitOffsets(pool.describeShards(), SUBSCRIBER_TIMEOUT);
             context.close();
             ledger.recordFinalState(pool);

@@ -8,6 +8,9 @@ public record Fault(
         double durationSeconds,
         int delayMillis,
         double dropPercent) {
+    /** {@link Action#SLOW_CPU} stops its target for {@code delayMillis} of each such period. */
+    public static final int SLOW_CPU_PERIOD_MILLIS = 100;
+
     public Fault {
         if (target.kind() == FaultTarget.Kind.LINK
                 && (!action.isNetworkFault() || target.number() == target.toNodeId())) {
@@ -32,6 +35,7 @@ public record Fault(
         DROP,
         WIPE,
         SLOW_DISK,
+        SLOW_CPU,
         RECONFIGURE;
 
         public boolean isNetworkFault() {

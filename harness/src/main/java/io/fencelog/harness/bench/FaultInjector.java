@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Maps a workload's faults to operations on a local cluster, and tells the checker about each. Thread-safe. */
 final class FaultInjector {
-    /** A link or disk that is at most this much slower still counts toward the majority that must commit within 5 s. */
+    /** A link, disk or process that is at most this much slower still counts toward the majority that must commit within 5 s. */
     private static final int TOLERATED_DELAY_MILLIS = 50;
 
     private static final double TOLERATED_DROP_PERCENT = 5;
@@ -107,7 +107,7 @@ final class FaultInjector {
             case KILL, STOP, PAUSE, WIPE -> FaultEffect.DOWN;
             case ISOLATE ->
                 fault.target().kind() == FaultTarget.Kind.LINK ? FaultEffect.IMPAIRED : FaultEffect.ISOLATED;
-            case DELAY, SLOW_DISK ->
+            case DELAY, SLOW_DISK, SLOW_CPU ->
                 fault.delayMillis() > TOLERATED_DELAY_MILLIS ? FaultEffect.IMPAIRED : FaultEffect.NONE;
             case DROP -> fault.dropPercent() > TOLERATED_DROP_PERCENT ? FaultEffect.IMPAIRED : FaultEffect.NONE;
             case RECONFIGURE -> FaultEffect.RECONFIGURED;
@@ -125,6 +125,9 @@ final class FaultInjector {
                 yield restart;
             }
             case SLOW_DISK -> injectOnNodes(nodeIds, node -> node.injectDiskDelay(fault.delayMillis()));
+            case SLOW_CPU ->
+                injectOnNodes(
+                        nodeIds, node -> startLoop(isHealed -> node.throttleProcess(fault.delayMillis(), isHealed)));
             case DELAY, DROP ->
                 impairLinks(getLinks(fault.target(), nodeIds), fault.delayMillis(), fault.dropPercent());
             case ISOLATE ->

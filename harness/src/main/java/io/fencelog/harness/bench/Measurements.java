@@ -1,6 +1,7 @@
 package io.fencelog.harness.bench;
 
 import io.fencelog.api.internal.Futures;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ final class Measurements {
 
     // The operations whose intended send time is after the warm-up.
     final LatencyRecorder commitLatency = new LatencyRecorder();
+    final LatencyRecorder creditLag = new LatencyRecorder();
     final LatencyRecorder readLatency = new LatencyRecorder();
     final LatencyRecorder resolveLatency = new LatencyRecorder();
     final LatencyRecorder subscriberLag = new LatencyRecorder();
@@ -31,6 +33,10 @@ final class Measurements {
     final LongAdder failedResolveCount = new LongAdder();
     final LongAdder trimmedSubscriptionCount = new LongAdder();
     final LongAdder clientRestartCount = new LongAdder();
+    /** The sampled transfers whose credit no client has seen yet. */
+    final LongAdder awaitedCreditCount = new LongAdder();
+
+    final AtomicLong maxUncreditedCount = new AtomicLong();
 
     private final RunClock clock;
     private final AtomicReference<@Nullable String> firstError = new AtomicReference<>();

@@ -7,6 +7,9 @@ import java.util.Comparator;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 
 /** Combines the overlapping process and disk faults of one node, which runs again only when the last of them ends. */
 final class NodeFaults {
@@ -57,10 +60,34 @@ final class NodeFaults {
         return () -> endDiskDelay(delayMillis);
     }
 
+    /** Stops the process for {@code stopMillis} of each period, and blocks until {@code isHealed}. */
+    void throttleProcess(int stopMillis, BooleanSupplier isHealed) {
+        while (!isHealed.getAsBoolean()) {
+            long startNanos = System.nanoTime();
+            signalUnlessFaulty("STOP");
+            parkUntil(startNanos + TimeUnit.MILLISECONDS.toNanos(stopMillis));
+            signalUnlessFaulty("CONT");
+            parkUntil(startNanos + TimeUnit.MILLISECONDS.toNanos(Fault.SLOW_CPU_PERIOD_MILLIS));
+        }
+    }
+
     /** Stops and wipes the node for good, as by a fault that never ends. Its other faults then have no effect. */
     synchronized void removeNode() {
         injectProcessFault(Fault.Action.STOP);
         injectProcessFault(Fault.Action.WIPE);
+    }
+
+    /** SIGCONT would end an overlapping pause. */
+    private synchronized void signalUnlessFaulty(String signal) {
+        if (processFaultCount == 0) {
+            cluster.getProcess(nodeId).sendSignal(signal);
+        }
+    }
+
+    private static void parkUntil(long deadlineNanos) {
+        for (long remainingNanos; (remainingNanos = deadlineNanos - System.nanoTime()) > 0; ) {
+            LockSupport.parkNanos(remainingNanos);
+        }
     }
 
     private synchronized void endProcessFault() {

@@ -3,6 +3,7 @@ package io.fencelog.harness.bench;
 import io.fencelog.checker.history.Event;
 import io.fencelog.checker.history.FaultEffect;
 import io.fencelog.harness.cluster.LocalCluster;
+import io.fencelog.server.status.StatusReport;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,13 +14,17 @@ import java.util.Set;
 
 /**
  * Tracks the intervals in which a node was down by a cause outside bench, such as an operator's kill or a power loss.
- * Each lasts from the node's last status answer to its next one. Thread-safe.
+ * Each lasts from the node's last status answer to its next one. A remote node also counts as impaired while it
+ * reports that it is cut off or that its disk hangs, because bench cannot see those faults otherwise. Thread-safe.
  */
 final class OutageTracker {
     static final String LABEL = "outage not caused by bench";
 
+    private static final long HUNG_DISK_MILLIS = 1000;
+
     private final RunContext context;
     private final Map<Integer, Long> lastAnswerMicrosByNode = new HashMap<>();
+    private final Map<Integer, Long> impairedMicrosByNode = new HashMap<>();
     private final Set<Integer> downNodeIds = new HashSet<>();
     private final List<Event.NodeFault> outages = new ArrayList<>();
 
@@ -41,6 +46,15 @@ final class OutageTracker {
         }
     }
 
+    /** Precedes {@link #onAnswer} for the same report. */
+    synchronized void onReport(StatusReport report) {
+        if (context.target.localCluster() == null && isImpaired(report)) {
+            impairedMicrosByNode.putIfAbsent(report.node(), lastAnswerMicrosByNode.getOrDefault(report.node(), 0L));
+        } else {
+            endImpairment(report.node());
+        }
+    }
+
     synchronized void onAnswer(int nodeId) {
         long nowMicros = context.clock.getMicros();
         long beginMicros = Objects.requireNonNullElse(lastAnswerMicrosByNode.put(nodeId, nowMicros), 0L);
@@ -55,6 +69,7 @@ final class OutageTracker {
      */
     synchronized List<BenchResult.FaultSpan> recordOutages(boolean faultsInjected) {
         List.copyOf(downNodeIds).forEach(this::onAnswer);
+        List.copyOf(impairedMicrosByNode.keySet()).forEach(this::endImpairment);
         outages.removeIf(outage -> faultsInjected && outage.beginMicros() > 0);
         outages.forEach(context.recorder::recordEvent);
         return outages.stream()
@@ -64,5 +79,25 @@ final class OutageTracker {
                         Math.max(0, context.clock.toSecond(outage.beginMicros())),
                         context.clock.toSecond(outage.endMicros())))
                 .toList();
+    }
+
+    private void endImpairment(int nodeId) {
+        Long beginMicros = impairedMicrosByNode.remove(nodeId);
+        if (beginMicros != null) {
+            long nowMicros = context.clock.getMicros();
+            outages.add(
+                    new Event.NodeFault(nodeId, FaultEffect.IMPAIRED, beginMicros, nowMicros, nowMicros, nowMicros));
+        }
+    }
+
+    private static boolean isImpaired(StatusReport report) {
+        return report.diskLagMillis() >= HUNG_DISK_MILLIS
+                || report.shards().stream()
+                        .anyMatch(replica -> !replica.voters().isEmpty()
+                                && 2
+                                                * replica.voters().stream()
+                                                        .filter(report.unreachablePeers()::contains)
+                                                        .count()
+                                        >= replica.voters().size());
     }
 }

@@ -2,6 +2,7 @@ package io.fencelog.harness.bench;
 
 import io.fencelog.api.Committed;
 import io.fencelog.api.LogRecord;
+import io.fencelog.api.MessageStream;
 import io.fencelog.api.Never;
 import io.fencelog.api.Outcome;
 import io.fencelog.api.RequestId;
@@ -120,7 +121,9 @@ public final class Recorder {
         }
         if (operation instanceof LedgerOperation.Credit credit) {
             return new Operation(
-                    Operation.Kind.CREDIT,
+                    MessageStream.isStreamEpoch(record.requestId().epoch())
+                            ? Operation.Kind.CREDIT
+                            : Operation.Kind.CLIENT_CREDIT,
                     credit.account(),
                     credit.sourceShard(),
                     credit.amount(),

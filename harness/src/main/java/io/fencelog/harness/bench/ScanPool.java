@@ -39,6 +39,10 @@ final class ScanPool implements AutoCloseable {
         }
     }
 
+    FencelogTransport getFirstTransport() {
+        return transports.get(0);
+    }
+
     List<ShardDescription> describeShards() {
         FencelogTransport transport = transports.get(0);
         return Futures.await(Futures.collectShards(transport.getShardCount(), transport::describe));

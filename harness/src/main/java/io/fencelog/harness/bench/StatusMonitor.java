@@ -102,10 +102,7 @@ final class StatusMonitor {
 
     /** Records what the checker needs to know about unavailable nodes, and returns the outages with an outside cause. */
     List<BenchResult.FaultSpan> recordUnavailability(boolean faultsInjected) {
-        if (context.target.localCluster() == null) {
-            // Bench cannot see a remote cluster's partitions, so it cannot know when a majority was connected.
-            getNodes().forEach(node -> recordImpairment(node.id(), 0));
-        }
+
         wipeMicrosByNode.keySet().forEach(this::endRecovery);
         return outages.recordOutages(faultsInjected);
     }
@@ -174,6 +171,7 @@ final class StatusMonitor {
         return client.fetchStatus(node)
                 .thenAccept(report -> {
                     countElections(report);
+                    outages.onReport(report);
                     if (invokeMicros > wipeMicrosByNode.getOrDefault(node.id(), Long.MAX_VALUE) && isVoting(report)) {
                         endRecovery(node.id());
                     }

@@ -44,6 +44,7 @@ final class TextReport {
                 result.maxMs(),
                 result.refused());
         appendRow(text, "transfers", transfers);
+        appendRow(text, "credit lag", result.creditLag());
         appendRow(text, "reads", result.reads());
         appendRow(text, "resolves", result.resolves());
         appendRow(text, "subscriber lag", result.subscriberLag());
@@ -69,8 +70,8 @@ final class TextReport {
                 result.refused(),
                 result.unsent());
         text.format(
-                "%,d elections, slowest status %.1f ms, bench %.1f cores",
-                result.elections(), result.maxStatusMs(), result.benchCpuCores());
+                "at most %,d uncredited, %,d elections, slowest status %.1f ms, bench %.1f cores",
+                result.maxUncredited(), result.elections(), result.maxStatusMs(), result.benchCpuCores());
         if (result.serverCpuCores() != null) {
             text.format(
                     ", servers %.1f cores, largest node %,d MiB resident",

@@ -120,8 +120,13 @@ final class TransferSender {
 
         private void onVerdict(Verdict verdict) {
             settledListener.accept(verdict.requestId());
-            if (verdict instanceof Committed) {
+            if (verdict instanceof Committed committed) {
                 context.measurements.recordCommit(Transfer.readIntendedMicros(transfer.payload()));
+                if (CreditMonitor.isSampled(transfer, committed)) {
+                    context.measurements.awaitedCreditCount.increment();
+                    new CreditMonitor(context)
+                            .measureLag(slot, transfer, committed, context.measurements.awaitedCreditCount::decrement);
+                }
                 finishTransfer(resent ? Completion.COMMITTED_AFTER_NEVER : Completion.COMMITTED);
             } else {
                 context.measurements.neverCount.increment();

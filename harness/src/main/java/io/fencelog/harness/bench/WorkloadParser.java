@@ -133,9 +133,11 @@ final class WorkloadParser {
 
     private static Fault parseFault(JsonSection fault) {
         Fault.Action action = fault.getConstant("action", Fault.Action.class);
-        boolean delays = action == Fault.Action.DELAY || action == Fault.Action.SLOW_DISK;
+        boolean delays =
+                action == Fault.Action.DELAY || action == Fault.Action.SLOW_DISK || action == Fault.Action.SLOW_CPU;
+        int maxDelayMillis = action == Fault.Action.SLOW_CPU ? Fault.SLOW_CPU_PERIOD_MILLIS - 1 : MAX_MILLIS;
         if (!delays && fault.hasKey("delayMillis")) {
-            throw fault.createError("delayMillis", "this key only with the actions delay and slowDisk");
+            throw fault.createError("delayMillis", "this key only with the actions delay, slowDisk and slowCpu");
         }
         if (action != Fault.Action.DROP && fault.hasKey("dropPercent")) {
             throw fault.createError("dropPercent", "this key only with the action drop");
@@ -148,7 +150,7 @@ final class WorkloadParser {
                 fault.hasKey("durationSeconds")
                         ? fault.getDouble("durationSeconds", Workload.MAX_SECONDS)
                         : Workload.MAX_SECONDS,
-                delays ? fault.getInt("delayMillis", 1, MAX_MILLIS) : 0,
+                delays ? fault.getInt("delayMillis", 1, maxDelayMillis) : 0,
                 action == Fault.Action.DROP ? fault.getDouble("dropPercent", 100) : 0);
     }
 

@@ -5,26 +5,26 @@ import io.fencelog.harness.bench.Fault;
 import io.fencelog.harness.bench.FaultTarget;
 import io.fencelog.ledger.client.AuditReport;
 import io.fencelog.ledger.client.LedgerAudit;
-import io.fencelog.ledger.client.Relay;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
-/** Injects seeded, overlapping faults of every kind while the relay runs, and audits the ledger at the end. */
+/** Injects seeded, overlapping faults of processes, links, disks and membership. */
 final class RandomFaults implements Scenario {
     /** Each reconfigure fault starts a node with a new ID, and so with new ports. */
     static final int MAX_SPARE_NODES = 20;
 
-    private static final List<Fault.Action> ACTIONS = List.of(Fault.Action.values());
+    /** A further action would change the schedule of every seed. */
+    private static final List<Fault.Action> ACTIONS = Stream.of(Fault.Action.values())
+            .filter(action -> action != Fault.Action.SLOW_CPU)
+            .toList();
+
     private static final double MEAN_GAP_SECONDS = 3;
     private static final double MAX_FAULT_SECONDS = 8;
     private static final double MIN_RECONFIGURE_GAP_SECONDS = 60;
-
-    private @Nullable Relay relay;
 
     @Override
     public Map<String, Object> getWorkloadOverrides() {
@@ -62,21 +62,13 @@ final class RandomFaults implements Scenario {
 
     @Override
     public void injectFaults(ScenarioContext context) {
-        relay = Relay.start(Futures.await(context.transport.connectClient(context.allocateClientId())));
+
         context.run.awaitSecond(context.options.durationSeconds());
     }
 
     @Override
     public void verifyAfterLoad(ScenarioContext context) {
-        try (Relay running = Objects.requireNonNull(relay)) {
-            ScenarioContext.awaitResult(
-                    "the relay to credit every transfer",
-                    running.awaitCaughtUp().thenApply(unused -> true));
-            context.requireSize(
-                    "transfers credited by the relay",
-                    running.getCreditedCount(),
-                    context.options.shards() > 1 ? 1 : 0);
-        }
+
         AuditReport audit = Futures.await(LedgerAudit.run(context.transport));
         if (!audit.violations().isEmpty() || audit.uncreditedCount() > 0) {
             throw new IllegalStateException("the ledger audit found uncreditedCount=%d and violations=%s"

@@ -14,7 +14,6 @@ import io.fencelog.harness.bench.Fault;
 import io.fencelog.harness.bench.FaultTarget;
 import io.fencelog.harness.cluster.LocalCluster;
 import io.fencelog.harness.proxy.ProxyClient;
-import io.fencelog.ledger.LedgerOperation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -99,9 +98,9 @@ final class ScenarioContext implements AutoCloseable {
         return nodeIds.stream().map(nodeId -> injectFault(action, nodeId)).toList();
     }
 
-    /** Trims {@link Scenario#SHARD} regardless of the relay's checkpoint, and returns the new trim offset. */
+    /** Trims {@link Scenario#SHARD} to {@code beforeOffset}, and returns the new trim offset. */
     long trimLog(long beforeOffset) {
-        Futures.await(transport.deleteCheckpoint(LedgerOperation.Credit.RELAY_CONSUMER, Scenario.SHARD));
+
         return Futures.await(transport.trim(Scenario.SHARD, beforeOffset)).trimOffset();
     }
 

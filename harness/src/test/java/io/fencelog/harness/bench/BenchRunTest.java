@@ -12,9 +12,10 @@ import io.fencelog.client.FencelogClient;
 import io.fencelog.harness.cluster.ClusterSpec;
 import io.fencelog.harness.cluster.LocalCluster;
 import io.fencelog.ledger.client.LedgerClient;
-import io.fencelog.ledger.client.Relay;
+import io.fencelog.testkit.Polling;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(300)
 class BenchRunTest {
     private static final int NODE_COUNT = 3;
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
     private final List<String> progress = Collections.synchronizedList(new ArrayList<>());
     private final Path directory;
@@ -50,29 +52,40 @@ class BenchRunTest {
     @Test
     void checksEveryOperationAcrossFaultsAndReusesFunding() throws IOException {
         Path historyFile = directory.resolve("history");
-        BenchResult result = BenchRun.execute(
-                Workload.parse("""
-                {"name": "<b>faults</b>", "durationSeconds": 6, "warmupSeconds": 1, "rate": [{"writesPerSecond": 200}],
+        Workload workload = Workload.parse("""
+                {"name": "<b>faults</b>", "durationSeconds": 300, "warmupSeconds": 1, "rate": [{"writesPerSecond": 200}],
                  "accounts": 1000, "clients": 4, "clientRestartsPerSecond": 4, "readsPerWrite": 0.5,
                  "resolvesPerWrite": 0.5, "subscribers": 2, "onTimeout": "resolve", "routing": "random",
-                 "faults": [{"atSecond": 1, "action": "pause", "target": "leader:0", "durationSeconds": 1.5},
-                            {"atSecond": 2, "action": "slowDisk", "target": "all", "delayMillis": 5},
-                            {"atSecond": 4, "action": "kill", "target": "follower:1", "durationSeconds": 1}]}
-                """), BenchTarget.of(cluster), new BenchOptions(historyFile, "bench", progress::add));
+                 "faults": [{"action": "slowDisk", "target": "all", "delayMillis": 5}]}
+                """);
+        BenchResult result;
+        try (BenchRun run = BenchRun.prepare(
+                workload, BenchTarget.of(cluster), new BenchOptions(historyFile, "bench", progress::add))) {
+            run.start();
+            commitDuringFault(run, Fault.Action.SLOW_CPU, "node:1");
+            commitDuringFault(run, Fault.Action.PAUSE, "leader:0");
+            commitDuringFault(run, Fault.Action.KILL, "follower:1");
+            result = run.finish();
+        }
 
         assertThat(result.isPassed()).as(result.formatSummary()).isTrue();
-        assertThat(result.committed())
-                .isBetween(1000L, 1400L)
-                .isEqualTo(result.check().logRecords())
-                .isEqualTo(result.timeline().stream()
+        long scheduledCount = result.committed() - 3;
+        double expectedCount = 200 * result.durationSeconds();
+        assertThat((double) scheduledCount + result.unsent()).isBetween(expectedCount * 5 / 6, expectedCount * 7 / 6);
+        assertThat(result.timeline().stream()
                         .mapToLong(BenchResult.Second::committed)
-                        .sum());
+                        .sum())
+                .isEqualTo(scheduledCount);
+        assertThat(result.check().credits())
+                .isGreaterThan(result.committed() / 2)
+                .isEqualTo(result.check().logRecords() - result.committed());
         assertThat(result.check().operations()).isGreaterThan(3 * result.committed());
         assertThat(result.check().balances()).isEqualTo(1000);
         assertThat(List.of(
                         result.reads().rate(),
                         result.resolves().rate(),
                         result.subscriberLag().rate(),
+                        result.creditLag().rate(),
                         result.elections(),
                         result.clientRestarts()))
                 .allMatch(count -> count > 0);
@@ -81,7 +94,7 @@ class BenchRunTest {
         HtmlReport.write(result, reportFile);
         assertThat(reportFile)
                 .content()
-                .contains("pause leader:0", "slowDisk all", "kill follower:1", "&#60;b&#62;faults")
+                .contains("slowCpu node:1", "pause leader:0", "slowDisk all", "kill follower:1", "&#60;b&#62;faults")
                 .doesNotContain("<b>", "NaN");
 
         BenchResult second = BenchRun.execute(
@@ -93,12 +106,10 @@ class BenchRunTest {
     }
 
     @Test
-    void reportsOnlyDoublePaymentBesideBurstAndRelay() {
+    void reportsOnlyDoublePaymentBesideBurst() {
         try (BenchRun run = BenchRun.prepare(
                         createQuietWorkload(100), BenchTarget.of(cluster), BenchOptions.of(progress::add));
-                FencelogClient control = connectClient("control");
-                FencelogClient relayClient = connectClient("relay");
-                Relay relay = Relay.start(relayClient)) {
+                FencelogClient control = connectClient("control")) {
             run.start();
             assertThat(run.sendBurst(0, 500, 256).join()).isEqualTo(new BurstResult(500, 0, 0));
             Transfer transfer = run.createTransfer(1, 64);
@@ -108,7 +119,6 @@ class BenchRunTest {
                         control.append(transfer.key(), transfer.payload()).join();
                 run.getRecorder().recordWrite(transfer, outcome.requestId(), invokeMicros, outcome);
             }
-            relay.awaitCaughtUp().join();
 
             BenchResult result = run.finish();
             assertThat(result.check().violationCounts())
@@ -116,6 +126,34 @@ class BenchRunTest {
                     .isEqualTo(Map.of(Promise.AT_MOST_ONCE, 1L));
             assertThat(result.isPassed()).isFalse();
             assertThat(result.check().logRecords()).isGreaterThan(result.committed() + 250);
+        }
+    }
+
+    @Test
+    void checksTrimmedCreditsAndWriteAvailabilityOfARemoteCluster() throws IOException {
+        for (int nodeId = 1; nodeId <= NODE_COUNT; nodeId++) {
+            cluster.setDiskDelay(nodeId, 5);
+        }
+        try (BenchRun run = BenchRun.prepare(
+                        createQuietWorkload(100).withRate(1),
+                        new BenchTarget(cluster.getServers(), null, null),
+                        BenchOptions.of(progress::add));
+                FencelogClient control = connectClient("control")) {
+            run.start();
+            run.sendBurst(0, 500, 64).join();
+            Polling.waitUntil(
+                    TIMEOUT,
+                    () -> "credits on shard 1",
+                    () -> control.describe(1).join().endOffset() > 60);
+            Polling.waitUntil(
+                    TIMEOUT, () -> "the trim", () -> control.trim(1, 60).join().trimOffset() == 60);
+            BenchResult result = run.finish();
+
+            assertThat(result.isPassed()).as(result.formatSummary()).isTrue();
+            assertThat(result.check().balances()).isEqualTo(100);
+            assertThat(result.check().logRecords())
+                    .isLessThan(result.committed() + result.check().credits());
+            assertThat(result.check().maxWriteStallMs()).isPositive();
         }
     }
 
@@ -143,6 +181,15 @@ class BenchRunTest {
                             .sum())
                     .isEqualTo(1);
         }
+    }
+
+    /** Keeps a fault until shard 0 has committed one extra transfer, and the load 400 more. */
+    private static void commitDuringFault(BenchRun run, Fault.Action action, String target) {
+        ActiveFault fault = run.injectFault(new Fault(0, action, FaultTarget.parse(target), 0, 20, 0));
+        run.sendBurst(0, 1, 64).join();
+        long requiredCount = run.getCommittedCount() + 400;
+        Polling.waitUntil(TIMEOUT, () -> requiredCount + " commits", () -> run.getCommittedCount() >= requiredCount);
+        fault.heal();
     }
 
     private BenchResult runWithOutsideKill(Consumer<BenchRun> afterStart) {

@@ -1,5 +1,6 @@
 package io.fencelog.ledger.client;
 
+import io.fencelog.ledger.MissingCredits;
 import java.math.BigInteger;
 import java.util.List;
 
@@ -8,6 +9,8 @@ import java.util.List;
  * own instant, so under load the uncredited figures are approximate; a violation is never an effect of that.
  *
  * @param uncreditedAmount the amount of cross-shard transfers that are debited and not yet credited
+ * @param heldCount the uncredited transfers whose credit would overflow its account
+ * @param missingCredits the uncredited transfers that need {@link LedgerAudit#postMissingCredit}
  * @param violations empty for a sound ledger
  */
 public record AuditReport(
@@ -17,4 +20,6 @@ public record AuditReport(
         BigInteger balanceSum,
         BigInteger uncreditedAmount,
         long uncreditedCount,
+        long heldCount,
+        List<MissingCredits> missingCredits,
         List<String> violations) {}

@@ -3,7 +3,7 @@ package io.fencelog.ledger.client;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.FencelogException;
 
-/** A transfer's debit is posted and its credit may not be. Retry the credit; sending the transfer again would pay twice. */
+/** A transfer's debit is posted and its credit may not be. The cluster will pay it; sending the transfer again would pay twice. */
 public final class CreditPendingException extends FencelogException {
     private static final long serialVersionUID = 1;
 

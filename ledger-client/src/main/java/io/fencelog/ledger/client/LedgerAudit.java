@@ -1,89 +1,79 @@
 package io.fencelog.ledger.client;
 
+import io.fencelog.api.ErrorCode;
 import io.fencelog.api.internal.Futures;
 import io.fencelog.client.LogOperations;
+import io.fencelog.ledger.AuditRules;
+import io.fencelog.ledger.CreditTotals;
+import io.fencelog.ledger.LedgerOperation;
+import io.fencelog.ledger.LedgerQuery;
+import io.fencelog.ledger.LedgerStatus;
 import io.fencelog.ledger.LedgerTotals;
+import io.fencelog.protocol.Generation;
 import java.math.BigInteger;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.stream.Stream;
 
-/** Checks, also under load, that every shard sums to zero and that credits match the transfers between each two shards. */
+/** Checks, also under load, that every shard sums to zero and that each credit has the payee and amount of its transfer. */
 public final class LedgerAudit {
-    private final List<LedgerTotals> totals;
-    private final List<LedgerTotals> laterTotals;
-    private final List<String> violations = new ArrayList<>();
-    private BigInteger uncreditedAmount = BigInteger.ZERO;
-    private long uncreditedCount;
-
-    private LedgerAudit(List<LedgerTotals> totals, List<LedgerTotals> laterTotals) {
-        this.totals = totals;
-        this.laterTotals = laterTotals;
-    }
+    private LedgerAudit() {}
 
     /** Reads all shards twice, because only a later read is sure to show the transfer of every credit seen before. */
     public static CompletableFuture<AuditReport> run(LogOperations log) {
         LedgerRecords.checkStateMachine(log);
-        return queryAllTotals(log)
-                .thenCompose(totals ->
-                        queryAllTotals(log).thenApply(later -> new LedgerAudit(totals, later).createReport()));
+        return Futures.collectShards(log.getShardCount(), shard -> queryCreditTotals(log, shard))
+                .thenCompose(shards -> Futures.collectShards(log.getShardCount(), shard -> queryTotals(log, shard))
+                        .thenApply(later -> createReport(shards, AuditRules.findViolations(shards, later))));
     }
 
-    private static CompletableFuture<List<LedgerTotals>> queryAllTotals(LogOperations log) {
-        return Futures.collectShards(log.getShardCount(), shard -> LedgerRecords.queryTotals(log, shard));
+    /** Reads the internal accounts and pair counters of one shard linearizably. */
+    public static CompletableFuture<LedgerTotals> queryTotals(LogOperations log, int shard) {
+        return log.query(shard, LedgerQuery.encodeTotals()).thenApply(LedgerTotals::decode);
     }
 
-    private AuditReport createReport() {
-        for (int shard = 0; shard < totals.size(); shard++) {
-            BigInteger netBalance = totals.get(shard).getNetBalance();
-            if (netBalance.signum() != 0) {
-                violations.add("the balances of shard %d sum to %d; expected 0".formatted(shard, netBalance));
-            }
-            for (int other = 0; other < shard; other++) {
-                checkPair(other, shard);
-            }
-        }
+    /**
+     * Pays one of {@link AuditReport#missingCredits}. It requires an administrator, who must know the payee and the amount,
+     * and it is safe to repeat. A credit that is not missing moves no money; see {@link CreditCalls#postMissingCredit}.
+     */
+    public static CompletableFuture<LedgerStatus> postMissingCredit(LogOperations log, LedgerOperation.Credit credit) {
+        LedgerRecords.checkStateMachine(log);
+        return new ClientCreditCalls(log, Generation.UNSPECIFIED).postMissingCredit(credit, log.getShardCount());
+    }
+
+    /** A leader of release 0.3.0 refuses the newer query. */
+    private static CompletableFuture<CreditTotals> queryCreditTotals(LogOperations log, int shard) {
+        return log.query(shard, LedgerQuery.encodeCreditTotals())
+                .thenApply(CreditTotals::decode)
+                .exceptionallyCompose(failure -> LedgerRecords.hasCode(failure, ErrorCode.INVALID_REQUEST)
+                        ? queryTotals(log, shard).thenApply(CreditTotals::of)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private static AuditReport createReport(List<CreditTotals> shards, List<String> violations) {
+        List<LedgerTotals> totals = shards.stream().map(CreditTotals::ledger).toList();
+        List<CreditTotals.Pair> pairs =
+                shards.stream().flatMap(shard -> shard.pairs().stream()).toList();
+        long heldCount = pairs.stream().mapToLong(CreditTotals.Pair::heldCount).sum();
         return new AuditReport(
                 totals.size(),
                 totals.stream().mapToLong(LedgerTotals::accountCount).sum(),
-                sumTotals(LedgerTotals::externalBalance).negate(),
-                sumTotals(LedgerTotals::balanceSum),
-                uncreditedAmount,
-                uncreditedCount,
-                List.copyOf(violations));
+                sumAmounts(totals.stream().map(LedgerTotals::externalBalance)).negate(),
+                sumAmounts(totals.stream().map(LedgerTotals::balanceSum)),
+                sumAmounts(totals.stream()
+                        .flatMap(shard -> shard.pairs().stream())
+                        .map(LedgerTotals.Pair::clearingBalance)),
+                LedgerTotals.countUndelivered(totals, totals)
+                        + heldCount
+                        + pairs.stream()
+                                .mapToLong(CreditTotals.Pair::missingCount)
+                                .sum(),
+                heldCount,
+                shards.stream().flatMap(shard -> shard.missingRanges().stream()).toList(),
+                violations);
     }
 
-    private void checkPair(int first, int second) {
-        long forwardCount = countUncredited(first, second);
-        long backwardCount = countUncredited(second, first);
-        BigInteger amount = getPair(first, second)
-                .clearingBalance()
-                .add(getPair(second, first).clearingBalance());
-        uncreditedAmount = uncreditedAmount.add(amount);
-        uncreditedCount += Math.max(0, forwardCount) + Math.max(0, backwardCount);
-        if (forwardCount >= 0 && backwardCount >= 0 && amount.signum() != Long.signum(forwardCount + backwardCount)) {
-            violations.add("the clearing accounts of shards %d and %d sum to %d, with %d uncredited transfers"
-                    .formatted(first, second, amount, forwardCount + backwardCount));
-        }
-    }
-
-    /** The count is negative if the target was read after a credit and the source before its transfer. */
-    private long countUncredited(int source, int target) {
-        long creditedCount = getPair(target, source).creditedCount();
-        long laterSentCount = laterTotals.get(source).pairs().get(target).sentCount();
-        if (creditedCount > laterSentCount) {
-            violations.add("shard %d posted %d credits from shard %d, which sent %d transfers"
-                    .formatted(target, creditedCount, source, laterSentCount));
-        }
-        return getPair(source, target).sentCount() - creditedCount;
-    }
-
-    private LedgerTotals.Pair getPair(int shard, int otherShard) {
-        return totals.get(shard).pairs().get(otherShard);
-    }
-
-    private BigInteger sumTotals(Function<LedgerTotals, BigInteger> field) {
-        return totals.stream().map(field).reduce(BigInteger.ZERO, BigInteger::add);
+    private static BigInteger sumAmounts(Stream<BigInteger> amounts) {
+        return amounts.reduce(BigInteger.ZERO, BigInteger::add);
     }
 }

@@ -1,6 +1,8 @@
 package io.fencelog.ledger.client;
 
 import io.fencelog.api.Committed;
+import io.fencelog.api.ErrorCode;
+import io.fencelog.api.FencelogException;
 import io.fencelog.api.RequestId;
 import io.fencelog.api.internal.Futures;
 import io.fencelog.client.FencelogClient;
@@ -10,19 +12,21 @@ import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.ledger.LedgerOperation.Credit;
 import io.fencelog.ledger.LedgerQuery;
 import io.fencelog.ledger.LedgerResult;
+import io.fencelog.ledger.LedgerStatus;
+import io.fencelog.protocol.Generation;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Deposits, transfers and balances. Methods that take a request ID throw as {@link FencelogClient#prepare} does. */
 public final class LedgerClient {
+    private static final byte[] NO_MEMO = {};
+
     private final FencelogClient client;
-    private final CreditPoster poster;
 
     /** Wraps {@code client}, which the caller still closes. */
     public LedgerClient(FencelogClient client) {
         LedgerRecords.checkStateMachine(client);
         this.client = client;
-        poster = new CreditPoster(client);
     }
 
     /** Reads a balance linearizably. It includes a cross-shard transfer once that is credited. */
@@ -37,40 +41,66 @@ public final class LedgerClient {
     }
 
     public PreparedPosting prepareDeposit(long account, long amount) {
-        return prepare(new LedgerOperation.Deposit(account, amount));
+        return prepareDeposit(account, amount, NO_MEMO);
+    }
+
+    /** The log stores {@code memo} with the record, and the ledger ignores it. */
+    public PreparedPosting prepareDeposit(long account, long amount, byte[] memo) {
+        return prepare(new LedgerOperation.Deposit(account, amount), memo);
     }
 
     public PreparedPosting prepareTransfer(long debitAccount, long creditAccount, long amount) {
-        return prepare(new LedgerOperation.Transfer(debitAccount, creditAccount, amount));
+        return prepareTransfer(debitAccount, creditAccount, amount, NO_MEMO);
+    }
+
+    /** The log stores {@code memo} with the transfer's record, and the ledger ignores it. */
+    public PreparedPosting prepareTransfer(long debitAccount, long creditAccount, long amount, byte[] memo) {
+        return prepare(new LedgerOperation.Transfer(debitAccount, creditAccount, amount), memo);
     }
 
     public CompletableFuture<LedgerOutcome> deposit(long account, long amount) {
         return prepareDeposit(account, amount).send();
     }
 
-    /** Appends the transfer record only. A {@link Relay} or {@link #postCredit} completes a cross-shard transfer. */
+    public CompletableFuture<LedgerOutcome> deposit(long account, long amount, byte[] memo) {
+        return prepareDeposit(account, amount, memo).send();
+    }
+
+    /** Completes when the transfer has committed. The cluster pays a payee on another shard shortly afterwards. */
     public CompletableFuture<LedgerOutcome> transfer(long debitAccount, long creditAccount, long amount) {
         return prepareTransfer(debitAccount, creditAccount, amount).send();
     }
 
+    public CompletableFuture<LedgerOutcome> transfer(long debitAccount, long creditAccount, long amount, byte[] memo) {
+        return prepareTransfer(debitAccount, creditAccount, amount, memo).send();
+    }
+
     /** Calls {@link #transfer} and then {@link #postCredit}, so that after {@code Posted} both balances show it. */
     public CompletableFuture<LedgerOutcome> transferAndCredit(long debitAccount, long creditAccount, long amount) {
-        return transfer(debitAccount, creditAccount, amount)
+        return transferAndCredit(debitAccount, creditAccount, amount, NO_MEMO);
+    }
+
+    public CompletableFuture<LedgerOutcome> transferAndCredit(
+            long debitAccount, long creditAccount, long amount, byte[] memo) {
+        return transfer(debitAccount, creditAccount, amount, memo)
                 .thenCompose(outcome -> outcome instanceof LedgerOutcome.Posted posted
                         ? postCredit(posted).thenApply(unused -> outcome)
                         : CompletableFuture.completedFuture(outcome));
     }
 
     /**
-     * Completes once the credit of {@code transfer} is posted, along with all earlier ones between the same two shards.
-     * It is safe to repeat, and beside a relay. The future fails with {@link CreditPendingException}.
+     * Completes once the payee of {@code transfer} has the money. It only waits, so it is safe to repeat or to omit. The future
+     * fails with {@link CreditPendingException} at the deadline, or at once if the credit is held or missing.
      */
     public CompletableFuture<@Nullable Void> postCredit(LedgerOutcome.Posted transfer) {
         Credit credit = transfer.credit();
         if (credit == null) {
             return CompletableFuture.completedFuture(null);
         }
-        return poster.postThrough(OwedCredit.of(credit, transfer.offset(), client.getShardCount()))
+        int targetShard = Accounts.getShard(credit.account(), client.getShardCount());
+        return new ClientCreditCalls(client, Generation.of(transfer.requestId().epoch()))
+                .awaitCredit(credit.sourceShard(), targetShard, credit.pairNumber())
+                .thenAccept(status -> checkPaid(credit, status))
                 .exceptionally(failure -> {
                     throw new CreditPendingException(transfer, Futures.unwrapFailure(failure));
                 });
@@ -84,14 +114,28 @@ public final class LedgerClient {
                     && LedgerResult.decode(committed.result()).needsCredit()) {
                 return client.read(id.shard(), committed.offset(), 1)
                         .thenApply(page -> LedgerRecords.toLedgerOutcome(
-                                verdict, page.records().get(0).payload()));
+                                verdict, page.records().get(0).payload()))
+                        .exceptionallyCompose(failure -> LedgerRecords.hasCode(failure, ErrorCode.OFFSET_TRIMMED)
+                                ? CompletableFuture.completedFuture(new LedgerOutcome.DetailsTrimmed(id))
+                                : CompletableFuture.failedFuture(failure));
             }
             return CompletableFuture.completedFuture(LedgerRecords.toLedgerOutcome(verdict, new byte[0]));
         });
     }
 
-    private PreparedPosting prepare(LedgerOperation operation) {
-        byte[] payload = operation.encode();
+    private static void checkPaid(Credit credit, LedgerStatus status) {
+        if (status != LedgerStatus.ALREADY_CREDITED) {
+            throw new FencelogException(
+                    ErrorCode.UNAVAILABLE,
+                    credit
+                            + (status == LedgerStatus.OVERFLOW
+                                    ? " would overflow its account, and is held until it fits"
+                                    : " was not delivered; `fencelog ledger audit` lists it"));
+        }
+    }
+
+    private PreparedPosting prepare(LedgerOperation operation, byte[] memo) {
+        byte[] payload = operation.encode(memo);
         return new PreparedPosting(client.prepare(operation.getKey(), payload), payload);
     }
 }

@@ -12,8 +12,8 @@ public sealed interface LedgerOutcome {
     /**
      * The deposit or the transfer's debit is posted.
      *
-     * @param credit the second half of a cross-shard transfer, which the relay or {@link LedgerClient#postCredit}
-     *     posts; null if this record completed the operation
+     * @param credit the second half of a cross-shard transfer, which the cluster delivers and {@link LedgerClient#postCredit}
+     *     waits for; null if this record completed the operation
      */
     record Posted(
             RequestId requestId, long offset, @Nullable Credit credit) implements LedgerOutcome {}

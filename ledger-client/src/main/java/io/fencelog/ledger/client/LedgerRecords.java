@@ -1,23 +1,18 @@
 package io.fencelog.ledger.client;
 
 import io.fencelog.api.Committed;
-import io.fencelog.api.LogRecord;
+import io.fencelog.api.ErrorCode;
+import io.fencelog.api.FencelogException;
 import io.fencelog.api.Never;
 import io.fencelog.api.Outcome;
-import io.fencelog.api.RecordPage;
 import io.fencelog.api.RequestId;
-import io.fencelog.api.ShardDescription;
+import io.fencelog.api.internal.Futures;
 import io.fencelog.client.LogOperations;
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.ledger.LedgerOperation.Credit;
 import io.fencelog.ledger.LedgerOperation.Transfer;
-import io.fencelog.ledger.LedgerQuery;
 import io.fencelog.ledger.LedgerResult;
 import io.fencelog.ledger.LedgerStateMachine;
-import io.fencelog.ledger.LedgerTotals;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Interprets the outcomes and records of a ledger's log. */
@@ -47,26 +42,8 @@ final class LedgerRecords {
                 : new LedgerOutcome.Refused(id, committed.offset(), result.status());
     }
 
-    /** Returns the credits that the transfers of {@code page} need, in log order. */
-    static List<OwedCredit> findOwedCredits(RecordPage page, int shardCount) {
-        List<OwedCredit> owedCredits = new ArrayList<>();
-        for (LogRecord record : page.records()) {
-            Credit credit =
-                    findCredit(record.requestId().shard(), record.payload(), LedgerResult.decode(record.result()));
-            if (credit != null) {
-                owedCredits.add(OwedCredit.of(credit, record.offset(), shardCount));
-            }
-        }
-        return owedCredits;
-    }
-
-    static CompletableFuture<LedgerTotals> queryTotals(LogOperations log, int shard) {
-        return log.query(shard, LedgerQuery.encodeTotals()).thenApply(LedgerTotals::decode);
-    }
-
-    /** Returns the offset before which the relay has nothing to do. */
-    static long getRelayOffset(ShardDescription description) {
-        return description.checkpoints().getOrDefault(Credit.RELAY_CONSUMER, description.trimOffset());
+    static boolean hasCode(Throwable failure, ErrorCode code) {
+        return Futures.unwrapFailure(failure) instanceof FencelogException refusal && refusal.getCode() == code;
     }
 
     private static @Nullable Credit findCredit(int sourceShard, byte[] payload, LedgerResult result) {

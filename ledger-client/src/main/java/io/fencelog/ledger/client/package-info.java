@@ -1,5 +1,5 @@
 /**
- * The typed client of the {@code ledger} state machine, the relay of cross-shard credits, and the audit. Public types
+ * The typed client of the {@code ledger} state machine, and the audit. Public types
  * are thread-safe and own no thread. Depends on {@code client} and the encodings of {@code ledger}.
  */
 @NullMarked

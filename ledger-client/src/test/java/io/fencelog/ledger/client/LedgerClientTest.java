@@ -3,11 +3,15 @@ package io.fencelog.ledger.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fencelog.api.Committed;
 import io.fencelog.api.RequestId;
 import io.fencelog.client.FencelogClient;
 import io.fencelog.client.FencelogTransport;
 import io.fencelog.ledger.Accounts;
+import io.fencelog.ledger.CreditOrigin;
+import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.ledger.LedgerOperation.Credit;
+import io.fencelog.ledger.LedgerResult;
 import io.fencelog.ledger.LedgerStatus;
 import io.fencelog.ledger.client.LedgerOutcome.Posted;
 import io.fencelog.ledger.client.LedgerOutcome.Refused;
@@ -15,6 +19,7 @@ import io.fencelog.testkit.EmbeddedCluster;
 import io.fencelog.testkit.Polling;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -31,6 +36,7 @@ class LedgerClientTest {
     private static final long PAYER = findAccount(0);
     private static final long PAYEE = findAccount(1);
     private static final long OTHER_PAYEE = findAccount(2);
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
     private static final long FUNDS = 1_000_000;
 
     private EmbeddedCluster cluster;
@@ -67,104 +73,89 @@ class LedgerClientTest {
         assertThat(ledger.resolve(refused.requestId()).join()).isEqualTo(refused);
         assertThat(ledger.resolve(unsent).join()).isEqualTo(new LedgerOutcome.Never(unsent));
 
-        client.deleteCheckpoint(Credit.RELAY_CONSUMER, 0).join();
-        client.trim(0, 3).join();
+        Polling.waitUntil(
+                TIMEOUT, () -> "the trim", () -> client.trim(0, 3).join().trimOffset() == 3);
         assertThat(ledger.resolve(refused.requestId()).join()).isInstanceOf(LedgerOutcome.DetailsTrimmed.class);
     }
 
     @Test
-    void creditsEarlierTransfersOfThePairWithoutARelay() {
-        ledger.transferAndCredit(PAYER, PAYEE, 5).join();
-        awaitPosted(startTransfers(5000, index -> ledger.transfer(PAYER, index % 2 == 0 ? PAYEE : OTHER_PAYEE, 1)));
-        Posted last = (Posted) ledger.transferAndCredit(PAYER, PAYEE, 10).join();
-        ledger.postCredit(last).join();
-
-        assertThat(ledger.getBalance(PAYEE).join()).isEqualTo(2515);
-        AuditReport report = LedgerAudit.run(transport).join();
-        assertThat(report.uncreditedCount()).isEqualTo(2500);
-        assertThat(report.uncreditedAmount()).isEqualTo(2500);
-        assertThat(report.depositedAmount()).isEqualTo(FUNDS);
-        assertThat(report.violations()).isEmpty();
-    }
-
-    @Test
-    void creditsOnceWithTwoRelaysAnEngineAndALeaderCrash() {
-        try (Relay first = startRelay("relay-1");
-                Relay second = startRelay("relay-2")) {
-            List<CompletableFuture<LedgerOutcome>> outcomes = startTransfers(
-                    4000,
-                    index -> index % 100 == 0
+    void creditsOnceAndPassesEveryAuditAcrossALeaderCrash() {
+        List<CompletableFuture<LedgerOutcome>> outcomes = new ArrayList<>();
+        for (int round = 0; round < 10; round++) {
+            outcomes.addAll(startTransfers(
+                    400,
+                    index -> index % 100 == 99
                             ? ledger.transferAndCredit(PAYER, PAYEE, 1)
-                            : ledger.transfer(PAYER, PAYEE, 1));
+                            : ledger.transfer(PAYER, PAYEE, 1)));
+            if (round == 5) {
+                cluster.crashLeader(1);
+            }
             assertThat(LedgerAudit.run(transport).join().violations()).isEmpty();
-            cluster.crashLeader(1);
-            awaitPosted(outcomes);
-            first.awaitCaughtUp().join();
-            second.awaitCaughtUp().join();
         }
+        awaitPosted(outcomes);
+
         assertThat(ledger.getBalance(PAYEE).join()).isEqualTo(4000);
-        assertThat(client.describe(0).join().checkpoints()).containsEntry(Credit.RELAY_CONSUMER, 4001L);
+        assertThat(client.describe(1).join().endOffset()).isEqualTo(4000);
+        AuditReport report = LedgerAudit.run(transport).join();
+        assertThat(report.uncreditedCount()).isZero();
+        assertThat(report.balanceSum()).isEqualTo(report.depositedAmount()).isEqualTo(FUNDS);
     }
 
     @Test
-    void appendsNothingForTransfersThatAreCreditedAlready() {
-        ledger.transferAndCredit(PAYER, PAYEE, 5).join();
-        try (Relay relay = startRelay("relay")) {
-            relay.awaitCaughtUp().join();
-            assertThat(relay.getCreditedCount()).isZero();
-        }
-        assertThat(client.describe(1).join().endOffset()).isEqualTo(1);
+    void logsTheMemoAndACreditThatNamesItsTransfer() {
+        byte[] memo = {1, 2, 3};
+        Posted posted = (Posted) ledger.transferAndCredit(PAYER, PAYEE, 5, memo).join();
+        ledger.postCredit(posted).join();
+
+        assertThat(client.read(0, posted.offset(), 1).join().records().get(0).payload())
+                .endsWith(memo);
+        assertThat(client.read(1, 0, 10).join().records()).singleElement().satisfies(record -> {
+            assertThat(LedgerOperation.decode(record.payload())).isEqualTo(posted.credit());
+            assertThat(CreditOrigin.of(record)).contains(new CreditOrigin(PAYER, posted.offset()));
+        });
     }
 
     @Test
-    void holdsAnOverflowingCreditInTheLogWithoutBlockingOtherShards() {
-        ledger.deposit(PAYEE, Long.MAX_VALUE).join();
-        assertThatThrownBy(ledger.transferAndCredit(PAYER, PAYEE, 5)::join)
+    void holdsAnOverflowingCreditWithoutBlockingItsPair() {
+        ledger.deposit(PAYEE, Long.MAX_VALUE - 1).join();
+        Posted held = (Posted) ledger.transfer(PAYER, PAYEE, 5).join();
+        assertThatThrownBy(ledger.postCredit(held)::join)
                 .hasCauseInstanceOf(CreditPendingException.class)
                 .hasMessageContaining("overflow");
-        try (Relay relay = startRelay("relay")) {
-            ledger.transfer(PAYER, PAYEE, 6).join();
-            ledger.transfer(PAYER, OTHER_PAYEE, 7).join();
-            Polling.waitUntil(Duration.ofMinutes(1), () -> "the first credit", () -> relay.getCreditedCount() > 0);
-        }
-        assertThat(ledger.getBalance(OTHER_PAYEE).join()).isEqualTo(7);
-        assertThat(client.trim(0, 4).join().trimOffset()).isLessThanOrEqualTo(1);
 
-        try (Relay relay = startRelay("relay")) {
-            long endOffset = client.describe(1).join().endOffset();
-            while (client.poll(1, endOffset, 1).join().records().isEmpty()) {
-                assertThat(relay.getCompletion()).isNotDone();
-            }
-            ledger.transfer(PAYEE, OTHER_PAYEE, 100).join();
-            relay.awaitCaughtUp().join();
-        }
-        assertThat(ledger.getBalance(PAYEE).join()).isEqualTo(Long.MAX_VALUE - 100 + 11);
+        ledger.transferAndCredit(PAYER, PAYEE, 1).join();
+        AuditReport report = LedgerAudit.run(transport).join();
+        assertThat(report.uncreditedCount()).isEqualTo(report.heldCount()).isOne();
+        assertThat(report.uncreditedAmount()).isEqualTo(5);
+        assertThat(report.violations()).isEmpty();
+
+        ledger.transfer(PAYEE, OTHER_PAYEE, 100).join();
+        ledger.postCredit(held).join();
+        assertThat(ledger.getBalance(PAYEE).join()).isEqualTo(Long.MAX_VALUE - 95);
     }
 
     @Test
-    void stopsARelayWhoseClientIsFenced() {
-        try (Relay relay = startRelay("relay")) {
-            transport.fenceClient("relay").join();
-            ledger.transfer(PAYER, PAYEE, 1).join();
-            assertThatThrownBy(relay.awaitCaughtUp()::join).hasMessageContaining("the relay has stopped");
-            assertThatThrownBy(relay.getCompletion()::join).hasMessageContaining("FENCED");
-        }
+    void forgedCreditMovesNoMoney() {
+        Credit forged = new Credit(0, 1, PAYEE, 1);
+        assertThat(appendCredit(forged)).isEqualTo(LedgerStatus.CREDIT_OUT_OF_ORDER);
+        ledger.transferAndCredit(PAYER, PAYEE, 500).join();
+        assertThat(appendCredit(forged)).isEqualTo(LedgerStatus.ALREADY_CREDITED);
+
+        assertThat(ledger.getBalance(PAYEE).join()).isEqualTo(500);
+        assertThat(LedgerAudit.run(transport).join().violations()).isEmpty();
     }
 
     @Test
-    void auditsCreditsThatMatchNoTransfer() {
-        ledger.transfer(PAYER, PAYEE, 5).join();
-        for (Credit credit : List.of(new Credit(0, 1, PAYEE, 6), new Credit(0, 1, OTHER_PAYEE, 1))) {
-            client.append(credit.getKey(), credit.encode()).join();
-        }
-        assertThat(LedgerAudit.run(transport).join().violations())
-                .containsExactly(
-                        "the clearing accounts of shards 0 and 1 sum to -1, with 0 uncredited transfers",
-                        "shard 2 posted 1 credits from shard 0, which sent 0 transfers");
+    void ignoresTheCheckpointOfAnOldRelay() {
+        assertThat(client.setCheckpoint(Credit.RELAY_CONSUMER, 0, 0).join().checkpoints())
+                .isEmpty();
     }
 
-    private Relay startRelay(String clientId) {
-        return Relay.start(transport.connectClient(clientId).join());
+    private LedgerStatus appendCredit(Credit credit) {
+        return LedgerResult.decode(((Committed)
+                                client.append(credit.getKey(), credit.encode()).join())
+                        .result())
+                .status();
     }
 
     private static List<CompletableFuture<LedgerOutcome>> startTransfers(

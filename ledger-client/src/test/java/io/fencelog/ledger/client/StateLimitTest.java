@@ -9,6 +9,7 @@ import io.fencelog.api.FencelogException;
 import io.fencelog.api.Never;
 import io.fencelog.client.FencelogClient;
 import io.fencelog.client.FencelogTransport;
+import io.fencelog.ledger.Accounts;
 import io.fencelog.server.config.TuningKey;
 import io.fencelog.testkit.EmbeddedCluster;
 import io.fencelog.testkit.Polling;
@@ -16,9 +17,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.PrimitiveIterator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -83,9 +86,41 @@ class StateLimitTest {
         }
     }
 
+    @Test
+    void refusesTransfersToNewAccountsOfOtherShardsBeforeTheDebit() throws IOException {
+        try (EmbeddedCluster cluster = startCluster(2);
+                FencelogClient client = FencelogClient.builder()
+                        .servers(cluster.getServers())
+                        .clientId("engine")
+                        .connect()) {
+            LedgerClient ledger = new LedgerClient(client);
+            long payer = 1;
+            PrimitiveIterator.OfLong payees = LongStream.iterate(0, account -> account + 1)
+                    .filter(account -> Accounts.getShard(account, 2) != Accounts.getShard(payer, 2))
+                    .iterator();
+            long existingPayee = payees.nextLong();
+            ledger.deposit(payer, Integer.MAX_VALUE).join();
+            ledger.deposit(existingPayee, 1).join();
+            fillUntilRefused("add state", unused -> ledger.transferAndCredit(payer, payees.nextLong(), 1));
+
+            long balance = ledger.getBalance(payer).join();
+            assertRefused(ledger.transfer(payer, payees.nextLong(), 10), "add state");
+            assertThat(ledger.transferAndCredit(payer, existingPayee, 5).join())
+                    .isInstanceOf(LedgerOutcome.Posted.class);
+
+            assertThat(ledger.getBalance(payer).join()).isEqualTo(balance - 5);
+            assertThat(ledger.getBalance(existingPayee).join()).isEqualTo(6);
+            assertThat(LedgerAudit.run(client).join().uncreditedCount()).isZero();
+        }
+    }
+
     private static EmbeddedCluster startCluster() throws IOException {
+        return startCluster(1);
+    }
+
+    private static EmbeddedCluster startCluster(int shardCount) throws IOException {
         return EmbeddedCluster.builder()
-                .shards(1)
+                .shards(shardCount)
                 .stateMachine("ledger")
                 .configure(config -> config.withTuning(TuningKey.MAX_STATE_BYTES, MAX_STATE_BYTES))
                 .start();

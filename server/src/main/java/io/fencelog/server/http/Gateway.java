@@ -26,6 +26,9 @@ final class Gateway {
     /** The node holds a retry for up to 300 ms during an election, so NO_QUORUM still arrives within one second. */
     private static final long RETRY_WINDOW_MILLIS = 650;
 
+    /** With the last attempt, a wait for a message still ends before the usual client timeout of 2 s. */
+    private static final long DELIVERY_WINDOW_MILLIS = 1000;
+
     private static final long LEADER_TRANSFER_WINDOW_MILLIS = 4000;
 
     private final NodeService service;
@@ -118,6 +121,9 @@ final class Gateway {
 
         private boolean shouldRetry(ErrorCode code) {
             long elapsedMillis = TimeSource.SYSTEM.getMonotonicMillis() - startMillis;
+            if (request instanceof Request.AwaitDelivery) {
+                return code.isRetriable() && elapsedMillis < DELIVERY_WINDOW_MILLIS;
+            }
             if (request instanceof Request.TransferLeader) {
                 return code.isRetriable() && elapsedMillis < LEADER_TRANSFER_WINDOW_MILLIS;
             }

@@ -5,10 +5,13 @@ import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.ledger.LedgerQuery;
 import io.fencelog.ledger.LedgerResult;
 import io.fencelog.ledger.LedgerStateMachine;
+import io.fencelog.ledger.LedgerStatus;
+import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Typed calls for a cluster whose state machine is the ledger. */
 final class LedgerRoutes {
@@ -20,52 +23,76 @@ final class LedgerRoutes {
                     "debitAccount",
                     "creditAccount",
                     "amount",
-                    "memo"),
+                    "memo",
+                    "waitForCredit"),
             Route.of("GET /v1/ledger/accounts/{account}?settle", LedgerRoutes::readBalance),
             Route.of("POST /v1/ledger/deposits", LedgerRoutes::postDeposit, "requestId", "account", "amount", "memo"),
             Route.of(
-                    "POST /v1/ledger/credits",
-                    LedgerRoutes::postCredit,
-                    "requestId",
+                    "POST /v1/ledger/missing-credits",
+                    LedgerRoutes::postMissingCredit,
                     "sourceShard",
                     "pairNumber",
                     "account",
-                    "amount",
-                    "memo"),
+                    "amount"),
             Route.of("POST /v1/ledger/resolve", LedgerRoutes::resolveRequest, "requestId"));
 
     private LedgerRoutes() {}
 
     private static CompletableFuture<Response> postTransfer(Exchange exchange) {
         JsonBody body = exchange.body();
-        return appendOperation(
-                exchange,
-                new LedgerOperation.Transfer(
-                        body.getLong("debitAccount", 0), body.getLong("creditAccount", 0), body.getLong("amount", 1)));
+        boolean waitsForCredit = body.isTrue("waitForCredit");
+        LedgerOperation.Transfer transfer = new LedgerOperation.Transfer(
+                body.getLong("debitAccount", 0), body.getLong("creditAccount", 0), body.getLong("amount", 1));
+        CompletableFuture<Settlement> appended = appendOperation(exchange, transfer);
+        return waitsForCredit
+                ? appended.thenCompose(
+                        settlement -> awaitCredit(exchange.gateway(), settlement, transfer.creditAccount()))
+                : appended.thenApply(LedgerRoutes::toResponse);
+    }
+
+    /** No failure of the wait becomes an error, because the transfer's verdict stands. */
+    private static CompletableFuture<Response> awaitCredit(Gateway gateway, Settlement settlement, long creditAccount) {
+        if (settlement.verdict().result().length == 0) {
+            return CompletableFuture.completedFuture(toResponse(settlement));
+        }
+        LedgerResult result = LedgerResult.decode(settlement.verdict().result());
+        CompletableFuture<Boolean> paid = result.needsCredit()
+                ? new GatewayCreditCalls(
+                                gateway, Generation.of(settlement.requestId().epoch()))
+                        .awaitCredit(
+                                settlement.requestId().shard(),
+                                Accounts.getShard(creditAccount, gateway.getShardCount()),
+                                result.pairNumber())
+                        .handle((status, failure) -> status == LedgerStatus.ALREADY_CREDITED)
+                : CompletableFuture.completedFuture(result.isPosted());
+        return paid.thenApply(credited ->
+                settlement.toResponse((json, bytes) -> putResult(json, bytes).put("credited", credited)));
     }
 
     private static CompletableFuture<Response> postDeposit(Exchange exchange) {
         JsonBody body = exchange.body();
         return appendOperation(
-                exchange, new LedgerOperation.Deposit(body.getLong("account", 0), body.getLong("amount", 1)));
+                        exchange, new LedgerOperation.Deposit(body.getLong("account", 0), body.getLong("amount", 1)))
+                .thenApply(LedgerRoutes::toResponse);
     }
 
-    private static CompletableFuture<Response> postCredit(Exchange exchange) {
+    private static CompletableFuture<Response> postMissingCredit(Exchange exchange) {
+        Gateway gateway = requireLedger(exchange);
         JsonBody body = exchange.body();
-        return appendOperation(
-                exchange,
-                new LedgerOperation.Credit(
-                        body.getInt("sourceShard", 0, exchange.gateway().getShardCount() - 1),
-                        body.getLong("pairNumber", 1),
-                        body.getLong("account", 0),
-                        body.getLong("amount", 1)));
+        LedgerOperation.Credit credit = new LedgerOperation.Credit(
+                body.getInt("sourceShard", 0, gateway.getShardCount() - 1),
+                body.getLong("pairNumber", 1),
+                body.getLong("account", 0),
+                body.getLong("amount", 1));
+        return new GatewayCreditCalls(gateway, Generation.UNSPECIFIED)
+                .postMissingCredit(credit, gateway.getShardCount())
+                .thenApply(status -> Response.ofJson(Response.createObject().put("result", status.getText())));
     }
 
-    private static CompletableFuture<Response> appendOperation(Exchange exchange, LedgerOperation operation) {
+    private static CompletableFuture<Settlement> appendOperation(Exchange exchange, LedgerOperation operation) {
         JsonBody body = exchange.body();
         byte[] payload = body.hasField("memo") ? operation.encode(body.getBytes("memo")) : operation.encode();
-        return Settlement.append(requireLedger(exchange), body.getRequestId(), operation.getKey(), payload)
-                .thenApply(LedgerRoutes::toResponse);
+        return Settlement.append(requireLedger(exchange), body.getRequestId(), operation.getKey(), payload);
     }
 
     private static CompletableFuture<Response> resolveRequest(Exchange exchange) {
@@ -87,13 +114,13 @@ final class LedgerRoutes {
     }
 
     private static Response toResponse(Settlement settlement) {
-        return settlement.toResponse((json, bytes) -> {
-            LedgerResult result = LedgerResult.decode(bytes);
-            json.put("result", result.status().getText());
-            if (result.pairNumber() > 0) {
-                json.put("pairNumber", result.pairNumber());
-            }
-        });
+        return settlement.toResponse(LedgerRoutes::putResult);
+    }
+
+    private static ObjectNode putResult(ObjectNode json, byte[] bytes) {
+        LedgerResult result = LedgerResult.decode(bytes);
+        json.put("result", result.status().getText());
+        return result.pairNumber() > 0 ? json.put("pairNumber", result.pairNumber()) : json;
     }
 
     /** Refuses the call before anything is appended, because another state machine would store the record too. */

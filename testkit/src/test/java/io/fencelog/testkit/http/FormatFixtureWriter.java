@@ -63,13 +63,10 @@ public final class FormatFixtureWriter {
         postDeposit(node, "open:1:1:1", 100, 0);
         node.call("POST /v1/resolve", "{'requestId':'open:1:1:2'}").assertSuccess();
         postTransfer(node, "open:1:1:3", 70);
-        node.call(
-                        "POST /v1/ledger/credits",
-                        "{'requestId':'open:0:1:1','sourceShard':1,'pairNumber':1,'account':4,'amount':70}")
-                .assertSuccess();
+        node.awaitBalance(4, 70);
         postDeposit(node, "closed:1:1:1", 5, 0);
         node.call("POST /v1/sessions/close", "{'clientId':'closed','epoch':1}").assertSuccess();
-        node.call("PUT /v1/shards/1/consumers/ledger-relay", "{'offset':2}").assertSuccess();
+        node.call("PUT /v1/shards/1/consumers/reports", "{'offset':2}").assertSuccess();
         node.call("POST /v1/shards/1/trim", "{'beforeOffset':1}").assertSuccess();
         for (int sequence = 1; sequence <= BULK_DEPOSIT_COUNT; sequence++) {
             postDeposit(node, "bulk:1:1:" + sequence, 1, ARCHIVED_MEMO_BYTES);

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs the examples through a proxy that withholds each session's first write, and drops the reply of every other. */
 @ExternalProgram.Required
 class HttpExamplesTest {
-    private static final Pattern WRITE_CALL = Pattern.compile("POST /v1/ledger/(deposits|transfers|credits)");
+    private static final Pattern WRITE_CALL = Pattern.compile("POST /v1/ledger/(deposits|transfers)");
 
     private final Map<String, String> withheldBodiesByCall = new ConcurrentHashMap<>();
 
@@ -56,7 +56,7 @@ class HttpExamplesTest {
                                     proxyUrl)))
                     .contains("engine:1:2:1 is never");
 
-            assertThat(withheldBodiesByCall).hasSize(3);
+            assertThat(withheldBodiesByCall).hasSize(2);
             for (Map.Entry<String, String> delayed : withheldBodiesByCall.entrySet()) {
                 assertThat(node.call(delayed.getKey(), delayed.getValue())
                                 .assertSuccess()
@@ -65,7 +65,7 @@ class HttpExamplesTest {
                         .isEqualTo("never");
             }
             node.call("GET /v1/ledger/accounts/1").assertBody("{'account':1,'balance':70}");
-            node.call("GET /v1/ledger/accounts/4").assertBody("{'account':4,'balance':30}");
+            node.awaitBalance(4, 30);
         } finally {
             proxy.stop(0);
         }

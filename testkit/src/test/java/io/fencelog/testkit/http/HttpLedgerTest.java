@@ -22,7 +22,7 @@ class HttpLedgerTest {
             JsonClient node = JsonClient.of(cluster, 1);
             node.openFirstSession("a");
             String transfer = "{'requestId':'a:1:1:%d','debitAccount':1,'creditAccount':4,'amount':70}";
-            String credit = "{'requestId':'a:0:1:%d','sourceShard':1,'pairNumber':1,'account':4,'amount':70}";
+
             String posted = "{'outcome':'committed','shard':1,'offset':1,'result':'ok','pairNumber':1,'duplicate':%s}";
 
             assertThat(fetchResult(
@@ -32,10 +32,16 @@ class HttpLedgerTest {
             node.call("POST /v1/ledger/resolve", "{'requestId':'a:1:1:2'}").assertBody(posted.formatted(true));
             assertThat(fetchResult(node, "POST /v1/ledger/transfers", transfer.formatted(3)))
                     .isEqualTo("insufficient_funds");
-            assertThat(fetchResult(node, "POST /v1/ledger/credits", credit.formatted(1)))
-                    .isEqualTo("ok");
-            assertThat(fetchResult(node, "POST /v1/ledger/credits", credit.formatted(2)))
-                    .isEqualTo("already_credited");
+            String waiting = transfer.replace("}", ",'waitForCredit':true}");
+            node.callUntil(
+                            "POST /v1/ledger/transfers",
+                            waiting.formatted(2),
+                            response -> response.body().path("credited").asBoolean(false))
+                    .assertBody(posted.formatted("true,'credited':true"));
+            node.call("POST /v1/ledger/transfers", waiting.formatted(3))
+                    .assertBody(
+                            "{'outcome':'committed','shard':1,'offset':2,'result':'insufficient_funds','credited':false,'duplicate':true}");
+            node.call("POST /v1/ledger/credits", "{}").assertError(404, "NOT_FOUND");
 
             JsonClient otherNode = JsonClient.of(cluster, 2);
             otherNode
@@ -47,6 +53,34 @@ class HttpLedgerTest {
                             Base64.getDecoder().decode(fetchResult(otherNode, "POST /v1/shards/0/query", query))))
                     .isEqualTo(70);
             otherNode.call("POST /v1/shards/0/query", "{'query':''}").assertError(400, "INVALID_REQUEST");
+        }
+    }
+
+    @Test
+    void keepsTheVerdictWhenTheWaitForTheCreditTimesOut() throws Exception {
+        try (EmbeddedCluster cluster = EmbeddedCluster.builder()
+                .nodes(2)
+                .replicas(1)
+                .shards(2)
+                .stateMachine("ledger")
+                .start()) {
+            JsonClient node = JsonClient.of(cluster, cluster.awaitLeader(1));
+            node.openFirstSession("a");
+            fetchResult(node, "POST /v1/ledger/deposits", "{'requestId':'a:1:1:1','account':1,'amount':100}");
+            int payeeNodeId = cluster.crashLeader(0);
+            String transfer =
+                    "{'requestId':'a:1:1:2','debitAccount':1,'creditAccount':4,'amount':70,'waitForCredit':true}";
+
+            node.call("POST /v1/ledger/transfers", transfer)
+                    .assertBody(
+                            "{'outcome':'committed','shard':1,'offset':1,'result':'ok','pairNumber':1,'credited':false,'duplicate':false}");
+
+            cluster.startNode(payeeNodeId);
+            node.callUntil(
+                    "POST /v1/ledger/transfers",
+                    transfer,
+                    response -> response.body().path("credited").asBoolean(false));
+            node.call("GET /v1/ledger/accounts/4").assertBody("{'account':4,'balance':70}");
         }
     }
 

@@ -80,4 +80,12 @@ record JsonClient(HttpClient client, URI baseUri) {
         call("POST /v1/sessions", "{'clientId':'%s','nonce':'first'}".formatted(clientId))
                 .assertSuccess();
     }
+
+    /** Waits for the credits that bring {@code account} to {@code expectedBalance}. */
+    void awaitBalance(long account, long expectedBalance) throws InterruptedException {
+        callUntil(
+                "GET /v1/ledger/accounts/" + account,
+                "",
+                response -> response.body().path("balance").asLong(-1) == expectedBalance);
+    }
 }
