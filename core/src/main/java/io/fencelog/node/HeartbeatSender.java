@@ -61,7 +61,7 @@ final class HeartbeatSender {
                                     ReplicatedFormat.CURRENT,
                                     machineVersion,
                                     canLead && !withdrawn,
-                                    node.stateLimit.getOwnRefusalMask(),
+                                    node.stateLimit.getOwnRefusalMask() | node.diskLimit.getOwnRefusalMask(),
                                     leaders));
         }
     }

@@ -110,7 +110,7 @@ public final class Node {
                 environment.network(),
                 environment.time(),
                 environment.metrics(),
-                new Admission(environment.storage(), tuning),
+                new Admission(environment.storage(), tuning, state.diskLimit::findRefusal),
                 new CatchUpPacer());
         ReplicaLoader.loadAll(replicaContext, environment.storage(), recoveryExecutor)
                 .forEach(replicas::add);
@@ -242,6 +242,7 @@ public final class Node {
         }
         if (heartbeatInterval.tryRestart(nowMillis)) {
             state.stateLimit.update(heartbeats.getPeerIds());
+            state.diskLimit.update(heartbeats.getPeerIds());
             heartbeats.send(leaderPolicy.canLead(), intake.getWaitingPeers());
         }
         if (maintenanceInterval.tryRestart(nowMillis)) {

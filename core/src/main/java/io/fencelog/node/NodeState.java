@@ -21,6 +21,7 @@ final class NodeState {
     final PeerTable peers;
     final ReplicaSet replicas = new ReplicaSet();
     final StateLimit stateLimit;
+    final DiskLimit diskLimit;
     final Enrollment enrollment;
 
     /** Volatile because state machines are created on storage threads too. */
@@ -35,6 +36,7 @@ final class NodeState {
         clock = new LoopClock(environment.time());
         positions = new DiskPositions(environment.storage(), environment.time());
         peers = new PeerTable(tuning, environment.network(), clock, positions);
+        diskLimit = new DiskLimit(nodeId, environment.storage(), peers);
         stateLimit = new StateLimit(nodeId, tuning.maxStateBytes(), replicas, peers);
         metadata = loadMetadata(environment.storage(), seedMetadata);
         enrollment = new Enrollment(this);

@@ -1,6 +1,7 @@
 package io.fencelog.replica;
 
 import io.fencelog.api.ErrorCode;
+import io.fencelog.protocol.Membership;
 import io.fencelog.protocol.Reply;
 import io.fencelog.storage.Storage;
 import org.jspecify.annotations.Nullable;
@@ -8,12 +9,22 @@ import org.jspecify.annotations.Nullable;
 /** Bounds the memory that the writes of all shards of a node occupy. */
 public final class Admission {
     private final Storage storage;
+    private final DiskCheck diskCheck;
     private final long maxBytes;
     private final long busyBacklogBytes;
     private final long stallMillis;
     private long uncommittedBytes;
 
-    public Admission(Storage storage, Tuning tuning) {
+    /** Knows the free space of this node and its peers. */
+    @FunctionalInterface
+    public interface DiskCheck {
+        /** Returns why the disks of {@code membership} have no space for records, or null. */
+        @Nullable
+        String findRefusal(Membership membership);
+    }
+
+    public Admission(Storage storage, Tuning tuning, DiskCheck diskCheck) {
+        this.diskCheck = diskCheck;
         this.storage = storage;
         maxBytes = tuning.maxUncommittedBytes();
         busyBacklogBytes = tuning.getBusyBacklogBytes();
@@ -21,9 +32,10 @@ public final class Admission {
     }
 
     /** Returns why new records are refused now, or null. Other commands are always admitted, so Resolve keeps working. */
-    Reply.@Nullable Failure findRefusal() {
-        if (storage.isFull()) {
-            return new Reply.Failure(ErrorCode.DISK_FULL, "free disk space is below the reserve; trim or add space");
+    Reply.@Nullable Failure findRefusal(Membership membership) {
+        String diskRefusal = diskCheck.findRefusal(membership);
+        if (diskRefusal != null) {
+            return new Reply.Failure(ErrorCode.DISK_FULL, diskRefusal);
         }
         // More proposals cannot speed up a disk that has a backlog. They would only delay its writes until the node
         // counts as impaired, and leave slower followers behind the log cache. See journal/capacity.md.

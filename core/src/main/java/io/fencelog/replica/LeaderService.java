@@ -39,7 +39,7 @@ final class LeaderService {
         deferredAppends = new DeferredAppends(context, state);
         opener = new SessionOpener(replica.getShard(), context.host(), proposals, replica::requestFlush);
         growth = new GrowthFilter(replica, context.host());
-        sessions = new SessionRequests(context, applied, proposals, opener, growth);
+        sessions = new SessionRequests(replica, context, applied, proposals, opener, growth);
         destinations = new DestinationChecks(replica, context.host(), sessions::append);
         deliveryWaits = new DeliveryWaits(context, applied);
     }

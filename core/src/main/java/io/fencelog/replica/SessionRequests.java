@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class SessionRequests {
     private static final long UNOPENED = -1;
 
+    private final Replica replica;
     private final ReplicaContext context;
     private final AppliedState applied;
     private final ProposalQueue proposals;
@@ -28,11 +29,13 @@ final class SessionRequests {
     private final Map<SessionId, Long> proposedThrough = new HashMap<>();
 
     SessionRequests(
+            Replica replica,
             ReplicaContext context,
             AppliedState applied,
             ProposalQueue proposals,
             SessionOpener opener,
             GrowthFilter growth) {
+        this.replica = replica;
         this.context = context;
         this.applied = applied;
         this.proposals = proposals;
@@ -157,7 +160,7 @@ final class SessionRequests {
         }
 
         private Reply.@Nullable Failure findRefusal(Command.Append append, long settledThrough) {
-            Reply.Failure refusal = context.admission().findRefusal();
+            Reply.Failure refusal = context.admission().findRefusal(replica.getMembership());
             if (refusal != null) {
                 return refusal;
             }

@@ -62,6 +62,7 @@ public final class SnapshotSaver {
         // Waiting for as many log bytes as the last snapshot had keeps snapshots below half of the bytes written.
         return context.getNowMillis() >= retryMillis
                 && ((stored && store.getSnapshot() == null)
+                        || store.needsSnapshot()
                         || isMeasurementDue()
                         || getBytesSinceSnapshot()
                                 >= Math.max(intervalBytes, getLatest().fileBytes()));

@@ -24,7 +24,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +41,7 @@ final class DiskShardStore implements ShardStore {
     private final WriteAheadLog wal;
     private final ReplicaId replica;
     private final SnapshotWriter snapshotWriter;
-    private final BooleanSupplier isDiskFull;
+    private final SpaceManager space;
     private List<FileName> unrecoveredFiles;
 
     /** The snapshot that the latest manifest names. */
@@ -61,11 +60,11 @@ final class DiskShardStore implements ShardStore {
             StorageContext context,
             WriteAheadLog wal,
             SegmentResources resources,
-            BooleanSupplier isDiskFull,
+            SpaceManager space,
             StoredShard stored) {
         this.context = context;
         this.wal = wal;
-        this.isDiskFull = isDiskFull;
+        this.space = space;
         replica = stored.getReplicaId();
         unrecoveredFiles = stored.files();
         log = new ShardLog(wal, stored);
@@ -196,12 +195,17 @@ final class DiskShardStore implements ShardStore {
     @Override
     public void importHistory(byte[] chunk, Runnable callback) {
         prepareWrite();
-        history.importHistory(isDiskFull.getAsBoolean() ? new byte[0] : chunk, skipIfDeleted(callback));
+        history.importHistory(space.isFull() ? new byte[0] : chunk, skipIfDeleted(callback));
     }
 
     @Override
     public @Nullable SnapshotInfo getSnapshot() {
         return publishedSnapshot == null || publishedSnapshot.isDamaged() ? null : publishedSnapshot.getInfo();
+    }
+
+    @Override
+    public boolean needsSnapshot() {
+        return space.isWorthRewriting(history) && history.isSnapshotBelowTrimOffset();
     }
 
     @Override

@@ -293,7 +293,7 @@ public final class DiskStorage implements Storage, AutoCloseable {
     }
 
     private DiskShardStore addShard(StoredShard stored) {
-        DiskShardStore store = new DiskShardStore(context, wal, segmentResources, this::isFull, stored);
+        DiskShardStore store = new DiskShardStore(context, wal, segmentResources, space, stored);
         shards.put(stored.shard(), store);
         return store;
     }

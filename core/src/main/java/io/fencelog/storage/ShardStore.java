@@ -69,6 +69,9 @@ public interface ShardStore extends RaftStore {
     @Nullable
     SnapshotInfo getSnapshot();
 
+    /** Returns whether free space is low, and only a newer snapshot would allow the deletion of trimmed records. */
+    boolean needsSnapshot();
+
     /** Writes a snapshot of applied state. {@link #getSnapshot} is unchanged in {@code callback} if space ran out. */
     void saveSnapshot(LogBase base, long endOffset, StateMachine.Snapshot state, Runnable callback);
 

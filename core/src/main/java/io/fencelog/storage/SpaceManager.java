@@ -6,6 +6,7 @@ import io.fencelog.storage.file.StorageContext;
 import io.fencelog.storage.segment.ArchiveReclaimer;
 import io.fencelog.storage.segment.RewritePolicy;
 import io.fencelog.storage.segment.SegmentResources;
+import io.fencelog.storage.segment.ShardHistory;
 import io.fencelog.storage.wal.ArchiveOwner;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -23,12 +24,18 @@ final class SpaceManager implements ArchiveOwner {
     /** How long an unused archive waits for reuse under heavy load. Overwriting is faster than filling a new file. */
     private static final int REUSE_TIMEOUT_MILLIS = 30_000;
 
+    /** The trimmed share from which a segment is rewritten: below the reserve, and while space is only low. */
+    private static final double FULL_TRIMMED_SHARE = 0.05;
+
+    private static final double LOW_TRIMMED_SHARE = 0.5;
+
     private final StorageContext context;
     private final Map<Integer, DiskShardStore> shards;
     private final ArchiveReclaimer reclaimer;
     private final Queue<ReusableArchive> reusableArchives = new ArrayDeque<>();
     private boolean isFull;
     private boolean isSpaceLow;
+    private boolean isRewriting;
     private long nextCheckMillis;
 
     private record ReusableArchive(FileName name, long deadlineMillis) {}
@@ -45,6 +52,11 @@ final class SpaceManager implements ArchiveOwner {
 
     boolean isFull() {
         return isFull;
+    }
+
+    /** Compaction deletes whole segments, and each shard may have only one, so a trim alone may free nothing. */
+    boolean isWorthRewriting(ShardHistory history) {
+        return isSpaceLow && history.getTrimmedShare() >= (isFull ? FULL_TRIMMED_SHARE : LOW_TRIMMED_SHARE);
     }
 
     /** Takes over the archives that an earlier boot released. */
@@ -89,6 +101,17 @@ final class SpaceManager implements ArchiveOwner {
         if (nowMillis >= nextCheckMillis) {
             nextCheckMillis = Long.MAX_VALUE;
             context.reader.submit(context.disk::getFreeBytes, this::setFreeBytes);
+            rewriteTrimmedSegment();
+        }
+    }
+
+    /** Starts a copy only once the source of the previous one is deleted, so that copies cannot use up the reserve. */
+    private void rewriteTrimmedSegment() {
+        for (DiskShardStore store : shards.values()) {
+            if (!isRewriting && isWorthRewriting(store.history) && !store.needsSnapshot()) {
+                isRewriting = true;
+                store.history.removeTrimmedEntries(() -> context.deleter.runAfterDeletions(() -> isRewriting = false));
+            }
         }
     }
 

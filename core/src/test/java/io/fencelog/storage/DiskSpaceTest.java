@@ -88,6 +88,29 @@ class DiskSpaceTest {
     }
 
     @Test
+    void trimInsideTheOnlySegmentFreesSpaceOnAFullDisk() throws IOException {
+        node.stop();
+        node.options = StorageFixture.createOptions(Integer.MAX_VALUE, 1 << 20);
+        node.applyEntries(node.start().appliedIndex() + 1, 150);
+        node.saveSnapshot(100);
+        node.getStore().setTrimOffset(TestEntries.getEndOffset(94));
+        node.runMillis(31_000);
+        node.disk.setCapacityBytes(node.disk.getUsedBytes() + node.options.reserveBytes() - 1);
+        node.runUntil(node.storage::isFull);
+
+        node.getStore().setTrimOffset(TestEntries.getEndOffset(145));
+        assertThat(node.getStore().needsSnapshot()).isTrue();
+        node.saveSnapshot(150);
+
+        node.runUntil(() -> !node.storage.isFull());
+        assertThat(node.getStore().needsSnapshot()).isFalse();
+        node.stop();
+        assertThat(node.start().getLastIndex()).isEqualTo(150);
+        node.assertHistory(146, 150);
+        assertThat(node.listFiles("segment")).singleElement().asString().contains("_146_150_");
+    }
+
+    @Test
     void writeLargerThanAllWalFilesWaitsForSpace() {
         node.disk.setCapacityBytes(node.disk.getUsedBytes());
         long writeId = node.getStore()

@@ -68,6 +68,12 @@ final class FaultFactory {
                                         context.profile().storageOptions().reserveBytes()));
             case FAILED_FSYNC -> failNextSync(node);
             case BIT_FLIP -> dataLoss.flipBits(node);
+            case READ_ERROR -> dataLoss.failReads(node);
+            case PERMISSION_CHANGE -> {
+                node.disk.getFiles().changePermissions();
+                yield crashNodes(List.of(node), durationMillis);
+            }
+            case RESTORE_OVER_DIRECTORY -> dataLoss.restoreOverDirectory(node);
             case WIPE -> dataLoss.wipeDisk(node);
             case RESTORE_COPY -> dataLoss.restoreCopy(node);
             case SILENT_ROLLBACK -> dataLoss.rollBackSilently(node);

@@ -28,7 +28,12 @@ enum FaultKind {
     FULL_DISK,
     FAILED_FSYNC,
     BIT_FLIP,
+    READ_ERROR,
+    /** The node is killed, and the owner or the permissions of its files change. */
+    PERMISSION_CHANGE,
     WIPE,
+    /** A backup is written over the directory, by a tool that may leave newer files or skip unchanged ones. */
+    RESTORE_OVER_DIRECTORY,
     /** The directory is replaced by an old copy, whose files have new identities. */
     RESTORE_COPY,
     /** The volume returns to an earlier state with no local evidence. */

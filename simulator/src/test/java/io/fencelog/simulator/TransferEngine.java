@@ -1,6 +1,7 @@
 package io.fencelog.simulator;
 
 import io.fencelog.api.Committed;
+import io.fencelog.api.ErrorCode;
 import io.fencelog.api.LogRecord;
 import io.fencelog.api.Never;
 import io.fencelog.api.Outcome;
@@ -41,6 +42,8 @@ final class TransferEngine {
     private ClientProcess process;
     private @Nullable ClientEpoch epoch;
     private IntConsumer commitListener = shard -> {};
+
+    private int diskFullCount;
 
     TransferEngine(SimulationContext context, SimulatedCluster cluster, String clientId, ClientOptions options) {
         this.context = context;
@@ -132,6 +135,10 @@ final class TransferEngine {
                 failure -> connect());
     }
 
+    int getDiskFullCount() {
+        return diskFullCount;
+    }
+
     private void resolve(ClientCore core, RequestId id) {
         core.resolve(id, this::recordOutcome, failure -> resolve(core, id));
     }
@@ -153,7 +160,11 @@ final class TransferEngine {
 
                 @Override
                 public void onFailure(Reply.Failure failure) {
-                    throw new Violation("valid-request-accepted", "requestId=" + id + " ended with " + failure);
+                    if (failure.code() != ErrorCode.DISK_FULL) {
+                        throw new Violation("valid-request-accepted", "requestId=" + id + " ended with " + failure);
+                    }
+                    diskFullCount++;
+                    recordOutcome(new Never(id));
                 }
             });
         }

@@ -20,6 +20,9 @@ final class SessionOutcomes {
     /** Every pending record through this sequence has been reported as unknown. */
     private long unknownThrough;
 
+    /** The refusal of the latest append if it was {@code DISK_FULL}. It is the cause of the never verdicts that follow. */
+    private Reply.@Nullable Failure diskRefusal;
+
     SessionOutcomes(ClientEpoch epoch, RecordWindow window) {
         this.epoch = epoch;
         this.window = window;
@@ -58,6 +61,7 @@ final class SessionOutcomes {
     }
 
     void reportApplied(long firstSequence, int count, Reply.Applied applied) {
+        diskRefusal = null;
         byte[] results = applied.results();
         int resultIndex = 0;
         for (int index = 0; index < count; index++) {
@@ -82,10 +86,16 @@ final class SessionOutcomes {
                 record.listener().onFailure(new Reply.Failure(ErrorCode.PAYLOAD_MISMATCH, message));
             } else if (verdict.status() == RecordVerdict.Status.NEVER && record.refusal() != null) {
                 record.listener().onFailure(record.refusal());
+            } else if (verdict.status() == RecordVerdict.Status.NEVER && diskRefusal != null && !epoch.isFenced()) {
+                record.listener().onFailure(diskRefusal);
             } else {
                 record.listener().onOutcome(Replies.toVerdict(record.id(), verdict));
             }
         }
+    }
+
+    void onAppendFailed(Reply.Failure failure) {
+        diskRefusal = failure.code() == ErrorCode.DISK_FULL ? failure : null;
     }
 
     /** Defers {@code refusal} until the records are never, because an earlier attempt may have committed them. */

@@ -253,6 +253,9 @@ final class SessionWriter extends RoutedTask {
             return;
         }
         recordFailure(batch.link, code);
+        if (!batch.isResolve()) {
+            outcomes.onAppendFailed(failure);
+        }
         if (code == ErrorCode.FENCED) {
             epoch.onFenced();
         } else if (code == ErrorCode.HISTORY_LOST) {

@@ -84,16 +84,14 @@ final class HistoryWriter {
      * caller passes the same segment until then, or until this throws.
      */
     boolean continueRewrite(Segment planned) throws IOException {
-        return continueRewrite(planned, Long.MAX_VALUE);
+        return continueRewrite(planned, entry -> true);
     }
 
     /** Durably removes all entries after {@code lastIndex}. Start-up only. */
     void removeEntriesAfter(long lastIndex) throws IOException {
         deleteSegments(extent -> extent.firstIndex() > lastIndex);
-        while (!segments.isEmpty() && segments.lastEntry().getValue().extent().lastIndex() > lastIndex) {
-            // A rewrite seals only the segment of applied entries.
-            sealSegment(Source.IMPORTED);
-            continueRewrite(segments.lastEntry().getValue(), lastIndex);
+        if (!segments.isEmpty() && segments.lastEntry().getValue().extent().lastIndex() > lastIndex) {
+            rewriteSegment(segments.lastEntry().getValue(), entry -> entry.lastIndex() <= lastIndex);
         }
         if (!unusedFiles.isEmpty()) {
             for (FileName name : unusedFiles) {
@@ -104,10 +102,33 @@ final class HistoryWriter {
         }
     }
 
-    private boolean continueRewrite(Segment planned, long lastIndex) throws IOException {
+    /** Like {@link #deleteSegments}, and also removes the leading entries of a segment, unless a rewrite is running. */
+    boolean tryRemoveLeadingEntries(Predicate<Extent> filter) throws IOException {
+        if (rewrite != null) {
+            return false;
+        }
+        int segmentCount = segments.size();
+        deleteSegments(filter);
+        if (segmentCount > 0 && segments.size() == segmentCount) {
+            rewriteSegment(segments.firstEntry().getValue(), filter.negate());
+        }
+        return true;
+    }
+
+    /** {@code filter} selects the entries to keep, which are consecutive and at least one. */
+    private void rewriteSegment(Segment segment, Predicate<Extent> filter) throws IOException {
+        // A step seals only the segment of applied entries.
+        sealSegment(Source.IMPORTED);
+        boolean isRunning = true;
+        while (isRunning) {
+            isRunning = continueRewrite(segment, filter);
+        }
+    }
+
+    private boolean continueRewrite(Segment planned, Predicate<Extent> filter) throws IOException {
         boolean isRunning = false;
         try {
-            isRunning = runRewriteStep(planned, lastIndex);
+            isRunning = runRewriteStep(planned, filter);
             return isRunning;
         } finally {
             if (!isRunning && rewrite != null) {
@@ -120,7 +141,7 @@ final class HistoryWriter {
     }
 
     /** The copy is durable under its sealed name before its source is deleted. */
-    private boolean runRewriteStep(Segment planned, long lastIndex) throws IOException {
+    private boolean runRewriteStep(Segment planned, Predicate<Extent> filter) throws IOException {
         Segment source = findCurrent(planned);
         if (source == null) {
             return false;
@@ -132,7 +153,7 @@ final class HistoryWriter {
         if (rewrite == null) {
             rewrite = new SegmentRewrite(resources, replica, source);
         }
-        if (!rewrite.copyNextBlocks(lastIndex)) {
+        if (!rewrite.copyNextBlocks(filter)) {
             return true;
         }
         putSegment(sealFile(rewrite.writer));

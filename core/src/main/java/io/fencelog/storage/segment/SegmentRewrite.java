@@ -10,6 +10,7 @@ import io.fencelog.storage.file.StorageContext;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Copies a sealed segment step by step, with the data in place of each reference. No manifest names the open copy, so
@@ -51,8 +52,8 @@ final class SegmentRewrite {
         writer = new SegmentWriter(name.getFileId(), file);
     }
 
-    /** Copies about {@code ioBytes} of the entries through {@code lastIndex}, and returns whether all are copied. */
-    boolean copyNextBlocks(long lastIndex) throws IOException {
+    /** Copies about {@code ioBytes} of the entries that pass {@code filter}, and returns whether all are copied. */
+    boolean copyNextBlocks(Predicate<Extent> filter) throws IOException {
         if (++stepCount % SegmentWriter.MAX_UNSYNCED_WRITES == 0) {
             file.sync();
         }
@@ -60,10 +61,10 @@ final class SegmentRewrite {
             BlockTable table = reader.readBlockTable();
             for (long bytes = 0; bytes < context.options.ioBytes() && nextBlock < table.getBlockCount(); nextBlock++) {
                 List<AppliedEntry> entries = reader.readEntries(table, nextBlock).stream()
-                        .filter(applied -> applied.entry().index() <= lastIndex)
+                        .filter(applied -> filter.test(Extent.of(applied)))
                         .toList();
                 if (entries.isEmpty()) {
-                    return true;
+                    continue;
                 }
                 ByteBuffer block = EntryBlocks.encode(replica.shard(), entries);
                 bytes += block.remaining();

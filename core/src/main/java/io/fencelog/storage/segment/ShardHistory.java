@@ -37,6 +37,10 @@ public final class ShardHistory {
     private final Quarantine quarantine;
 
     private boolean isLoaded;
+    private long snapshotEndOffset;
+
+    /** The trim offset of the last {@link #removeTrimmedEntries}. */
+    private long removedTrimOffset;
 
     /**
      * Creates a history that is empty if {@code isNew}, and otherwise awaits {@link #recover}.
@@ -157,6 +161,7 @@ public final class ShardHistory {
     /** Notes the latest snapshot. If it is ahead of the applied entries, the range between them becomes a gap. */
     public void setSnapshot(long index, long endOffset) {
         catalog.snapshotIndex = index;
+        snapshotEndOffset = endOffset;
         if (index > catalog.appliedIndex) {
             catalog.appliedIndex = index;
             catalog.appliedEndOffset = endOffset;
@@ -176,6 +181,47 @@ public final class ShardHistory {
             catalog.updateGaps();
             compact();
         }
+    }
+
+    /** Returns the share of the first segment's records that {@link #removeTrimmedEntries} could remove. */
+    public double getTrimmedShare() {
+        if (catalog.segments.isEmpty()
+                || catalog.trimOffset == removedTrimOffset
+                || !catalog.getGaps().isEmpty()
+                || quarantine.isPending()) {
+            return 0;
+        }
+        Extent first = catalog.segments.get(0).extent();
+        return (double) (catalog.trimOffset - first.firstOffset())
+                / Math.max(1, first.endOffset() - first.firstOffset());
+    }
+
+    /** Returns whether replay still needs trimmed records. */
+    public boolean isSnapshotBelowTrimOffset() {
+        return snapshotEndOffset < catalog.trimOffset || catalog.durableSnapshotIndex < catalog.snapshotIndex;
+    }
+
+    /** Replaces the first segment by a copy without its trimmed entries. */
+    public void removeTrimmedEntries(Runnable callback) {
+        long trimOffset = catalog.trimOffset;
+        Predicate<Extent> filter = catalog.createCompactionFilter();
+        tasks.submitWrite(
+                () -> {
+                    try {
+                        return writer.tryRemoveLeadingEntries(filter);
+                    } catch (DamagedFileException e) {
+                        LOGGER.warn(
+                                "shard={} leaves a damaged segment to the scrub: {}", replica.shard(), e.getMessage());
+                        return true;
+                    }
+                },
+                isDone -> {
+                    if (isDone.orElse(false)) {
+                        removedTrimOffset = trimOffset;
+                    }
+                    resources.isArchivePlanStale = true;
+                    callback.run();
+                });
     }
 
     public long findRetentionOffset(long retentionBytes) {
