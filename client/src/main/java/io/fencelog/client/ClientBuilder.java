@@ -6,6 +6,7 @@ import io.fencelog.api.TimeoutPolicy;
 import io.fencelog.client.core.ClientEpoch;
 import io.fencelog.client.core.ClientOptions;
 import io.fencelog.client.core.Replies;
+import io.fencelog.protocol.ClusterIdentity;
 import io.fencelog.protocol.transport.HostResolver;
 import io.fencelog.protocol.transport.TlsContexts;
 import io.fencelog.protocol.transport.TlsFiles;
@@ -25,6 +26,7 @@ public final class ClientBuilder {
 
     private List<ServerAddress> servers = List.of();
     private String clusterId = "";
+    private long instanceId;
     private @Nullable String clientId;
     private boolean sessionsOnDemand;
     private long requestTimeoutMillis = ClientOptions.DEFAULT.requestTimeoutMillis();
@@ -49,10 +51,16 @@ public final class ClientBuilder {
         return this;
     }
 
-    /** Refuses servers of any other cluster. By default, the first server that answers determines the cluster. */
+    /** Refuses servers of any other cluster. By default, connecting fails if the servers belong to two clusters. */
     public ClientBuilder clusterId(String clusterId) {
         Limits.checkName("clusterId", clusterId);
         this.clusterId = clusterId;
+        return this;
+    }
+
+    /** Refuses servers of any other cluster, even one with the same name. Status shows the ID, as 16 hexadecimal digits. */
+    public ClientBuilder instanceId(String instanceId) {
+        this.instanceId = ClusterIdentity.parseInstanceId(instanceId);
         return this;
     }
 
@@ -164,7 +172,7 @@ public final class ClientBuilder {
         try {
             TlsContexts tls = tlsFiles == null ? null : TlsContexts.load(tlsFiles);
             return IoLoop.start(new TransportConfig(
-                    servers, clusterId, options, tls, callbackExecutor, maxBufferedBytes, resolver));
+                    servers, clusterId, instanceId, options, tls, callbackExecutor, maxBufferedBytes, resolver));
         } catch (IOException e) {
             throw new IllegalArgumentException(e.getMessage(), e);
         }

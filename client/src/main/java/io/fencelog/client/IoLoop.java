@@ -210,7 +210,7 @@ final class IoLoop {
                 throw new FencelogException(
                         ErrorCode.UNAVAILABLE, "cannot connect to any server: " + network.describeServers());
             }
-        } else if (published == null || published.version() != latest.version()) {
+        } else if (published == null ? network.tryCompleteBootstrap(latest) : published.version() != latest.version()) {
             metadata = latest;
             connected.complete(null);
         }

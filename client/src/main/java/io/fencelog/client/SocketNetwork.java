@@ -3,6 +3,8 @@ package io.fencelog.client;
 import io.fencelog.client.core.ClientCore;
 import io.fencelog.client.core.ClientNetwork;
 import io.fencelog.protocol.ClientMessage;
+import io.fencelog.protocol.ClusterIdentity;
+import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.TimeSource;
@@ -41,13 +43,13 @@ final class SocketNetwork implements ClientNetwork {
     private final List<Connection> bootstrapConnections = new ArrayList<>();
 
     private final Map<String, String> bootstrapFailures = new LinkedHashMap<>();
-    private String clusterId;
+    private final ClusterSelection selection;
     private int establishedCount;
     private long nextBootstrapMillis;
     private long nextPingMillis;
 
     SocketNetwork(EventLoop eventLoop, TransportConfig config) {
-        clusterId = config.clusterId();
+        selection = new ClusterSelection(config);
         this.config = config;
         dialer = new Dialer(eventLoop, config.tls(), config.resolver());
         core = new ClientCore(
@@ -129,6 +131,16 @@ final class SocketNetwork implements ClientNetwork {
         return establishedCount == 0 && bootstrapConnections.isEmpty();
     }
 
+    /** See {@link ClusterSelection#tryComplete}. */
+    boolean tryCompleteBootstrap(ClusterMetadata metadata) {
+        return selection.tryComplete(
+                metadata,
+                bootstrapConnections.stream()
+                        .map(connection -> connection.address)
+                        .toList(),
+                TimeSource.SYSTEM.getMonotonicMillis());
+    }
+
     /** Returns each configured server with the cause of its last failure. */
     String describeServers() {
         return config.servers().stream()
@@ -154,21 +166,22 @@ final class SocketNetwork implements ClientNetwork {
         Connection(ServerAddress address, int nodeId) {
             this.address = address;
             this.nodeId = nodeId;
-            channel = dialer.dial(address, clusterId, this);
+            channel = dialer.dial(address, selection.getClusterId(), this);
         }
 
         @Override
         public void onHello(Message.Hello hello) {
             Connection current = connections.get(hello.nodeId());
-            if (!clusterId.isEmpty() && !clusterId.equals(hello.clusterId())) {
-                channel.close("expected clusterId=" + clusterId + ", found " + hello.clusterId());
-            } else if (nodeId != NodeInfo.NO_NODE && nodeId != hello.nodeId()) {
+            if (!admitNode(hello.clusterId(), hello.identity().cluster())) {
+                return;
+            }
+            if (nodeId != NodeInfo.NO_NODE && nodeId != hello.nodeId()) {
                 channel.close("expected node=" + nodeId + ", found " + hello.nodeId());
             } else if (current != null && current.established) {
                 channel.close("the node is connected already");
             } else {
                 nodeId = hello.nodeId();
-                clusterId = hello.clusterId();
+
                 if (current != this) {
                     disconnect(nodeId);
                     bootstrapConnections.remove(this);
@@ -182,6 +195,10 @@ final class SocketNetwork implements ClientNetwork {
 
         @Override
         public void onMessage(Message message) {
+            if (message instanceof Message.Topology topology
+                    && !admitNode(topology.metadata().clusterId(), ClusterIdentity.of(topology.metadata()))) {
+                return;
+            }
             if (message instanceof ClientMessage clientMessage) {
                 core.onMessage(nodeId, clientMessage);
             } else {
@@ -205,6 +222,15 @@ final class SocketNetwork implements ClientNetwork {
         public void onInternalError(Throwable cause) {
             System.getLogger(SocketNetwork.class.getName())
                     .log(Level.ERROR, "closing the connection to " + address, cause);
+        }
+
+        /** Closes the connection and returns false if the node belongs to another cluster. */
+        boolean admitNode(String clusterId, ClusterIdentity identity) {
+            String refusal = selection.findRefusal(address, clusterId, identity);
+            if (refusal != null) {
+                channel.close(refusal);
+            }
+            return refusal == null;
         }
 
         void detach() {

@@ -7,10 +7,11 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** The validated settings of one transport. A null {@code callbackExecutor} selects the transport's own pool, and an empty {@code clusterId} accepts any cluster. */
+/** The validated settings of one transport. A null {@code callbackExecutor} selects the transport's own pool, and an empty {@code clusterId} accepts any cluster, as does an {@code instanceId} of 0. */
 record TransportConfig(
         List<ServerAddress> servers,
         String clusterId,
+        long instanceId,
         ClientOptions options,
         @Nullable TlsContexts tls,
         @Nullable Executor callbackExecutor,

@@ -105,6 +105,11 @@ final class Enrollment {
                 && replica.getMachine() instanceof MetadataMachine machine
                 && machine.getMetadata() != null) {
             proposeEnrollment(replica, machine.getMetadata());
+            NodeInfo address = node.environment.admission().findAddressToRegister();
+            if (address != null && proposalInterval.tryRestart(node.getNowMillis())) {
+                replica.propose(new Command.Administer(
+                        new MetadataChange.MoveNode(machine.getMetadata().version(), address).encode()));
+            }
         }
     }
 

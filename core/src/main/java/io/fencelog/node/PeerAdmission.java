@@ -178,6 +178,13 @@ public final class PeerAdmission {
         }
     }
 
+    /** Returns the configured address of a cluster's only node if that should replace the registered one, or null. */
+    @Nullable
+    NodeInfo findAddressToRegister() {
+        NodeInfo registered = getAddress(configuredAddress.id());
+        return isOwnAddressVerified() || addressProblem != null || isConfigured(registered) ? null : configuredAddress;
+    }
+
     /** Returns the directory ID of this node or of an admitted peer, or 0. */
     long getDirectoryId(int nodeId) {
         return directoryIds.getOrDefault(nodeId, 0L);
@@ -209,15 +216,14 @@ public final class PeerAdmission {
             return "another process runs as node %d at the registered %s, so this one is a copy and cannot serve"
                     .formatted(registered.id(), formatAddress(registered));
         }
-        return metadata.nodes().equals(List.of(registered))
-                        || formatAddress(registered).equals(formatAddress(configuredAddress))
+        return metadata.nodes().equals(List.of(registered)) || isConfigured(registered)
                 ? null
                 : describeChangedAddress(registered);
     }
 
     private String describeChangedAddress(NodeInfo registered) {
         return ("node %d is registered with %s, but configured with %s. A copy of a data directory cannot run at another"
-                        + " address; to move a node, use `fencelog node replace`")
+                        + " address; to move a node, use `fencelog node move`")
                 .formatted(registered.id(), formatAddress(registered), formatAddress(configuredAddress));
     }
 
@@ -232,6 +238,12 @@ public final class PeerAdmission {
                         .collect(Collectors.joining(" and "))
                 + " belong to different clusters with clusterId=" + metadata.clusterId()
                 + ": one directory is from another cluster, or init ran with other shards, replicas, stateMachine or nodes";
+    }
+
+    private boolean isConfigured(NodeInfo address) {
+        return address.host().equals(configuredAddress.host())
+                && address.clientPort() == configuredAddress.clientPort()
+                && address.peerPort() == configuredAddress.peerPort();
     }
 
     private boolean hasAnswered(int nodeId, long bootId) {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param leader the known leader, or 0
  * @param missingRecords retained records that this replica has yet to fetch from peers
+ * @param formatVersion the shard's replicated format; null in the status of release 0.3.0
  * @param problem why this replica is unhealthy, or null
  * @param laggingVoters on a leader, the voters that do not answer it or lack entries that were committed a second ago
  */
@@ -27,6 +28,7 @@ public record ReplicaStatus(
         long snapshotIndex,
         long missingRecords,
         long stateHash,
+        @Nullable Integer formatVersion,
         List<Integer> voters,
         List<Integer> learners,
         SortedMap<String, Long> checkpoints,

@@ -31,6 +31,7 @@ final class ReplicaStatusCollector {
                 replica.getSnapshots().getLatest().index(),
                 replica.countMissingRecords(),
                 getStateHash(replica),
+                replica.getState().getFormatVersion(),
                 log.getMembership().voters(),
                 log.getMembership().learners(),
                 info.checkpoints(),

@@ -1,5 +1,6 @@
 package io.fencelog.protocol;
 
+import io.fencelog.api.internal.Texts;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -54,6 +55,16 @@ public record ClusterIdentity(long instanceId, long foundingHash, int shardCount
     /** Returns the ID of the first data directory of {@code nodeId}, or 0 if the node is not enrolled. */
     public static long getEnrolledDirectoryId(ClusterMetadata metadata, int nodeId) {
         return metadata.settings().getOrDefault(getDirectoryIdKey(nodeId), 0L);
+    }
+
+    /** Reverses {@link #formatInstanceId}, or throws {@link IllegalArgumentException}. */
+    public static long parseInstanceId(String text) {
+        if (!text.matches("(?!0{16})\\p{XDigit}{16}")) {
+            throw new IllegalArgumentException(
+                    "instanceId=\"%.40s\" is invalid; expected the 16 hexadecimal digits that status shows"
+                            .formatted(Texts.replaceControlCharacters(text)));
+        }
+        return HexFormat.fromHexDigitsToLong(text);
     }
 
     /** Returns the instance ID as 16 hexadecimal digits, or null if there is none. */

@@ -40,6 +40,8 @@ final class MetadataEditor {
         } else if (change instanceof MetadataChange.ReplaceNode replace) {
             replaceNode(replace.oldNodeId(), replace.node());
             rebalancePlacement();
+        } else if (change instanceof MetadataChange.MoveNode move) {
+            moveNode(move.node());
         } else if (change instanceof MetadataChange.RemoveNode remove) {
             removeNode(remove.nodeId());
         } else if (change instanceof MetadataChange.PreferLeader prefer) {
@@ -84,6 +86,22 @@ final class MetadataEditor {
         placement.replaceAll((shard, replicas) -> replicas.stream()
                 .map(nodeId -> nodeId == oldNodeId ? node.id() : nodeId)
                 .toList());
+    }
+
+    private void moveNode(NodeInfo target) {
+        NodeInfo node = getNode(target.id());
+        nodes.remove(node.id());
+        NodeValidator.checkNode(target, nodes.values());
+        nodes.put(
+                node.id(),
+                new NodeInfo(
+                        node.id(),
+                        target.host(),
+                        target.clientPort(),
+                        target.httpPort(),
+                        target.peerPort(),
+                        node.zone(),
+                        node.draining()));
     }
 
     private void checkNewNode(NodeInfo node) {

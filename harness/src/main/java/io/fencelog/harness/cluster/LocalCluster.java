@@ -10,6 +10,7 @@ import io.fencelog.server.config.ClusterConfig;
 import io.fencelog.server.config.ConfigFile;
 import io.fencelog.server.config.NodeConfig;
 import io.fencelog.server.status.StatusClient;
+import io.fencelog.server.status.StatusReport;
 import io.fencelog.testkit.Polling;
 import java.io.IOException;
 import java.io.InputStream;
@@ -20,7 +21,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.commons.io.FileUtils;
 
@@ -31,6 +34,7 @@ import org.apache.commons.io.FileUtils;
 public final class LocalCluster {
     public static final String CONFIG_FILE = "cluster.yaml";
     private static final String JVM_OPTIONS_FILE = "jvm.options";
+    private static final Duration MOVE_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
 
     private final Path directory;
@@ -255,17 +259,35 @@ public final class LocalCluster {
         }
     }
 
+    /** A copy on other ports never becomes ready, and its status says why. A moved node soon learns its new ports. */
+    private static void checkRegisteredPort(StatusClient client, NodeInfo node, StatusReport status) {
+        Predicate<StatusReport> isRegisteredElsewhere = report -> report.nodes().stream()
+                .anyMatch(other -> other.id() == node.id() && other.peerPort() != node.peerPort());
+        if (isRegisteredElsewhere.test(status)
+                && !Polling.pollCondition(
+                        () -> client.fetchReachable(List.of(node)).stream().noneMatch(isRegisteredElsewhere),
+                        MOVE_TIMEOUT)) {
+            throw new IllegalStateException("node " + node.id() + " cannot serve: "
+                    + Futures.await(client.fetchStatus(node)).problems().stream()
+                            .limit(2)
+                            .collect(Collectors.joining("; ")));
+        }
+    }
+
     private void awaitHttpSuccess(NodeInfo node, String path) {
         ClusterConfig config = readConfig();
         StatusClient client = new StatusClient(config.getNode(node.id()).tls(), Duration.ofSeconds(5));
         Polling.waitUntil(START_TIMEOUT, () -> path + " of node " + node.id() + "; see its server.log", () -> {
             getProcess(node.id()).checkRunning();
-            return client.fetchBody(node, path)
-                    // Another cluster may hold the port, and answer before this node has failed to bind it.
-                    .thenCompose(body -> client.fetchStatus(node))
-                    .handle((status, failure) ->
-                            failure == null && status.clusterId().equals(config.clusterId()))
-                    .join();
+            // Another cluster may hold the port, and answer before this node has failed to bind it.
+            Optional<StatusReport> status = client.fetchReachable(List.of(node)).stream()
+                    .filter(report -> report.clusterId().equals(config.clusterId()))
+                    .findFirst();
+            status.ifPresent(report -> checkRegisteredPort(client, node, report));
+            return status.isPresent()
+                    && client.fetchBody(node, path)
+                            .handle((body, failure) -> failure == null)
+                            .join();
         });
     }
 }

@@ -25,6 +25,11 @@ public sealed interface MetadataChange {
         return MetadataChangeCodec.decode(bytes);
     }
 
+    /** Returns the lowest {@link io.fencelog.protocol.ReplicatedFormat} in which every replica treats {@code bytes} alike. */
+    static int getMinFormatVersion(byte[] bytes) {
+        return MetadataChangeCodec.getMinFormatVersion(bytes);
+    }
+
     /** Sets the first metadata of a cluster. It has no effect afterwards. */
     record Found(ClusterMetadata metadata) implements MetadataChange {
         @Override
@@ -39,6 +44,9 @@ public sealed interface MetadataChange {
 
     /** Adds a node and moves its share of replicas to it. Adding a draining node again cancels the drain. */
     record AddNode(long expectedVersion, NodeInfo node) implements MetadataChange {}
+
+    /** Changes the host and ports of a node. Its zone, its replicas and its directory stay. */
+    record MoveNode(long expectedVersion, NodeInfo node) implements MetadataChange {}
 
     /** Moves all replicas off a node, which keeps its addresses until {@link RemoveNode}. */
     record DrainNode(long expectedVersion, int nodeId) implements MetadataChange {}

@@ -2,6 +2,7 @@ package io.fencelog.protocol.admin;
 
 import io.fencelog.api.Limits;
 import io.fencelog.protocol.NodeInfo;
+import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.protocol.admin.MetadataChange.AddNode;
 import io.fencelog.protocol.admin.MetadataChange.DrainNode;
 import io.fencelog.protocol.admin.MetadataChange.Found;
@@ -34,6 +35,7 @@ final class MetadataChangeCodec {
     private static final int PREFER_LEADER = 6;
     private static final int SET_SETTING = 7;
     private static final int ENROLL = 8;
+    private static final int MOVE_NODE = 9;
 
     private MetadataChangeCodec() {}
 
@@ -59,6 +61,10 @@ final class MetadataChangeCodec {
         }
     }
 
+    static int getMinFormatVersion(byte[] bytes) {
+        return bytes[0] > SET_SETTING ? ReplicatedFormat.V2 : ReplicatedFormat.V1;
+    }
+
     private static void writeChange(DataOutput output, MetadataChange change) throws IOException {
         if (change instanceof Found found) {
             writeHeader(output, FOUND, change);
@@ -66,6 +72,9 @@ final class MetadataChangeCodec {
         } else if (change instanceof AddNode add) {
             writeHeader(output, ADD_NODE, change);
             writeNode(output, add.node());
+        } else if (change instanceof MetadataChange.MoveNode move) {
+            writeHeader(output, MOVE_NODE, change);
+            writeNode(output, move.node());
         } else if (change instanceof DrainNode drain) {
             writeHeader(output, DRAIN_NODE, change);
             output.writeInt(drain.nodeId());
@@ -98,6 +107,7 @@ final class MetadataChangeCodec {
         return switch (type) {
             case FOUND -> new Found(MetadataCodec.decode(input.readAllBytes()));
             case ADD_NODE -> new AddNode(expectedVersion, readNode(input));
+            case MOVE_NODE -> new MetadataChange.MoveNode(expectedVersion, readNode(input));
             case DRAIN_NODE -> new DrainNode(expectedVersion, input.readInt());
             case REMOVE_NODE -> new RemoveNode(expectedVersion, input.readInt());
             case REPLACE_NODE -> new ReplaceNode(expectedVersion, input.readInt(), readNode(input));
@@ -106,7 +116,7 @@ final class MetadataChangeCodec {
             case SET_SETTING -> new SetSetting(expectedVersion, input.readUTF(), input.readLong());
             default ->
                 throw new IllegalArgumentException(
-                        "metadata change type=" + type + " is unknown; expected " + FOUND + " to " + ENROLL);
+                        "metadata change type=" + type + " is unknown; expected " + FOUND + " to " + MOVE_NODE);
         };
     }
 

@@ -39,6 +39,13 @@ final class AdminRoutes {
                 Route.of("GET /v1/cluster", exchange -> readMetadata(exchange).thenApply(Response::ofJson)),
                 Route.of("POST /v1/nodes?expectedVersion", AdminRoutes::addNode, nodeFields),
                 Route.of("POST /v1/nodes/{node}/replace?expectedVersion", AdminRoutes::replaceNode, nodeFields),
+                Route.of(
+                        "POST /v1/nodes/{node}/move?expectedVersion",
+                        AdminRoutes::moveNode,
+                        "host",
+                        "clientPort",
+                        "httpPort",
+                        "peerPort"),
                 Route.of("POST /v1/nodes/{node}/drain?expectedVersion", AdminRoutes::drainNode),
                 Route.of("DELETE /v1/nodes/{node}?expectedVersion", AdminRoutes::removeNode),
                 Route.of("GET /v1/nodes/{node}/safe-to-stop", this::checkSafeToStop),
@@ -56,6 +63,11 @@ final class AdminRoutes {
         int oldNodeId = getNodeId(exchange);
         NodeInfo node = parseNode(exchange.body());
         return changeMetadata(exchange, version -> new MetadataChange.ReplaceNode(version, oldNodeId, node));
+    }
+
+    private static CompletableFuture<Response> moveNode(Exchange exchange) {
+        NodeInfo node = parseNode(getNodeId(exchange), exchange.body());
+        return changeMetadata(exchange, version -> new MetadataChange.MoveNode(version, node));
     }
 
     private static CompletableFuture<Response> drainNode(Exchange exchange) {
@@ -135,8 +147,12 @@ final class AdminRoutes {
     }
 
     private static NodeInfo parseNode(JsonBody body) {
+        return parseNode(body.getInt("id", 1, Integer.MAX_VALUE), body);
+    }
+
+    private static NodeInfo parseNode(int nodeId, JsonBody body) {
         return new NodeInfo(
-                body.getInt("id", 1, Integer.MAX_VALUE),
+                nodeId,
                 body.getText("host"),
                 body.getInt("clientPort", 1, Limits.MAX_PORT),
                 body.getInt("httpPort", 1, Limits.MAX_PORT),

@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.fencelog.api.internal.Futures;
 import io.fencelog.node.NodeObservation;
+import io.fencelog.protocol.ClusterIdentity;
+import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.transport.TlsContexts;
 import io.fencelog.server.service.NodeService;
@@ -158,6 +160,12 @@ final class ClusterStatusFetcher {
             StatusReport report = StatusReport.createReader().readValue(ByteBufUtil.getBytes(response.content()));
             if (report.node() != node.id()) {
                 throw new IOException("expected node " + node.id() + " at this address, found node " + report.node());
+            }
+            ClusterMetadata metadata = service.getStatus().node().metadata();
+            if (report.isFromOtherCluster(
+                    metadata.clusterId(), ClusterIdentity.of(metadata).formatInstanceId())) {
+                throw new IOException("another cluster runs at this address: clusterId=%s, instanceId=%s"
+                        .formatted(report.clusterId(), report.instanceId()));
             }
             result.complete(report);
         }

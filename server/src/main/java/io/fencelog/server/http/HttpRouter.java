@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.internal.Futures;
+import io.fencelog.protocol.ClusterIdentity;
+import io.fencelog.protocol.ClusterMetadata;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -15,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.json.JsonMapper;
@@ -24,6 +27,8 @@ final class HttpRouter {
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpRouter.class);
 
     private static final Pattern ABSOLUTE_TARGET = Pattern.compile("(?i)https?://([^/?]++)/?(.*)");
+
+    private static final String INSTANCE_ID_HEADER = "Fencelog-Instance-Id";
 
     private final List<Route> routes;
     private final OriginGuard originGuard;
@@ -47,6 +52,7 @@ final class HttpRouter {
     private CompletableFuture<Response> invokeHandler(FullHttpRequest request, Gateway gateway) {
         normalizeTarget(request);
         originGuard.checkRequest(request);
+        checkInstanceId(request.headers().get(INSTANCE_ID_HEADER), gateway);
         QueryStringDecoder uri = new QueryStringDecoder(request.uri());
         List<String> path = Route.splitPath(uri.path());
         // The codec omits the body of a response to HEAD.
@@ -76,6 +82,20 @@ final class HttpRouter {
         Matcher target = ABSOLUTE_TARGET.matcher(request.uri());
         if (target.matches()) {
             request.setUri("/" + target.group(2)).headers().set(HttpHeaderNames.HOST, target.group(1));
+        }
+    }
+
+    private static void checkInstanceId(@Nullable String expectedId, Gateway gateway) {
+        if (expectedId == null) {
+            return;
+        }
+        ClusterMetadata metadata = gateway.getLocalMetadata();
+        ClusterIdentity identity = ClusterIdentity.of(metadata);
+        if (ClusterIdentity.parseInstanceId(expectedId) != identity.instanceId()) {
+            throw new ApiException(
+                    identity.instanceId() == 0 ? ErrorCode.UNAVAILABLE : ErrorCode.INVALID_REQUEST,
+                    "the request has %s=%s, but this node has clusterId=%s, %s"
+                            .formatted(INSTANCE_ID_HEADER, expectedId, metadata.clusterId(), identity));
         }
     }
 

@@ -5,7 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.Version;
 import io.fencelog.node.NodeStatus;
+import io.fencelog.protocol.ClusterIdentity;
 import io.fencelog.protocol.ClusterMetadata;
+import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.replica.ReplicaRole;
 import io.fencelog.replica.ReplicaStatus;
 import io.fencelog.server.metrics.MetricsExporter;
@@ -101,6 +103,7 @@ final class StatusRoutes {
                 0,
                 0,
                 0,
+                ReplicatedFormat.CURRENT,
                 List.of(node.nodeId()),
                 List.of(),
                 Collections.unmodifiableSortedMap(new TreeMap<>(Map.of("", 0L))),
@@ -141,6 +144,7 @@ final class StatusRoutes {
                 node.unreachablePeers(),
                 status.clientConnections(),
                 metadata.clusterId(),
+                ClusterIdentity.of(metadata).formatInstanceId(),
                 metadata.version(),
                 metadata.shardCount(),
                 metadata.replicaCount(),

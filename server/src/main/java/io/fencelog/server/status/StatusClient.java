@@ -12,6 +12,7 @@ import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -54,9 +55,9 @@ public final class StatusClient {
                 .thenApply(body -> StatusReport.createReader().readValue(body));
     }
 
-    /** Queries all nodes at once, and returns the status of those that answered. */
+    /** Queries all nodes at once, and returns the status of those that answered. Throws {@link IllegalStateException} if they belong to two clusters. */
     public List<StatusReport> fetchReachable(List<NodeInfo> nodes) {
-        return nodes.stream()
+        List<StatusReport> reports = nodes.stream()
                 .map(node -> fetchStatus(node)
                         .handle((report, failure) ->
                                 Optional.ofNullable(report).filter(answer -> answer.node() == node.id())))
@@ -64,6 +65,10 @@ public final class StatusClient {
                 .stream()
                 .flatMap(report -> report.join().stream())
                 .toList();
+        reports.stream()
+                .max(Comparator.comparing(report -> report.instanceId() != null))
+                .ifPresent(first -> reports.forEach(report -> checkSameCluster(first, report)));
+        return reports;
     }
 
     /** Makes each node that answers write to its disk, and waits until its status would show a hang. */
@@ -80,6 +85,15 @@ public final class StatusClient {
         String host = node.host().contains(":") && !node.host().startsWith("[") ? "[" + node.host() + "]" : node.host();
         URI uri = URI.create((socketFactory == null ? "http://" : "https://") + host + ":" + node.httpPort() + path);
         return CompletableFuture.supplyAsync(() -> readBody(uri), EXECUTOR);
+    }
+
+    private static void checkSameCluster(StatusReport first, StatusReport second) {
+        if (second.isFromOtherCluster(first.clusterId(), first.instanceId())) {
+            String format = "node %d has clusterId=%s, instanceId=%s";
+            throw new IllegalStateException("the nodes belong to two clusters: "
+                    + format.formatted(first.node(), first.clusterId(), first.instanceId()) + ", but "
+                    + format.formatted(second.node(), second.clusterId(), second.instanceId()));
+        }
     }
 
     private byte[] readBody(URI uri) {

@@ -21,6 +21,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param maxLoopLagMillis the event loop's longest recent delay, or the duration of its current stall
  * @param diskLagMillis the age of the oldest write that is not durable
  * @param problems the problems of the node and of its replicas
+ * @param instanceId distinguishes clusters with the same {@code clusterId}; null until the node has learned it
  * @param placement the target voters of each shard, in order of leader preference; -1 is the metadata shard
  * @param counters the events since this process started
  * @param metadataShard this node's replica of the metadata shard, or null if it hosts none
@@ -38,6 +39,7 @@ public record StatusReport(
         List<Integer> unreachablePeers,
         int clientConnections,
         String clusterId,
+        @Nullable String instanceId,
         long metadataVersion,
         int shardCount,
         int replicaCount,
@@ -57,6 +59,12 @@ public record StatusReport(
                 diskFull,
                 unreachablePeers,
                 Stream.concat(Stream.ofNullable(metadataShard), shards.stream()).toList());
+    }
+
+    /** Returns whether this report certainly comes from another cluster. An instance ID may not be known yet. */
+    public boolean isFromOtherCluster(String expectedClusterId, @Nullable String expectedInstanceId) {
+        return !clusterId.equals(expectedClusterId)
+                || (instanceId != null && expectedInstanceId != null && !instanceId.equals(expectedInstanceId));
     }
 
     /** Returns a parser that also accepts the report of an earlier release, which lacks some fields. */

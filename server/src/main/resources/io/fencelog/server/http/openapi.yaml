@@ -4,7 +4,8 @@ info:
   version: '1'
   description: >-
     Every node serves every call. Only an outcome of committed or never settles a request: after an error or a timeout
-    it may still commit, so send it again under the same request ID or resolve it.
+    it may still commit, so send it again under the same request ID or resolve it. A request with the header
+    Fencelog-Instance-Id is refused by every cluster whose status has another instanceId.
 servers:
   - url: /
 security:
@@ -528,6 +529,34 @@ paths:
             application/json:
               schema: {$ref: '#/components/schemas/Change'}
         default: {$ref: '#/components/responses/Error'}
+  /v1/nodes/{node}/move:
+    post:
+      operationId: moveNode
+      tags: [administration]
+      summary: Registers another host or other ports for a node, which keeps its replicas
+      parameters:
+        - $ref: '#/components/parameters/node'
+        - $ref: '#/components/parameters/expectedVersion'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [host, clientPort, httpPort, peerPort]
+              properties:
+                host: {type: string}
+                clientPort: {type: integer, minimum: 1, maximum: 65535}
+                httpPort: {type: integer, minimum: 1, maximum: 65535}
+                peerPort: {type: integer, minimum: 1, maximum: 65535}
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Change'}
+        default: {$ref: '#/components/responses/Error'}
   /v1/nodes/{node}/safe-to-stop:
     get:
       operationId: checkSafeToStop
@@ -890,6 +919,7 @@ components:
         unreachablePeers: {type: array, items: {type: integer, format: int64, minimum: 1}}
         clientConnections: {type: integer, format: int64, minimum: 0}
         clusterId: {type: string}
+        instanceId: {type: [string, 'null']}
         metadataVersion: {type: integer, format: int64, minimum: 0}
         shardCount: {type: integer, format: int64, minimum: 1}
         replicaCount: {type: integer, format: int64, minimum: 1}
@@ -918,6 +948,7 @@ components:
         snapshotIndex: {type: integer, format: int64, minimum: 0}
         missingRecords: {type: integer, format: int64, minimum: 0}
         stateHash: {type: integer, format: int64}
+        formatVersion: {type: integer, format: int64, minimum: 1}
         voters: {type: array, items: {type: integer, format: int64, minimum: 1}}
         learners: {type: array, items: {type: integer, format: int64, minimum: 1}}
         checkpoints: {type: object, additionalProperties: {type: integer, format: int64, minimum: 0}}

@@ -1,5 +1,6 @@
 package io.fencelog.server.status;
 
+import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.replica.ReplicaRole;
 import io.fencelog.replica.ReplicaStatus;
 import java.util.List;
@@ -25,6 +26,7 @@ public final class TestStatuses {
                 0,
                 0,
                 0,
+                ReplicatedFormat.CURRENT,
                 List.of(1, 2, 3),
                 List.of(4),
                 new TreeMap<>(Map.of("billing", 20L)),
