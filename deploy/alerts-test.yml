@@ -350,3 +350,33 @@ tests:
             exp_annotations:
               summary: Consumer ledger-relay is behind on shard 3
               runbook: docs/monitoring.md#fencelogconsumerlagging
+  - name: FencelogMessagesUndelivered fires on the affected node only
+    interval: 1m
+    input_series:
+      - series: 'fencelog_oldest_undelivered_message_seconds{job="fencelog",instance="n1"}'
+        values: 60+60x30
+      - series: 'fencelog_oldest_undelivered_message_seconds{job="fencelog",instance="n2"}'
+        values: 0.05x30
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: FencelogMessagesUndelivered
+        exp_alerts:
+          - exp_labels: {severity: critical, job: fencelog, instance: n1}
+            exp_annotations:
+              summary: n1 cannot deliver messages between shards
+              runbook: docs/monitoring.md#fencelogmessagesundelivered
+  - name: FencelogMessagePairStopped fires on the affected node only
+    interval: 1m
+    input_series:
+      - series: 'fencelog_stopped_message_pairs{job="fencelog",instance="n1"}'
+        values: 1x30
+      - series: 'fencelog_stopped_message_pairs{job="fencelog",instance="n2"}'
+        values: 0x30
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: FencelogMessagePairStopped
+        exp_alerts:
+          - exp_labels: {severity: critical, job: fencelog, instance: n1}
+            exp_annotations:
+              summary: n1 has stopped a shard pair whose ends disagree
+              runbook: docs/monitoring.md#fencelogmessagepairstopped

@@ -96,3 +96,17 @@ groups:
         annotations:
           summary: 'Consumer {{ $labels.consumer }} is behind on shard {{ $labels.shard }}'
           runbook: docs/monitoring.md#fencelogconsumerlagging
+      - alert: FencelogMessagesUndelivered
+        expr: fencelog_oldest_undelivered_message_seconds > 10
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: '{{ $labels.instance }} cannot deliver messages between shards'
+          runbook: docs/monitoring.md#fencelogmessagesundelivered
+      - alert: FencelogMessagePairStopped
+        expr: fencelog_stopped_message_pairs > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: '{{ $labels.instance }} has stopped a shard pair whose ends disagree'
+          runbook: docs/monitoring.md#fencelogmessagepairstopped

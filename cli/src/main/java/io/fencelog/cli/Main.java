@@ -39,6 +39,7 @@ public final class Main {
             ReadCommand.class,
             TailCommand.class,
             TrimCommand.class,
+            MessagesCommand.class,
             ClientCommand.class,
             ConsumerCommand.class,
             LedgerCommand.class,

@@ -11,7 +11,7 @@ import java.util.TreeMap;
 /** Renders the result of {@code fencelog status} for a terminal. */
 final class StatusTable {
     private static final int MAX_PRINTED_LINES = 20;
-    private static final String NODE_ROW = "%4s  %-11s %8s %7s %11s %11s %11s";
+    private static final String NODE_ROW = "%4s  %-11s %8s %7s %11s %11s %11s %11s %9s";
     private static final String SHARD_ROW = "%5s %6s %6s %12s %12s %12s  %s";
 
     private StatusTable() {}
@@ -20,12 +20,20 @@ final class StatusTable {
         SortedMap<Integer, ReplicaStatus> leaders = ClusterHealth.findLeaders(health.nodes());
         SortedMap<Integer, String> nodeRows = new TreeMap<>();
         for (int nodeId : health.unreachableNodes()) {
-            nodeRows.put(nodeId, NODE_ROW.formatted(nodeId, "unreachable", "-", "-", "-", "-", "-"));
+            nodeRows.put(nodeId, NODE_ROW.formatted(nodeId, "unreachable", "-", "-", "-", "-", "-", "-", "-"));
         }
         health.nodes().forEach(node -> nodeRows.put(node.node(), formatNode(node, leaders)));
         List<String> lines = new ArrayList<>();
         lines.add(NODE_ROW.formatted(
-                "NODE", "STATE", "REPLICAS", "LEADERS", "LAG_ENTRIES", "LOOP_LAG_MS", "DISK_LAG_MS"));
+                "NODE",
+                "STATE",
+                "REPLICAS",
+                "LEADERS",
+                "LAG_ENTRIES",
+                "LOOP_LAG_MS",
+                "DISK_LAG_MS",
+                "UNDELIVERED",
+                "OLDEST_MS"));
         lines.addAll(nodeRows.values());
         if (showShards) {
             lines.add(SHARD_ROW.formatted(
@@ -59,7 +67,9 @@ final class StatusTable {
                 leaderCount,
                 lagEntries,
                 node.maxLoopLagMillis(),
-                node.diskLagMillis());
+                node.diskLagMillis(),
+                node.messages() == null ? "-" : node.messages().undeliveredCount(),
+                node.messages() == null ? "-" : node.messages().oldestAgeMillis());
     }
 
     private static String formatShard(ReplicaStatus leader) {

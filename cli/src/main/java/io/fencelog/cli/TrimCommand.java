@@ -28,8 +28,9 @@ final class TrimCommand extends TransportCommand {
         }
         ShardDescription shard =
                 transport.trim(shards.getShard(transport), beforeOffset).join();
-        String limitation =
-                shard.trimOffset() < beforeOffset ? "; limited by the checkpoints " + shard.checkpoints() : "";
+        String limitation = shard.trimOffset() < beforeOffset
+                ? "; limited by the checkpoints " + shard.checkpoints() + " or by undelivered messages"
+                : "";
         output.printResult(shard, "shard=" + shard.shard() + " trimOffset=" + shard.trimOffset() + limitation);
         return ExitCodes.SUCCESS;
     }

@@ -291,7 +291,7 @@ public final class Node {
     }
 
     public NodeStatus getStatus() {
-        return StatusCollector.collect(state, heartbeats.getPeerIds());
+        return StatusCollector.collect(state, delivery.getStatus(), heartbeats.getPeerIds());
     }
 
     private boolean isDiskVerified() {

@@ -1,5 +1,6 @@
 package io.fencelog.node;
 
+import io.fencelog.node.delivery.DeliveryStatus;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.replica.ReplicaStatus;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.List;
 public record NodeStatus(
         int nodeId,
         ClusterMetadata metadata,
+        DeliveryStatus messages,
         long diskLagMillis,
         long stateBytes,
         long maxStateBytes,

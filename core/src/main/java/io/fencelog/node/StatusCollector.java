@@ -1,5 +1,6 @@
 package io.fencelog.node;
 
+import io.fencelog.node.delivery.DeliveryStatus;
 import io.fencelog.replica.Replica;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,10 +10,11 @@ import java.util.Set;
 final class StatusCollector {
     private StatusCollector() {}
 
-    static NodeStatus collect(NodeState node, Set<Integer> peerIds) {
+    static NodeStatus collect(NodeState node, DeliveryStatus messages, Set<Integer> peerIds) {
         List<String> problems = new ArrayList<>(node.stateLimit.findProblems());
         problems.addAll(node.environment.admission().findProblems(node.peers::isAlive));
         problems.addAll(node.enrollment.findProblems());
+        problems.addAll(messages.findProblems());
         String impairment = node.findImpairment();
         if (impairment != null) {
             problems.add(impairment);
@@ -23,6 +25,7 @@ final class StatusCollector {
         return new NodeStatus(
                 node.nodeId,
                 node.getMetadata(),
+                messages,
                 node.environment.storage().getLagMillis(),
                 node.stateLimit.getStateBytes(),
                 node.tuning.maxStateBytes(),

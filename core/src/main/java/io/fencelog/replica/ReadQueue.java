@@ -3,6 +3,7 @@ package io.fencelog.replica;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.Limits;
 import io.fencelog.api.internal.MachineFailures;
+import io.fencelog.protocol.MessageReplies;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.raft.Leader;
@@ -120,6 +121,9 @@ final class ReadQueue {
                     callback);
         } else if (request instanceof Request.GetEpoch get) {
             callback.accept(new Reply.Epoch(false, applied.state.getGrantedEpoch(get.clientId())));
+        } else if (request instanceof Request.DescribeMessages) {
+            callback.accept(
+                    MessageReplies.encodePairs(applied.state.getMessages().describePairs()));
         } else if (request instanceof Request.GetMembership) {
             callback.accept(
                     new Reply.Value(log.getMembershipAt(applied.getIndex()).encode()));

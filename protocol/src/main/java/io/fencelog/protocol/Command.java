@@ -173,7 +173,14 @@ public sealed interface Command extends Request {
 
     /**
      * Restarts the shard's message streams in both directions, as a loss of history does, so that stopped pairs continue
-     * from where they are; answered with {@link Reply.Done}.
+     * from where they are; answered with {@link Reply.ShardInfo}.
+     *
+     * @param trimBeforeOffset as in {@link Trim}, except that the undelivered messages stored before it are abandoned
      */
-    record ResumeMessages() implements Command {}
+    record ResumeMessages(long trimBeforeOffset) implements Command {
+        @Override
+        public void checkFields() {
+            Limits.checkRange("trimBeforeOffset", trimBeforeOffset, 0, Long.MAX_VALUE);
+        }
+    }
 }

@@ -1,6 +1,7 @@
 package io.fencelog.server;
 
 import io.fencelog.node.NodeStatus;
+import io.fencelog.node.delivery.DeliveryStatus;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.TimeSource;
 import io.fencelog.server.service.ServerStatus;
@@ -26,7 +27,16 @@ final class StatusPublisher {
     StatusPublisher(int nodeId, ClusterMetadata seedMetadata, TimeSource time) {
         this.time = time;
         NodeStatus recovering = new NodeStatus(
-                nodeId, seedMetadata, 0, 0, 0, List.of(), List.of("recovering the data directory"), List.of(), false);
+                nodeId,
+                seedMetadata,
+                DeliveryStatus.IDLE,
+                0,
+                0,
+                0,
+                List.of(),
+                List.of("recovering the data directory"),
+                List.of(),
+                false);
         published = new ServerStatus(recovering, Phase.STARTING, 0, 0);
     }
 

@@ -3,7 +3,11 @@ package io.fencelog.simulator;
 import io.fencelog.api.StateMachine;
 import io.fencelog.ledger.LedgerStateMachine;
 import io.fencelog.node.metadata.MetadataMachine;
+import io.fencelog.protocol.AppliedEntry;
+import io.fencelog.protocol.AppliedRecordCursor;
 import io.fencelog.protocol.ClusterMetadata;
+import io.fencelog.protocol.CommandCursor;
+import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.Membership;
 import io.fencelog.protocol.ReplicatedFormat;
@@ -36,6 +40,7 @@ final class CommittedLog {
     /** By uncommitted index and then by term: the nodes that have fsynced that entry. */
     private final Map<Long, Map<Long, BitSet>> durableHolders = new HashMap<>();
 
+    private long firstOwedOffset;
     private Membership membership = Membership.EMPTY;
 
     CommittedLog(int shard, int shardCount, Coverage coverage) {
@@ -66,6 +71,16 @@ final class CommittedLog {
 
     RecordHistory getHistory() {
         return history;
+    }
+
+    /** Returns the offset from which every transfer must be credited. */
+    long getFirstOwedOffset() {
+        return firstOwedOffset;
+    }
+
+    /** Accepts that the transfers which are trimmed by now may stay uncredited. */
+    void excuseTrimmedTransfers() {
+        firstOwedOffset = state.getTrimOffset();
     }
 
     Membership getMembership() {
@@ -132,7 +147,13 @@ final class CommittedLog {
 
     private void applyEntry(LogEntry entry) {
         entries.add(entry);
-        history.addEntry(state.apply(entry, null));
+        boolean hadMessages = state.hasMessages();
+        AppliedEntry applied = state.apply(entry, null);
+        if (state.hasMessages() && !hadMessages) {
+            excuseTrimmedTransfers();
+            history.getLedger().refuseClientCreditsFrom(findUpgradeOffset(applied));
+        }
+        history.addEntry(applied);
         stateHashes.addLong(state.getStateHash());
         if (state.getFormatVersion() == ReplicatedFormat.V1) {
             Release.checkV1Entry(shard, entry);
@@ -140,5 +161,19 @@ final class CommittedLog {
         if (entry.kind() == LogEntry.Kind.MEMBERSHIP) {
             membership = Membership.decode(entry.data());
         }
+    }
+
+    /** Returns the end offset at the command of {@code applied} that raises the format. */
+    private static long findUpgradeOffset(AppliedEntry applied) {
+        CommandCursor command = new CommandCursor(applied.entry());
+        do {
+            command.next();
+        } while (command.getType() != CommandType.RAISE_VERSION.getId());
+        for (AppliedRecordCursor records = new AppliedRecordCursor(applied); records.next(); ) {
+            if (records.getBatch().getKeyIndex() > command.getBodyIndex()) {
+                return records.getOffset();
+            }
+        }
+        return applied.getEndOffset();
     }
 }

@@ -18,6 +18,7 @@ final class ConvergenceChecker {
     }
 
     void checkConvergence() {
+        new CreditChecker(simulation).checkCredits();
         simulation.pollUntil("replicas-converge", this::haveAllShardsConverged);
         List<RecordScan> scans = new ArrayList<>();
         for (int shard = 0; shard < cluster.getMetadata().shardCount(); shard++) {

@@ -11,7 +11,9 @@ import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Request;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 
 /** The balances of one shard after each record, computed without the production ledger. */
@@ -23,10 +25,23 @@ final class LedgerModel {
     /** By end offset: the balances of {@link #accounts}. */
     private final List<long[]> balanceHistory = new ArrayList<>();
 
+    private final int shard;
+    private final int shardCount;
+    private final Map<Integer, List<OwedCredit>> owedCreditsByDestination = new HashMap<>();
+    private final Map<Integer, List<LedgerOperation.Credit>> paidCreditsBySource = new HashMap<>();
+
+    /** Before this offset, a credit that a client appends moves money, as in the previous release. */
+    private long upgradeOffset = Long.MAX_VALUE;
+
     private long depositedAmount;
     private long sentToOtherShardsAmount;
 
+    /** The credit that the transfer at {@code transferOffset} needs. */
+    record OwedCredit(long transferOffset, LedgerOperation.Credit credit) {}
+
     LedgerModel(int shard, int shardCount) {
+        this.shard = shard;
+        this.shardCount = shardCount;
         accounts = shard == ClusterMetadata.METADATA_SHARD ? new long[0] : findAccounts(shard, shardCount);
         balanceHistory.add(new long[accounts.length]);
     }
@@ -41,6 +56,19 @@ final class LedgerModel {
 
     long getAccount(int index) {
         return accounts[index];
+    }
+
+    /** Returns the credits of the posted transfers to {@code destination}, in pair number order. */
+    List<OwedCredit> getOwedCredits(int destination) {
+        return owedCreditsByDestination.computeIfAbsent(destination, unused -> new ArrayList<>());
+    }
+
+    List<LedgerOperation.Credit> getPaidCredits(int source) {
+        return paidCreditsBySource.computeIfAbsent(source, unused -> new ArrayList<>());
+    }
+
+    void refuseClientCreditsFrom(long offset) {
+        upgradeOffset = offset;
     }
 
     Request createBalanceQuery() {
@@ -63,8 +91,14 @@ final class LedgerModel {
                 balances[creditIndex] += transfer.amount();
             } else {
                 sentToOtherShardsAmount += transfer.amount();
+                List<OwedCredit> owed = getOwedCredits(Accounts.getShard(transfer.creditAccount(), shardCount));
+                owed.add(new OwedCredit(
+                        record.offset(),
+                        new LedgerOperation.Credit(
+                                shard, owed.size() + 1L, transfer.creditAccount(), transfer.amount())));
             }
-        } else if (MessageStream.of(record.requestId()).isPresent()) {
+        } else if (operation instanceof LedgerOperation.Credit credit && isPayable(record, credit)) {
+            getPaidCredits(credit.sourceShard()).add(credit);
             balances[keyIndex] += operation.amount();
             sentToOtherShardsAmount -= operation.amount();
         } else {
@@ -100,5 +134,11 @@ final class LedgerModel {
                     totals + " contradicts deposits of " + depositedAmount + " and net outgoing transfers of "
                             + sentToOtherShardsAmount);
         }
+    }
+
+    private boolean isPayable(LogRecord record, LedgerOperation.Credit credit) {
+        return record.offset() < upgradeOffset
+                ? credit.pairNumber() == getPaidCredits(credit.sourceShard()).size() + 1
+                : MessageStream.of(record.requestId()).isPresent();
     }
 }

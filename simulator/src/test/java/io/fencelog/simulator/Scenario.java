@@ -9,6 +9,7 @@ import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.node.NodeStatus;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Message;
+import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.RecordVerdict;
@@ -18,6 +19,8 @@ import io.fencelog.protocol.SessionId;
 import io.fencelog.protocol.Setting;
 import io.fencelog.raft.RaftLog;
 import io.fencelog.replica.Replica;
+import io.fencelog.replica.StateGrowth;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -58,7 +61,11 @@ abstract class Scenario {
 
     /** Replaces the default cluster. */
     final void startCluster(Profile profile) {
-        simulation = new Simulation(profile, new SplittableRandom(1));
+        startCluster(profile, Release.CURRENT);
+    }
+
+    final void startCluster(Profile profile, Release release) {
+        simulation = new Simulation(profile, new SplittableRandom(1), release);
         cluster = simulation.cluster;
         network = cluster.network;
         events = simulation.context.events();
@@ -103,6 +110,33 @@ abstract class Scenario {
     final ActiveFault restrictCandidates(List<Integer> candidateIds) {
         return network.dropPackets(packet ->
                 packet.message() instanceof RaftMessage.VoteRequest && !candidateIds.contains(packet.senderId()));
+    }
+
+    /** Makes node 1 believe that node 5 is at its state limit, while the two exchange entries. */
+    final ActiveFault reportFullState() {
+        List<PeerMessage.Heartbeat> heartbeats = new ArrayList<>();
+        ActiveFault interception = network.dropPackets(packet -> packet.senderId() == 5
+                && packet.receiverId() == 1
+                && packet.message() instanceof PeerMessage.Heartbeat heartbeat
+                && heartbeats.add(heartbeat));
+        simulation.waitUntil("heartbeat-sent", () -> !heartbeats.isEmpty());
+        PeerMessage.Heartbeat sent = heartbeats.get(0);
+        cluster.getNode(1)
+                .getProcess()
+                .getNode()
+                .onPeerMessage(
+                        5,
+                        new PeerMessage.Heartbeat(
+                                sent.diskPosition(),
+                                sent.observedDiskPosition(),
+                                sent.metadataVersion(),
+                                sent.formatVersion(),
+                                sent.machineVersion(),
+                                sent.canLead(),
+                                StateGrowth.GROWING_RECORD.getMask(),
+                                sent.leaders()));
+        events.runFor(60);
+        return interception;
     }
 
     final Payment createPayment(int shard) {

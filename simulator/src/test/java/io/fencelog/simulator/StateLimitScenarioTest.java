@@ -6,13 +6,10 @@ import io.fencelog.api.ErrorCode;
 import io.fencelog.ledger.Accounts;
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.protocol.Command;
-import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.SessionId;
-import io.fencelog.replica.StateGrowth;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -20,28 +17,7 @@ import org.junit.jupiter.api.Test;
 class StateLimitScenarioTest extends Scenario {
     @Test
     void leaderRefusesANewAccountWhileAFollowerReportsThatItIsFull() {
-        List<PeerMessage.Heartbeat> heartbeats = new ArrayList<>();
-        ActiveFault interception = network.dropPackets(packet -> packet.senderId() == 5
-                && packet.receiverId() == 1
-                && packet.message() instanceof PeerMessage.Heartbeat heartbeat
-                && heartbeats.add(heartbeat));
-        simulation.waitUntil("heartbeat-sent", () -> !heartbeats.isEmpty());
-        PeerMessage.Heartbeat sent = heartbeats.get(0);
-        cluster.getNode(1)
-                .getProcess()
-                .getNode()
-                .onPeerMessage(
-                        5,
-                        new PeerMessage.Heartbeat(
-                                sent.diskPosition(),
-                                sent.observedDiskPosition(),
-                                sent.metadataVersion(),
-                                sent.formatVersion(),
-                                sent.machineVersion(),
-                                sent.canLead(),
-                                StateGrowth.GROWING_RECORD.getMask(),
-                                sent.leaders()));
-        events.runFor(60);
+        ActiveFault interception = reportFullState();
         Command.Append deposit = new Command.Append(
                 RecordBatch.encode(new SessionId("scenario", 1), 1, List.of(new NewAccountDeposit())));
 

@@ -1,15 +1,20 @@
 package io.fencelog.simulator;
 
+import io.fencelog.api.Committed;
 import io.fencelog.api.RequestId;
 import io.fencelog.api.Routing;
 import io.fencelog.api.TimeoutPolicy;
 import io.fencelog.client.core.ClientOptions;
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.Generation;
+import io.fencelog.protocol.MessageReplies;
+import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /** Random payments, reads, Resolves by a third party, and trims. */
 final class Workload {
@@ -24,6 +29,9 @@ final class Workload {
     /** A process without a client ID. */
     private final ClientProcess auditor;
 
+    /** Only in a cluster of the previous release. Its credits need not settle: they wait while their source is not upgraded. */
+    private final @Nullable TransferEngine relay;
+
     private final boolean trimsRecords;
     private boolean running = true;
 
@@ -33,6 +41,9 @@ final class Workload {
         this.trimsRecords = trimsRecords;
         random = context.random();
         auditor = new ClientProcess(context, cluster, drawOptions());
+        relay = cluster.foundingRelease == Release.PREVIOUS
+                ? new TransferEngine(context, cluster, "relay", drawOptions())
+                : null;
         for (int index = 0; index < context.profile().clientCount(); index++) {
             TransferEngine engine = new TransferEngine(context, cluster, "engine-" + index, drawOptions());
             engines.add(engine);
@@ -65,6 +76,7 @@ final class Workload {
             engine.sendRead(shard, drawRead(shard));
         } else if (percentile < 95) {
             resolveIssuedId(engine.getIssuedIds());
+            followCredit(shard, drawShard());
         } else if (percentile < 96) {
             engine.skipRequestId(shard, context.drawChance(0.8));
         } else if (trimsRecords) {
@@ -98,6 +110,39 @@ final class Workload {
         if (!ids.isEmpty()) {
             RequestId id = context.drawChance(0.4) ? ids.get(ids.size() - 1) : context.drawElement(ids);
             auditor.core.resolve(id, verdict -> {}, failure -> {});
+        }
+    }
+
+    /** Posts the next credit of a pair, as a relay of the previous release does, or waits for the last one. */
+    private void followCredit(int source, int destination) {
+        List<LedgerModel.OwedCredit> owed =
+                cluster.getHistory(source).getLedger().getOwedCredits(destination);
+        int paidCount = cluster.getHistory(destination)
+                .getLedger()
+                .getPaidCredits(source)
+                .size();
+        if (relay != null
+                && relay.hasCapacity()
+                && paidCount < owed.size()
+                && !cluster.getLog(destination).getState().hasMessages()) {
+            relay.submitPayment(Payment.create(context, owed.get(paidCount).credit(), 0));
+        } else if (!owed.isEmpty()) {
+            Request.AwaitDelivery request = new Request.AwaitDelivery(destination, owed.size(), Generation.UNSPECIFIED);
+            LedgerOperation.Credit credit = owed.get(owed.size() - 1).credit();
+            auditor.core.call(source, request, reply -> checkDelivery(credit, request, reply));
+        }
+    }
+
+    private void checkDelivery(LedgerOperation.Credit credit, Request.AwaitDelivery request, Reply reply) {
+        boolean paid = cluster.getHistory(request.destinationShard())
+                .getLedger()
+                .getPaidCredits(credit.sourceShard())
+                .contains(credit);
+        if (reply instanceof Reply.Value && paid != MessageReplies.decodeVerdict(request, reply) instanceof Committed) {
+            throw new Violation(
+                    "verdict-true",
+                    credit + " has paid=" + paid + ", but its delivery got "
+                            + MessageReplies.decodeVerdict(request, reply));
         }
     }
 

@@ -2,8 +2,10 @@ package io.fencelog.client.admin;
 
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.FencelogException;
+import io.fencelog.api.ShardDescription;
 import io.fencelog.client.LogOperations;
 import io.fencelog.protocol.ClusterMetadata;
+import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Membership;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.Reply;
@@ -87,6 +89,15 @@ public final class ClusterAdmin {
     /** Sets the {@link io.fencelog.protocol.Setting} named {@code key} on all nodes. */
     public CompletableFuture<Long> setSetting(String key, long value) {
         return applyChange(version -> new MetadataChange.SetSetting(version, key, value));
+    }
+
+    /**
+     * Makes the stopped message pairs of {@code shard} continue. Unless {@code trimBeforeOffset} is 0, it also trims the shard,
+     * and abandons the undelivered messages that are stored before that offset.
+     */
+    public CompletableFuture<ShardDescription> resumeMessages(int shard, long trimBeforeOffset) {
+        return log.call(shard, new Command.ResumeMessages(trimBeforeOffset))
+                .thenApply(reply -> ((Reply.ShardInfo) reply).toDescription(shard));
     }
 
     private CompletableFuture<Long> applyChange(LongFunction<MetadataChange> changeForVersion) {

@@ -14,8 +14,25 @@ public record DeliveryStatus(
         long undeliveredCount, long oldestAgeMillis, int oldestDestination, List<StoppedPair> stoppedPairs) {
     public static final DeliveryStatus IDLE = new DeliveryStatus(0, 0, -1, List.of());
 
+    /** Twice the time within which writes resume after a failure. */
+    private static final long MAX_HEALTHY_AGE_MILLIS = 10_000;
+
     /** A shard pair that delivers nothing until its hashes agree again. */
     public record StoppedPair(int sourceShard, int destinationShard) {}
+
+    public List<String> findProblems() {
+        List<String> problems = new ArrayList<>();
+        if (oldestAgeMillis > MAX_HEALTHY_AGE_MILLIS) {
+            problems.add("a message to shard=%d has been undelivered for %d s; undeliveredCount=%d"
+                    .formatted(oldestDestination, oldestAgeMillis / 1000, undeliveredCount));
+        }
+        for (StoppedPair pair : stoppedPairs) {
+            problems.add(
+                    "the messages from shard=%d to shard=%d are stopped, because the two shards disagree about them; see `fencelog messages resume`"
+                            .formatted(pair.sourceShard(), pair.destinationShard()));
+        }
+        return problems;
+    }
 
     static DeliveryStatus collect(List<Route> routes) {
         long undeliveredCount = 0;

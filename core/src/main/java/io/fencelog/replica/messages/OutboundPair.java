@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -253,12 +254,22 @@ public final class OutboundPair {
         return chunk == null ? RunningHash.UNKNOWN : chunk.lastHash();
     }
 
-    private void dropThrough(long number) {
-        while (!chunksByLastNumber.isEmpty() && chunksByLastNumber.firstKey() <= number) {
+    int getChunkCount() {
+        return chunksByLastNumber.size();
+    }
+
+    /** Drops the oldest chunks while {@code condition} holds. */
+    void dropChunks(Predicate<SpilledChunk> condition) {
+        while (!chunksByLastNumber.isEmpty()
+                && condition.test(chunksByLastNumber.firstEntry().getValue())) {
             SpilledChunk chunk = chunksByLastNumber.pollFirstEntry().getValue();
             droppedCount = chunk.lastNumber();
             droppedHash = chunk.lastHash();
         }
+    }
+
+    private void dropThrough(long number) {
+        dropChunks(chunk -> chunk.lastNumber() <= number);
         if (queue.contains(number)) {
             droppedCount = number;
             droppedHash = queue.getHash(number);

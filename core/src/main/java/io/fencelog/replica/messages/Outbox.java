@@ -25,7 +25,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Spilling is an apply rule, so changing one of its limits needs a new {@link io.fencelog.protocol.ReplicatedFormat}.
  */
 public final class Outbox {
-    private static final int MIN_CHUNK_BYTES = 16 << 10;
+    /** Each chunk of a backlog waits for this much more than its predecessor, up to {@link #FULL_CHUNK_BYTES}. */
+    private static final long FIRST_CHUNK_BYTES = 1 << 10;
+
+    private static final long FULL_CHUNK_BYTES = 16 << 10;
     private static final int MAX_CHUNK_BYTES = 256 << 10;
 
     /** Twice the interval between logged acknowledgements, so that a healthy pair does not spill. */
@@ -75,7 +78,7 @@ public final class Outbox {
         long number = pair.send(key, keyLength, payload, payloadLength, timestampMillis, checksum);
         backlogBytes += pair.getQueue().getUsedBytes() - previousBytes;
         contentHash = Hashing.combine(contentHash + destinationShard, pair.getSentHash());
-        if (isSpillDue(pair.getQueue(), timestampMillis)) {
+        if (isSpillDue(pair, timestampMillis)) {
             spillCandidates.add(pair);
         }
         if (sendListener != null) {
@@ -103,6 +106,16 @@ public final class Outbox {
         generation = Math.max(generation + 1, minGeneration);
     }
 
+    /** Closes the current streams, and drops the chunks that a trim to {@code trimOffset} has deleted. */
+    public void resumeStreams(long trimOffset) {
+        generation++;
+        for (OutboundPair pair : pairs.values()) {
+            backlogBytes -= pair.getBacklogBytes();
+            pair.dropChunks(chunk -> chunk.offset() < trimOffset);
+            backlogBytes += pair.getBacklogBytes();
+        }
+    }
+
     /** Returns the heap that acknowledgements would free. */
     public long getBacklogBytes() {
         return backlogBytes;
@@ -126,7 +139,7 @@ public final class Outbox {
         ByteArrayOutputStream results = new ByteArrayOutputStream();
         results.writeBytes(entry.results());
         for (OutboundPair pair : spillCandidates) {
-            while (isSpillDue(pair.getQueue(), timestampMillis)
+            while (isSpillDue(pair, timestampMillis)
                     && results.size() - entry.results().length < MAX_SPILL_BYTES_PER_ENTRY) {
                 backlogBytes -= pair.getBacklogBytes();
                 results.writeBytes(pair.spill(MAX_CHUNK_BYTES, entry.firstOffset(), results.size()));
@@ -191,8 +204,9 @@ public final class Outbox {
         }
     }
 
-    private boolean isSpillDue(MessageQueue queue, long timestampMillis) {
-        return queue.getUsedBytes() >= MIN_CHUNK_BYTES
+    private boolean isSpillDue(OutboundPair pair, long timestampMillis) {
+        MessageQueue queue = pair.getQueue();
+        return queue.getUsedBytes() >= Math.min(FULL_CHUNK_BYTES, FIRST_CHUNK_BYTES * (pair.getChunkCount() + 1))
                 && (backlogBytes > SPILL_BACKLOG_BYTES
                         || timestampMillis - queue.getTimestampMillis(queue.getFirstNumber()) >= SPILL_AGE_MILLIS);
     }

@@ -388,7 +388,7 @@ public final class ShardState {
             case ADMINISTER -> applyChange(((Command.Administer) command).change(), machine::apply);
             case CHECK_HASH -> recordHash((Command.CheckHash) command, index);
             case START_GENERATION -> startGeneration((Command.StartGeneration) command);
-            case RESUME_MESSAGES -> resumeMessages();
+            case RESUME_MESSAGES -> resumeMessages((Command.ResumeMessages) command);
             case RAISE_VERSION -> raiseVersions((Command.RaiseVersion) command);
         };
     }
@@ -423,9 +423,12 @@ public final class ShardState {
         return new Reply.Done();
     }
 
-    private Reply resumeMessages() {
-        messages.getOutbox().startGeneration(0);
-        return new Reply.Done();
+    private Reply resumeMessages(Command.ResumeMessages resume) {
+        Reply reply = retention.trim(resume.trimBeforeOffset(), endOffset, Long.MAX_VALUE);
+        if (reply instanceof Reply.ShardInfo info) {
+            messages.getOutbox().resumeStreams(info.trimOffset());
+        }
+        return reply;
     }
 
     private Reply openSession(SessionId session) {

@@ -101,6 +101,7 @@ public final class HttpListener implements AutoCloseable {
                         LedgerRoutes.ROUTES,
                         LogRoutes.ROUTES,
                         RetentionRoutes.ROUTES,
+                        MessageRoutes.ROUTES,
                         SessionRoutes.ROUTES,
                         statusRoutes.getRoutes(),
                         adminRoutes.getRoutes())

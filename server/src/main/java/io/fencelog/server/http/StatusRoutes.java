@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.Version;
 import io.fencelog.node.NodeStatus;
+import io.fencelog.node.delivery.DeliveryStatus;
 import io.fencelog.protocol.ClusterIdentity;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.ReplicatedFormat;
@@ -112,6 +113,7 @@ final class StatusRoutes {
         NodeStatus sample = new NodeStatus(
                 node.nodeId(),
                 node.metadata(),
+                DeliveryStatus.IDLE,
                 0,
                 0,
                 0,
@@ -140,6 +142,7 @@ final class StatusRoutes {
                 status.phase().name().toLowerCase(Locale.ROOT),
                 status.loopLagMillis(),
                 node.diskLagMillis(),
+                node.messages(),
                 problems,
                 node.unreachablePeers(),
                 status.clientConnections(),

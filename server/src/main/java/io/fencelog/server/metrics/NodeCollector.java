@@ -122,6 +122,18 @@ final class NodeCollector implements MultiCollector {
                         "loop_lag_seconds", "Longest recent stall of the event loop.", status.loopLagMillis() / 1e3),
                 createGauge(
                         "disk_lag_seconds", "Age of the oldest write that is not durable.", node.diskLagMillis() / 1e3),
+                createGauge(
+                        "undelivered_messages",
+                        "Messages without a receipt, from the shards that this node leads.",
+                        (double) node.messages().undeliveredCount()),
+                createGauge(
+                        "oldest_undelivered_message_seconds",
+                        "Age of the oldest of those messages.",
+                        node.messages().oldestAgeMillis() / 1e3),
+                createGauge(
+                        "stopped_message_pairs",
+                        "Shard pairs whose two ends disagree about their messages.",
+                        node.messages().stoppedPairs().size()),
                 createGauge("state_bytes", "Heap size of the sessions and state machines.", (double) node.stateBytes()),
                 createGauge("state_limit_bytes", "State size at which records that add state are refused.", (double)
                         node.maxStateBytes()),

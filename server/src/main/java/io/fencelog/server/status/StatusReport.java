@@ -1,6 +1,7 @@
 package io.fencelog.server.status;
 
 import io.fencelog.node.NodeObservation;
+import io.fencelog.node.delivery.DeliveryStatus;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.replica.ReplicaMetrics;
 import io.fencelog.replica.ReplicaStatus;
@@ -20,6 +21,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param phase {@code starting}, {@code running} or {@code stopping}
  * @param maxLoopLagMillis the event loop's longest recent delay, or the duration of its current stall
  * @param diskLagMillis the age of the oldest write that is not durable
+ * @param messages null from a node before 0.4.0
  * @param problems the problems of the node and of its replicas
  * @param instanceId distinguishes clusters with the same {@code clusterId}; null until the node has learned it
  * @param placement the target voters of each shard, in order of leader preference; -1 is the metadata shard
@@ -35,6 +37,7 @@ public record StatusReport(
         String phase,
         long maxLoopLagMillis,
         long diskLagMillis,
+        @Nullable DeliveryStatus messages,
         List<String> problems,
         List<Integer> unreachablePeers,
         int clientConnections,

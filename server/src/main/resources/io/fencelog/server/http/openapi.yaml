@@ -235,6 +235,30 @@ paths:
             application/json:
               schema: {$ref: '#/components/schemas/Shard'}
         default: {$ref: '#/components/responses/Error'}
+  /v1/shards/{shard}/messages:
+    get:
+      operationId: describeMessages
+      tags: [log]
+      summary: Returns the counts and hashes of the messages between this shard and each shard
+      parameters:
+        - $ref: '#/components/parameters/shard'
+      responses:
+        '200': {$ref: '#/components/responses/MessagePairs'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/shards/{shard}/messages/resume:
+    post:
+      operationId: resumeMessages
+      tags: [log]
+      summary: Makes the shard's stopped pairs continue from where their two ends are
+      parameters:
+        - $ref: '#/components/parameters/shard'
+        - name: trimBeforeOffset
+          in: query
+          description: Also trims the shard, and abandons the undelivered messages stored before this offset
+          schema: {type: integer, format: int64, minimum: 0}
+      responses:
+        '200': {$ref: '#/components/responses/MessagePairs'}
+        default: {$ref: '#/components/responses/Error'}
   /v1/shards/{shard}/consumers/{consumer}:
     get:
       operationId: getCheckpoint
@@ -805,6 +829,26 @@ components:
       description: A request to resolve before the read; the reply then has its outcome
       schema: {$ref: '#/components/schemas/RequestId'}
   responses:
+    MessagePairs:
+      description: One pair for each shard, in shard order
+      content:
+        application/json:
+          schema:
+            type: object
+            properties:
+              pairs:
+                type: array
+                items:
+                  type: object
+                  properties:
+                    otherShard: {type: integer, minimum: 0}
+                    sentCount: {type: integer, format: int64, minimum: 0}
+                    sentHash: {type: integer, format: int64}
+                    acknowledgedCount: {type: integer, format: int64, minimum: 0}
+                    receivedCount: {type: integer, format: int64, minimum: 0}
+                    receivedHash: {type: integer, format: int64}
+                    skippedCount: {type: integer, format: int64, minimum: 0}
+                    orphanedCount: {type: integer, format: int64, minimum: 0}
     Error:
       description: 4xx for a bad request, 503 to retry through any node. An error is never a verdict
       content:
@@ -915,6 +959,20 @@ components:
         phase: {type: string, enum: [starting, running, stopping]}
         maxLoopLagMillis: {type: integer, format: int64, minimum: 0}
         diskLagMillis: {type: integer, format: int64, minimum: 0}
+        messages:
+          type: object
+          description: The messages without a receipt, from the shards that this node leads
+          properties:
+            undeliveredCount: {type: integer, format: int64, minimum: 0}
+            oldestAgeMillis: {type: integer, format: int64, minimum: 0}
+            oldestDestination: {type: integer, minimum: -1}
+            stoppedPairs:
+              type: array
+              items:
+                type: object
+                properties:
+                  sourceShard: {type: integer, minimum: 0}
+                  destinationShard: {type: integer, minimum: 0}
         problems: {type: array, items: {type: string}}
         unreachablePeers: {type: array, items: {type: integer, format: int64, minimum: 1}}
         clientConnections: {type: integer, format: int64, minimum: 0}

@@ -59,6 +59,8 @@ function createNodeRow({ node, status, error }, cluster) {
     createCell(info ? `${info.host}:${info.clientPort} ${info.zone}` : ""),
     createCell(state + (info?.draining ? ", draining" : ""), status ? state : "failed"),
     ...[leaderCount, status?.maxLoopLagMillis, status?.diskLagMillis].map((value) => createCell(formatNumber(value))),
+    createCell(formatNumber(status?.messages?.undeliveredCount)),
+    createCell(formatNumber(status?.messages?.oldestAgeMillis)),
     createCell(
       problems.slice(0, MAX_LISTED_PROBLEMS).join("; ") + (omittedCount > 0 ? `; and ${omittedCount} more` : ""),
       "",
@@ -117,7 +119,17 @@ function renderCluster(reports) {
     `${cluster.stateMachine} · ${formatNumber(totalRate)} records/s`;
   fillTable(
     "nodes",
-    ["Node", "Address", "State", "Leaders", "Loop lag (ms)", "Disk lag (ms)", "Problems"],
+    [
+      "Node",
+      "Address",
+      "State",
+      "Leaders",
+      "Loop lag (ms)",
+      "Disk lag (ms)",
+      "Undelivered messages",
+      "Oldest (ms)",
+      "Problems",
+    ],
     reports.map((report) => createNodeRow(report, cluster)),
   );
   fillTable(

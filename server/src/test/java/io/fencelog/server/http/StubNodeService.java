@@ -2,6 +2,7 @@ package io.fencelog.server.http;
 
 import io.fencelog.api.ErrorCode;
 import io.fencelog.node.NodeStatus;
+import io.fencelog.node.delivery.DeliveryStatus;
 import io.fencelog.node.metadata.Placement;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
@@ -73,7 +74,10 @@ final class StubNodeService implements NodeService, AutoCloseable {
         ClusterMetadata metadata = Placement.createInitial(
                 "test", 1, 1, "ledger", List.of(getNodeConfig().toNodeInfo()));
         status = new ServerStatus(
-                new NodeStatus(1, metadata, 0, 0, 0, List.of(), List.of(), replicas, false), phase, loopLagMillis, 0);
+                new NodeStatus(1, metadata, DeliveryStatus.IDLE, 0, 0, 0, List.of(), List.of(), replicas, false),
+                phase,
+                loopLagMillis,
+                0);
     }
 
     Call takeCall() throws InterruptedException {

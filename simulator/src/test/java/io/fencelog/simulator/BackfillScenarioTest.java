@@ -1,0 +1,76 @@
+package io.fencelog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencelog.api.Committed;
+import io.fencelog.api.Never;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Transfers that the previous release left uncredited. */
+class BackfillScenarioTest extends MessageScenario {
+    @BeforeEach
+    void startPreviousRelease() {
+        startFundedCluster(Release.PREVIOUS);
+    }
+
+    @Test
+    void creditsContinueAfterThoseOfTheRelay() {
+        commitTransfers(1, 10);
+        commitTransfers(2, 3000);
+        relayCredits(1, 1, 4);
+
+        new RollingUpgrade(simulation).finishUpgrade();
+        relayCredits(1, 5, 10);
+
+        awaitCredits(2, 3000, 5000);
+        assertThat(countCredits(1)).isEqualTo(10);
+        assertThat(((Committed) awaitDelivery(1, 4)).detailsTrimmed()).isTrue();
+        assertThat(((Committed) awaitDelivery(1, 5)).detailsTrimmed()).isFalse();
+    }
+
+    @Test
+    void trimmedTransfersAreSkippedAndBlockNothing() {
+        commitTransfers(1, 5);
+        commitTransfers(2, 3);
+        trimBefore(getEndOffset());
+        commitTransfers(1, 2);
+
+        new RollingUpgrade(simulation).finishUpgrade();
+        commitTransfers(1, 1);
+        commitTransfers(2, 1);
+
+        awaitCredits(1, 3, 5000);
+        awaitCredits(2, 1, 5000);
+        assertThat(describePair(1, SHARD).skippedCount()).isEqualTo(5);
+        assertThat(describePair(2, SHARD).skippedCount()).isEqualTo(3);
+        assertThat(awaitDelivery(1, 5)).isInstanceOf(Never.class);
+        assertThat(awaitDelivery(1, 6)).isInstanceOf(Committed.class);
+    }
+
+    @Test
+    void noTrimDeletesATransferWhoseDestinationIsUnreachable() {
+        commitTransfers(1, 5);
+        commitTransfers(2, 5);
+        ActiveFault outage = stopShard(2);
+        for (SimulatedNode node : cluster.getNodes()) {
+            node.installedRelease = Release.CURRENT;
+        }
+        crashNodes(ALL_NODE_IDS);
+        startNodes(ALL_NODE_IDS);
+        awaitCredits(1, 5, 10_000);
+
+        trimBefore(getEndOffset());
+        assertThat(getSourceState().getTrimOffset()).isZero();
+
+        outage.heal();
+        awaitCredits(2, 5, 10_000);
+    }
+
+    private void relayCredits(int destination, int firstNumber, int lastNumber) {
+        List<LedgerModel.OwedCredit> owed =
+                cluster.getHistory(SHARD).getLedger().getOwedCredits(destination);
+        owed.subList(firstNumber - 1, lastNumber).forEach(credit -> commitOperations(1, credit.credit()));
+    }
+}
