@@ -331,7 +331,7 @@ tests:
   - name: FencelogConsumerLagging does not fire
     interval: 1m
     input_series:
-      - series: 'fencelog_consumer_lag_records{job="fencelog",instance="n1",shard="3",consumer="ledger-relay"}'
+      - series: 'fencelog_consumer_lag_records{job="fencelog",instance="n1",shard="3",consumer="reports"}'
         values: 500x30
     alert_rule_test:
       - eval_time: 20m
@@ -340,15 +340,15 @@ tests:
   - name: FencelogConsumerLagging fires
     interval: 1m
     input_series:
-      - series: 'fencelog_consumer_lag_records{job="fencelog",instance="n1",shard="3",consumer="ledger-relay"}'
+      - series: 'fencelog_consumer_lag_records{job="fencelog",instance="n1",shard="3",consumer="reports"}'
         values: 1000000+1000x30
     alert_rule_test:
       - eval_time: 20m
         alertname: FencelogConsumerLagging
         exp_alerts:
-          - exp_labels: {severity: warning, job: fencelog, shard: '3', consumer: ledger-relay}
+          - exp_labels: {severity: warning, job: fencelog, shard: '3', consumer: reports}
             exp_annotations:
-              summary: Consumer ledger-relay is behind on shard 3
+              summary: Consumer reports is behind on shard 3
               runbook: docs/monitoring.md#fencelogconsumerlagging
   - name: FencelogMessagesUndelivered fires on the affected node only
     interval: 1m

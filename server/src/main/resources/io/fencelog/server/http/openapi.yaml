@@ -335,10 +335,11 @@ paths:
               required: [requestId, debitAccount, creditAccount, amount]
               properties:
                 requestId: {$ref: '#/components/schemas/RequestId'}
-                debitAccount: {type: integer, format: int64, minimum: 0}
-                creditAccount: {type: integer, format: int64, minimum: 0}
-                amount: {type: integer, format: int64, minimum: 1}
+                debitAccount: {$ref: '#/components/schemas/Int64'}
+                creditAccount: {$ref: '#/components/schemas/Int64'}
+                amount: {$ref: '#/components/schemas/Int64'}
                 memo: {$ref: '#/components/schemas/Base64'}
+                waitForCredit: {type: boolean, default: false, description: Waits about a second at most until the payee is paid}
       responses:
         '200':
           description: Success
@@ -361,8 +362,8 @@ paths:
               required: [requestId, account, amount]
               properties:
                 requestId: {$ref: '#/components/schemas/RequestId'}
-                account: {type: integer, format: int64, minimum: 0}
-                amount: {type: integer, format: int64, minimum: 1}
+                account: {$ref: '#/components/schemas/Int64'}
+                amount: {$ref: '#/components/schemas/Int64'}
                 memo: {$ref: '#/components/schemas/Base64'}
       responses:
         '200':
@@ -371,11 +372,11 @@ paths:
             application/json:
               schema: {$ref: '#/components/schemas/LedgerVerdict'}
         default: {$ref: '#/components/responses/Error'}
-  /v1/ledger/credits:
+  /v1/ledger/missing-credits:
     post:
-      operationId: postCredit
+      operationId: postMissingCredit
       tags: [ledger]
-      summary: Appends the second half of a cross-shard transfer to the shard of account
+      summary: Pays a credit that the audit lists as missing. Requires an administrator, and is safe to repeat
       requestBody:
         required: true
         content:
@@ -383,20 +384,22 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              required: [requestId, sourceShard, pairNumber, account, amount]
+              required: [sourceShard, pairNumber, account, amount]
               properties:
-                requestId: {$ref: '#/components/schemas/RequestId'}
                 sourceShard: {type: integer, format: int64, minimum: 0}
                 pairNumber: {type: integer, format: int64, minimum: 1}
-                account: {type: integer, format: int64, minimum: 0}
-                amount: {type: integer, format: int64, minimum: 1}
-                memo: {$ref: '#/components/schemas/Base64'}
+                account: {$ref: '#/components/schemas/Int64'}
+                amount: {$ref: '#/components/schemas/Int64'}
       responses:
         '200':
           description: Success
           content:
             application/json:
-              schema: {$ref: '#/components/schemas/LedgerVerdict'}
+              schema:
+                type: object
+                required: [result]
+                properties:
+                  result: {$ref: '#/components/schemas/LedgerStatus'}
         default: {$ref: '#/components/responses/Error'}
   /v1/ledger/resolve:
     post:
@@ -437,8 +440,8 @@ paths:
                 type: object
                 required: [account, balance]
                 properties:
-                  account: {type: integer, format: int64, minimum: 0}
-                  balance: {type: integer, format: int64}
+                  account: {$ref: '#/components/schemas/Int64'}
+                  balance: {$ref: '#/components/schemas/Int64'}
                   outcome: {$ref: '#/components/schemas/Outcome'}
         default: {$ref: '#/components/responses/Error'}
   /v1/cluster:
@@ -462,7 +465,7 @@ paths:
                   stateMachine: {type: string}
                   nodes: {type: array, items: {$ref: '#/components/schemas/NodeInfo'}}
                   placement: {$ref: '#/components/schemas/Placement'}
-                  settings: {type: object, additionalProperties: {type: integer, format: int64}}
+                  settings: {type: object, additionalProperties: {$ref: '#/components/schemas/Int64'}}
         default: {$ref: '#/components/responses/Error'}
   /v1/nodes:
     post:
@@ -658,7 +661,7 @@ paths:
               additionalProperties: false
               required: [value]
               properties:
-                value: {type: integer, format: int64}
+                value: {$ref: '#/components/schemas/Int64'}
       responses:
         '200':
           description: Success
@@ -871,11 +874,18 @@ components:
       description: CLIENT:SHARD:EPOCH:SEQUENCE
       pattern: '^[A-Za-z0-9._-]{1,64}:[0-9]{1,9}:[0-9]{1,18}:[0-9]{1,18}$'
     Generation: {type: integer, minimum: 0, maximum: 2147483647, description: 'The last generation at whose start the shard may have lost history, or 0'}
+    Int64:
+      description: >-
+        An integer that can exceed 2^53 - 1, and is then a decimal string. In a request, any integer field may be such a
+        string. Accounts are at least 0, and amounts at least 1.
+      oneOf:
+        - {type: integer, format: int64, minimum: -9007199254740991, maximum: 9007199254740991}
+        - {type: string, pattern: '^-?[0-9]{1,19}$'}
     Outcome: {type: string, enum: [committed, never]}
     LedgerStatus:
       type: string
       enum: [ok, insufficient_funds, overflow, malformed, wrong_shard, already_credited, credit_out_of_order]
-    Settings: {type: object, additionalProperties: {type: integer, format: int64}}
+    Settings: {type: object, additionalProperties: {$ref: '#/components/schemas/Int64'}}
     Placement: {type: object, additionalProperties: {type: array, items: {type: integer}}}
     Session:
       type: object
@@ -904,6 +914,7 @@ components:
         offset: {type: integer, format: int64, minimum: 0}
         result: {$ref: '#/components/schemas/LedgerStatus'}
         pairNumber: {type: integer, format: int64, description: 'The number for the credit, or the next expected one'}
+        credited: {type: boolean, description: 'With waitForCredit: whether the payee has the money'}
         duplicate: {type: boolean, description: 'An earlier attempt committed the request'}
         detailsTrimmed: {type: boolean, description: 'Replaces offset and result after a trim'}
         sessionClosed: {type: boolean, description: 'With never, if no later sequence can commit'}
@@ -1005,7 +1016,7 @@ components:
         endOffset: {type: integer, format: int64, minimum: 0}
         snapshotIndex: {type: integer, format: int64, minimum: 0}
         missingRecords: {type: integer, format: int64, minimum: 0}
-        stateHash: {type: integer, format: int64}
+        stateHash: {$ref: '#/components/schemas/Int64'}
         formatVersion: {type: integer, format: int64, minimum: 1}
         voters: {type: array, items: {type: integer, format: int64, minimum: 1}}
         learners: {type: array, items: {type: integer, format: int64, minimum: 1}}
