@@ -2,6 +2,7 @@ package io.fencelog.node;
 
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Membership;
+import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.raft.Leadership;
 import io.fencelog.replica.Replica;
@@ -38,6 +39,7 @@ final class MembershipReconciler {
             List<Integer> voters = new ArrayList<>(current.voters());
             List<Integer> learners = new ArrayList<>(target);
             learners.removeAll(voters);
+            learners.removeIf(nodeId -> lacksFormat(nodeId, replica));
             if (!Set.copyOf(learners).equals(Set.copyOf(current.learners()))
                     || promoteLearner(replica, leader, voters, learners)
                     || removeVoter(leader, voters, target)) {
@@ -72,11 +74,20 @@ final class MembershipReconciler {
         }
     }
 
+    /** Such a replica would halt, so the change waits until its node is upgraded. */
+    private boolean lacksFormat(int nodeId, Replica replica) {
+        PeerMessage.Heartbeat heartbeat = node.peers.getHeartbeat(nodeId);
+        return heartbeat != null
+                && heartbeat.formatVersion() < replica.getState().getFormatVersion();
+    }
+
     /** The leader itself is a learner if it was elected before its removal committed, and was then placed again. */
     private boolean promoteLearner(Replica replica, Leadership leader, List<Integer> voters, List<Integer> learners) {
         for (int index = 0; index < learners.size(); index++) {
             int learnerId = learners.get(index);
-            if (learnerId == node.nodeId ? replica.isHistoryComplete() : leader.isCaughtUp(learnerId)) {
+            if (learnerId == node.nodeId
+                    ? replica.isHistoryComplete()
+                    : leader.isCaughtUp(learnerId) && node.peers.getHeartbeat(learnerId) != null) {
                 voters.add(learners.remove(index));
                 return true;
             }

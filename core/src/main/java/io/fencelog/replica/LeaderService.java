@@ -4,6 +4,7 @@ import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
+import io.fencelog.protocol.admin.MetadataChange;
 import io.fencelog.raft.Leader;
 import io.fencelog.raft.RaftLog;
 import io.fencelog.replica.state.ShardState;
@@ -62,6 +63,10 @@ final class LeaderService {
         } else if (request instanceof Command.Resolve resolve
                 && resolve.session().isMessageStream()) {
             deliveryWaits.awaitAtDestination(resolve, callback);
+        } else if (request instanceof Command.Administer administer
+                && MetadataChange.getMinFormatVersion(administer.change()) > state.getFormatVersion()) {
+            callback.accept(new Reply.Failure(
+                    ErrorCode.UNAVAILABLE, "this change needs release 0.4.0 on every replica of the metadata shard"));
         } else if (request instanceof Command.Resolve resolve) {
             sessions.resolve(resolve, callback);
         } else if (request instanceof Command.GrantEpoch grant) {

@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fencelog.protocol.ClientMessage;
 import io.fencelog.protocol.ClusterIdentity;
 import io.fencelog.protocol.ClusterMetadata;
+import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Message;
+import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.RecordVerdict;
+import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.protocol.Request;
+import io.fencelog.protocol.admin.MetadataChange;
 import io.fencelog.storage.disk.MemoryDisk;
 import java.util.ArrayList;
 import java.util.List;
@@ -129,6 +133,12 @@ class IdentityScenarioTest extends Scenario {
         RollingUpgrade upgrade = new RollingUpgrade(old);
         old.checkWritesResume();
         old.cluster.getNodes().subList(0, 4).forEach(upgrade::upgradeNode);
+        NodeInfo address = new NodeInfo(1, "other-host", 1, 2, 3, "", false);
+        new SimulatedClientSocket(old.cluster, old.cluster.network.allocateClientId(), 1, (nodeId, message) -> {})
+                .sendToNode(new Message.Call(
+                        1,
+                        ClusterMetadata.METADATA_SHARD,
+                        new Command.Administer(new MetadataChange.MoveNode(1, address).encode())));
         old.context.events().runFor(3000);
         assertThat(old.cluster.getMetadata().version()).isEqualTo(1);
 
@@ -140,6 +150,25 @@ class IdentityScenarioTest extends Scenario {
                         .allMatch(nodeId ->
                                 ClusterIdentity.getEnrolledDirectoryId(old.cluster.getMetadata(), nodeId) != 0));
         assertThat(ClusterIdentity.of(old.cluster.getMetadata()).instanceId()).isNotZero();
+    }
+
+    @Test
+    void shardWithRaisedFormatAddsAnOldNodeOnlyAfterItsUpgrade() {
+        Simulation old =
+                new Simulation(Profile.createFixed(1).withNodes(4, 3), new SplittableRandom(2), Release.PREVIOUS);
+        RollingUpgrade upgrade = new RollingUpgrade(old);
+        List<Integer> voterIds = old.cluster.getMetadata().getPlacement(SHARD);
+        CommittedLog log = old.cluster.getLog(SHARD);
+        voterIds.forEach(nodeId -> upgrade.upgradeNode(old.cluster.getNode(nodeId)));
+        old.waitUntil("format-rises", () -> log.getState().getFormatVersion() == ReplicatedFormat.V2);
+
+        old.operator.replaceNode(voterIds.get(2));
+        old.context.events().runFor(3000);
+
+        assertThat(old.cluster.getMetadata().getPlacement(SHARD)).doesNotContain(voterIds.get(2));
+        assertThat(log.getMembership().getMembers()).containsExactlyInAnyOrderElementsOf(voterIds);
+        upgrade.finishUpgrade();
+        old.checkConvergence();
     }
 
     /** Starts a new cluster in which node 3 runs on {@code directory} from the first moment. */

@@ -51,12 +51,10 @@ final class RollingUpgrade {
                 .toList();
     }
 
-    /** A change of nodes may place an old node in a shard that has risen, so only founding memberships are checked. */
     private void checkFormats() {
         for (int shard : cluster.getMetadata().placement().keySet()) {
             CommittedLog log = cluster.getLog(shard);
             if (log.getState().getFormatVersion() > ReplicatedFormat.V1
-                    && log.getMembership().metadataVersion() == 1
                     && findOldNodes().stream()
                             .anyMatch(node -> log.getMembership().voters().contains(node.id))) {
                 throw new Violation(

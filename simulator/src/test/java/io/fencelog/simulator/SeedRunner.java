@@ -120,6 +120,9 @@ public final class SeedRunner {
             faults.healMinority();
         }
         simulation.checkWritesResume();
+        if (foundingRelease == Release.PREVIOUS) {
+            upgrade.finishUpgrade();
+        }
         simulation.checkPaymentsSettle(workload);
         if (random.nextInt(5) == 0) {
             // Shows that what the faults left on disk can be loaded again.
