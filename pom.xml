@@ -16,6 +16,7 @@
     <module>core</module>
     <module>server</module>
     <module>testkit</module>
+    <module>testkit-shaded</module>
     <module>checker</module>
     <module>simulator</module>
     <module>harness</module>
@@ -143,6 +144,13 @@
         <plugin>
           <artifactId>maven-jar-plugin</artifactId>
           <version>3.5.1</version>
+          <configuration>
+            <archive>
+              <manifestEntries>
+                <Automatic-Module-Name>${module.name}</Automatic-Module-Name>
+              </manifestEntries>
+            </archive>
+          </configuration>
         </plugin>
         <plugin>
           <artifactId>maven-resources-plugin</artifactId>
@@ -155,6 +163,90 @@
         <plugin>
           <artifactId>maven-shade-plugin</artifactId>
           <version>3.6.2</version>
+          <!-- Gives a jar its own copy of Netty and Agrona, and of the protocol classes that use them; see journal/packaging.md. -->
+          <executions>
+            <execution>
+              <goals>
+                <goal>shade</goal>
+              </goals>
+            </execution>
+          </executions>
+          <configuration>
+            <skip>${shade.skip}</skip>
+            <createDependencyReducedPom>false</createDependencyReducedPom>
+            <artifactSet>
+              <includes>
+                <include>io.fencelog:fencelog-protocol</include>
+                <include>io.netty:*</include>
+                <include>org.agrona:*</include>
+              </includes>
+            </artifactSet>
+            <filters>
+              <filter>
+                <artifact>io.fencelog:fencelog-protocol</artifact>
+                <includes>
+                  <include>io/fencelog/protocol/codec/**</include>
+                  <include>io/fencelog/protocol/transport/**</include>
+                  <include>io/fencelog/protocol/admin/MetadataCalls*</include>
+                </includes>
+              </filter>
+              <filter>
+                <artifact>*:*</artifact>
+                <excludes>
+                  <exclude>**/TlsFiles.class</exclude>
+                  <exclude>module-info.class</exclude>
+                  <exclude>META-INF/io.netty.versions.properties</exclude>
+                  <exclude>META-INF/native*/**</exclude>
+                  <exclude>META-INF/services/**</exclude>
+                  <exclude>META-INF/versions/**</exclude>
+                </excludes>
+              </filter>
+            </filters>
+            <transformers>
+              <transformer implementation="org.apache.maven.plugins.shade.resource.ManifestResourceTransformer"/>
+            </transformers>
+            <relocations>
+              <relocation>
+                <pattern>io.netty</pattern>
+                <shadedPattern>${shaded.package}.io.netty</shadedPattern>
+              </relocation>
+              <relocation>
+                <pattern>org.agrona</pattern>
+                <shadedPattern>${shaded.package}.agrona</shadedPattern>
+              </relocation>
+              <relocation>
+                <pattern>io.fencelog.protocol.codec</pattern>
+                <shadedPattern>${shaded.package}.codec</shadedPattern>
+              </relocation>
+              <relocation>
+                <pattern>io.fencelog.protocol.admin.MetadataCalls</pattern>
+                <shadedPattern>${shaded.package}.MetadataCalls</shadedPattern>
+              </relocation>
+              <relocation>
+                <pattern>io.fencelog.protocol.transport</pattern>
+                <shadedPattern>${shaded.package}.transport</shadedPattern>
+                <excludes>
+                  <exclude>io.fencelog.protocol.transport.TlsFiles</exclude>
+                </excludes>
+              </relocation>
+            </relocations>
+          </configuration>
+        </plugin>
+        <plugin>
+          <artifactId>maven-failsafe-plugin</artifactId>
+          <version>3.6.1</version>
+          <configuration>
+            <!-- Failsafe ignores -DskipTests by default. -->
+            <skipTests>${skipTests}</skipTests>
+          </configuration>
+          <executions>
+            <execution>
+              <goals>
+                <goal>integration-test</goal>
+                <goal>verify</goal>
+              </goals>
+            </execution>
+          </executions>
         </plugin>
         <plugin>
           <artifactId>maven-dependency-plugin</artifactId>
@@ -163,6 +255,25 @@
       </plugins>
     </pluginManagement>
     <plugins>
+      <plugin>
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>build-helper-maven-plugin</artifactId>
+        <version>3.6.2</version>
+        <executions>
+          <execution>
+            <id>derive-module-name</id>
+            <goals>
+              <goal>regex-property</goal>
+            </goals>
+            <configuration>
+              <name>module.name</name>
+              <value>io.${project.artifactId}</value>
+              <regex>-</regex>
+              <replacement>.</replacement>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <artifactId>maven-compiler-plugin</artifactId>
         <version>3.16.0</version>
@@ -242,6 +353,7 @@
       <properties>
         <maven.test.skip>true</maven.test.skip>
         <spotless.check.skip>true</spotless.check.skip>
+        <shade.skip>true</shade.skip>
         <assembly.skipAssembly>true</assembly.skipAssembly>
       </properties>
       <build>

@@ -80,22 +80,11 @@
       </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
-        <version>3.6.1</version>
         <configuration>
-          <!-- Failsafe ignores -DskipTests by default. -->
-          <skipTests>${skipTests}</skipTests>
           <systemPropertyVariables>
             <fencelog.archive>${project.build.directory}/fencelog-${project.version}.tar.gz</fencelog.archive>
           </systemPropertyVariables>
         </configuration>
-        <executions>
-          <execution>
-            <goals>
-              <goal>integration-test</goal>
-              <goal>verify</goal>
-            </goals>
-          </execution>
-        </executions>
       </plugin>
     </plugins>
   </build>

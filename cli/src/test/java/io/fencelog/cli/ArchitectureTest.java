@@ -40,6 +40,7 @@ class ArchitectureTest {
             getPackages(List.of("raft", "replica", "node", "storage", "server.net", "protocol", "client.core", "api"));
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(new ImportOption.DoNotIncludeTests())
+            .withImportOption(location -> !location.contains("/shaded/"))
             .importPackages("io.fencelog");
 
     @Test

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
-/** A child JVM on the test's class path. Closing it sends SIGKILL. */
+/** A child JVM that by default has the test's JDK and class path. Closing it sends SIGKILL. */
 final class JavaProcess implements AutoCloseable {
     private static final int TIMEOUT_SECONDS = 120;
 
@@ -21,14 +21,22 @@ final class JavaProcess implements AutoCloseable {
     private final Path errorFile;
 
     JavaProcess(Path temporaryDirectory, String... arguments) throws IOException {
+        this(
+                Path.of(System.getProperty("java.home")),
+                System.getProperty("java.class.path"),
+                temporaryDirectory,
+                List.of(arguments));
+    }
+
+    JavaProcess(Path javaHome, String classPath, Path temporaryDirectory, List<String> arguments) throws IOException {
         List<String> command = new ArrayList<>(List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                javaHome.resolve("bin/java").toString(),
                 "-XX:TieredStopAtLevel=1",
                 "-XX:+UseSerialGC",
                 "-Djava.io.tmpdir=" + temporaryDirectory,
                 "-cp",
-                System.getProperty("java.class.path")));
-        command.addAll(List.of(arguments));
+                classPath));
+        command.addAll(arguments);
         errorFile = Files.createTempFile(temporaryDirectory, "stderr", ".txt");
         process = new ProcessBuilder(command).redirectError(errorFile.toFile()).start();
         output = process.inputReader(StandardCharsets.UTF_8);

@@ -10,7 +10,6 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,9 +19,7 @@ import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executors;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +30,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TlsContexts {
     private static final String PROTOCOL = "TLSv1.3";
-    private static final Executor HANDSHAKE_EXECUTOR = createHandshakeExecutor();
+    /** Its queue holds at most one task per connection, and idle threads end. */
+    private static final Executor HANDSHAKE_EXECUTOR =
+            Executors.newWorkStealingPool(Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
 
     private final TlsFiles files;
     private final @Nullable String ownHost;
@@ -108,20 +107,6 @@ public final class TlsContexts {
     /** Returns a factory of blocking client sockets with the current files. */
     public SSLSocketFactory getSocketFactory() {
         return ((JdkSslContext) current.client()).context().getSocketFactory();
-    }
-
-    /** Its queue holds at most one task per connection. */
-    private static Executor createHandshakeExecutor() {
-        int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
-        ThreadPoolExecutor executor = new ThreadPoolExecutor(
-                threadCount,
-                threadCount,
-                1,
-                TimeUnit.SECONDS,
-                new LinkedBlockingQueue<>(),
-                new DefaultThreadFactory("fencelog-handshake", true));
-        executor.allowCoreThreadTimeOut(true);
-        return executor;
     }
 
     private Generation createGeneration(PemContents pem) throws IOException {
