@@ -160,10 +160,13 @@ class Cluster:
         shutil.copytree(self._get_path(node, "data"), self._get_path(node, "backup"))
 
     def restore_data(self, node: int, keep_identity: bool = False) -> None:
-        """With `keep_identity`, the identity files keep their inode and ctime, as after a block-level rollback."""
+        """With `keep_identity`, the identity and marker files keep their inodes, as after a volume rollback."""
         data, backup = self._get_path(node, "data"), self._get_path(node, "backup")
+        if keep_identity:
+            for current, restored in zip(data.glob("marker_*"), backup.glob("marker_*"), strict=False):
+                current.rename(data / restored.name)
         for name in {path.name for path in [*data.iterdir(), *backup.iterdir()]}:
-            if keep_identity and name.startswith("identity_"):
+            if keep_identity and name.startswith(("identity_", "marker_")):
                 continue
             if (backup / name).exists():
                 (backup / name).replace(data / name)
