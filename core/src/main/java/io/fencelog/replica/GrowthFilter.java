@@ -5,6 +5,7 @@ import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import java.util.BitSet;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses the commands of one shard that would add state for which some node has no room. */
@@ -40,20 +41,25 @@ final class GrowthFilter {
         String refusalOfAll = host.findStateRefusal(replica, StateGrowth.ANY_RECORD);
         String refusal =
                 refusalOfAll == null ? host.findStateRefusal(replica, StateGrowth.GROWING_RECORD) : refusalOfAll;
-        if (refusal == null) {
-            return destinationRefusal == null
-                    ? null
-                    : createFailure(
-                            destinationRefusal.reason(), destinationRefusal.indexes(), recordCount, acceptedCount);
+        if (refusal == null && destinationRefusal == null) {
+            return null;
         }
-        BitSet refused = replica.getState().findGrowingRecords(append.batch());
-        if (destinationRefusal != null) {
-            refused.or(destinationRefusal.indexes());
-        }
+        BitSet refused = refusal == null ? new BitSet() : replica.getState().findGrowingRecords(append.batch());
         if (refusalOfAll != null) {
             refused.set(0, recordCount);
         }
-        return createFailure(refusal, refused, recordCount, acceptedCount);
+        if (destinationRefusal != null) {
+            refused.or(destinationRefusal.indexes());
+        }
+        int firstIndex = refused.nextSetBit(acceptedCount);
+        if (firstIndex < 0) {
+            return null;
+        }
+        String reason =
+                destinationRefusal != null && destinationRefusal.indexes().get(firstIndex)
+                        ? destinationRefusal.reason()
+                        : Objects.requireNonNull(refusal);
+        return Reply.Failure.ofStateFull(reason, firstIndex, recordCount - refused.nextClearBit(firstIndex));
     }
 
     Reply findGrowingMessages(Request.CheckGrowth check) {
@@ -61,13 +67,5 @@ final class GrowthFilter {
                 ? new Reply.Done()
                 : new Reply.Value(
                         replica.getState().findGrowingRecords(check.batch()).toByteArray());
-    }
-
-    private static Reply.@Nullable Failure createFailure(
-            String refusal, BitSet refused, int recordCount, int acceptedCount) {
-        int firstIndex = refused.nextSetBit(acceptedCount);
-        return firstIndex < 0
-                ? null
-                : Reply.Failure.ofStateFull(refusal, firstIndex, recordCount - refused.nextClearBit(firstIndex));
     }
 }

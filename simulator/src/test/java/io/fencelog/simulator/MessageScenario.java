@@ -58,8 +58,11 @@ abstract class MessageScenario extends Scenario {
 
     /** Leaves {@code shard} without a majority, while its nodes serve the other shards. */
     final ActiveFault stopShard(int shard) {
-        return network.dropPackets(
+        ActiveFault fault = network.dropPackets(
                 packet -> packet.message() instanceof RaftMessage message && message.shard() == shard);
+        simulation.waitUntil(
+                "leader-steps-down", () -> cluster.findLeader(shard).isEmpty());
+        return fault;
     }
 
     final int getLeaderId(int shard) {
