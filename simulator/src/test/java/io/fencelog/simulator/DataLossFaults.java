@@ -41,7 +41,7 @@ final class DataLossFaults {
     }
 
     ActiveFault wipeDisk(SimulatedNode node) {
-        return replaceDirectory(node, new MemoryDisk());
+        return replaceDirectory(node, node.disk.getFiles().createEmptyDirectory());
     }
 
     ActiveFault restoreCopy(SimulatedNode node) {

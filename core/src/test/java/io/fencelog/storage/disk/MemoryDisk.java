@@ -217,6 +217,13 @@ public final class MemoryDisk implements Disk {
         return copy;
     }
 
+    /** Returns an empty directory on the same volume, so its inodes differ from those of this one. */
+    public MemoryDisk createEmptyDirectory() {
+        MemoryDisk empty = new MemoryDisk();
+        empty.lastFingerprint = lastFingerprint;
+        return empty;
+    }
+
     /** Does what {@code chmod -R} or {@code chown -R} does to the files' metadata. */
     public void changePermissions() {
         files.values().forEach(inode -> inode.fingerprint = ++lastFingerprint);
