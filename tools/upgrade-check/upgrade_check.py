@@ -58,7 +58,8 @@ class UpgradeCheck:
         return int(reservation.getsockname()[1])
 
     def start_java(self, library: Path, log_name: str, *arguments: object) -> subprocess.Popen[str]:
-        command = [JAVA, "-Xmx256m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-cp", f"{library}/*"]
+        command = [JAVA, "-Xmx256m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Dfencelog.log.level=info"]
+        command += ["-cp", f"{library}/*"]
         with open(self.directory / f"{log_name}.log", "a") as log_file:
             output = subprocess.PIPE if log_name.startswith(("engine", "command")) else log_file
             process = subprocess.Popen(
@@ -78,11 +79,12 @@ class UpgradeCheck:
         arguments = ("server", "--config", self.config_file, "--node", node_id)
         self.nodes[node_id] = self.start_java(library, f"node-{node_id}", MAIN_CLASS, *arguments)
 
-    def start_engine(self, library: Path) -> None:
+    def start_engine(self, library: Path, awaits_credits: bool = True) -> None:
         number = len(self.engines) + 1
         source_file = Path(__file__).with_name("Engine.java")
         name = f"engine-{number}"
-        self.engines.append(self.start_java(library, name, source_file, self.servers, name, 1000 * number))
+        arguments = (self.servers, name, 1000 * number, awaits_credits)
+        self.engines.append(self.start_java(library, name, source_file, *arguments))
 
     def fetch_status(self, node_id: int) -> dict[str, Any]:
         """Returns an empty status if the node does not answer."""
@@ -154,7 +156,7 @@ class UpgradeCheck:
         self.run_command(previous, "config", "set", "snapshotIntervalBytes", 65536, "--servers", self.servers)
         relay = self.start_java(previous, "relay", MAIN_CLASS, "ledger", "relay", "--servers", self.servers)
         self.start_engine(previous)
-        self.start_engine(current)
+        self.start_engine(current, awaits_credits=False)  # Only upgraded shards can report a delivery.
         self.wait_for_payments()
         upgraded_ids: set[int] = set()
         for node_id in NODE_IDS:
@@ -168,7 +170,9 @@ class UpgradeCheck:
             print(f"upgraded node {node_id}; checked payments per engine: {self.count_payments()}", flush=True)
         self.wait_until("the instance ID", lambda: all(self.fetch_status(node_id)["instanceId"] for node_id in NODE_IDS))
         assert relay.poll() is None, f"the relay exited with {relay.returncode}"
+        relay.kill()
         self.start_engine(previous)
+        self.start_engine(current)
         self.wait_for_payments()
 
     def check_final_state(self, libraries: list[Path]) -> None:

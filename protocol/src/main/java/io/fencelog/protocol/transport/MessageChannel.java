@@ -106,6 +106,8 @@ public final class MessageChannel {
         Message supported = wireVersion == WireVersion.CURRENT ? message : message.toWireVersion(wireVersion);
         if (supported != null) {
             writer.add(supported);
+        } else if (message instanceof Message.Call call) {
+            channel.eventLoop().execute(() -> failUnsupportedCall(call));
         }
     }
 
@@ -178,6 +180,18 @@ public final class MessageChannel {
             closeReason = reason;
             writer.discard();
             channel.close();
+        }
+    }
+
+    /** Answers in place of the remote side, so that the caller tries another node instead of waiting for its timeout. */
+    private void failUnsupportedCall(Message.Call call) {
+        if (isOpen()) {
+            listener.onMessage(new CallReply(
+                    call.callId(),
+                    new Reply.Failure(
+                            ErrorCode.UNAVAILABLE,
+                            "the request needs wireVersion=%d, but the node supports only %d; upgrade it"
+                                    .formatted(call.request().getMinWireVersion(), wireVersion))));
         }
     }
 

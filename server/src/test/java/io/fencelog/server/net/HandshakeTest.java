@@ -9,6 +9,7 @@ import io.fencelog.protocol.ClusterIdentity;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.NodeIdentity;
 import io.fencelog.protocol.PeerMessage;
+import io.fencelog.protocol.Request;
 import io.fencelog.protocol.TrafficClass;
 import java.io.IOException;
 import java.net.ServerSocket;
@@ -68,6 +69,17 @@ class HandshakeTest {
                     peer.receive(),
                     ErrorCode.INVALID_REQUEST,
                     "expected wireVersion=1..2, found " + minVersion + ".." + maxVersion);
+        }
+    }
+
+    @Test
+    void callThatThePeerCannotDecodeFailsAtOnce() throws Exception {
+        node.sendToPeer(2, new Message.Call(5, 0, new Request.DescribeMessages()));
+        node.sendToPeer(2, POLL);
+
+        try (BlockingConnection peer = answerDial(createHello(1, 1, BOOT_ID, 0))) {
+            assertThat(peer.receive()).isEqualTo(POLL);
+            assertFailure(takeNext(node.peerMessages), ErrorCode.UNAVAILABLE, "needs wireVersion=2");
         }
     }
 
