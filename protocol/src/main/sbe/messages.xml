@@ -177,6 +177,13 @@
     <field name="nodeId" id="1" type="int32"/>
   </sbe:message>
   <sbe:message name="GetMembership" id="115"/>
+  <sbe:message name="ForceRecovery" id="120">
+    <field name="nodeId" id="1" type="int32"/>
+    <field name="generation" id="2" type="int64"/>
+    <field name="lastTerm" id="3" type="int64"/>
+    <field name="lastIndex" id="4" type="int64"/>
+    <field name="wholeCopy" id="5" type="flag"/>
+  </sbe:message>
   <sbe:message name="DescribeMessages" id="132"/>
   <sbe:message name="AwaitDelivery" id="133">
     <field name="destinationShard" id="1" type="int32"/>

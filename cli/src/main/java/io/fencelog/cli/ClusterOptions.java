@@ -4,10 +4,14 @@ import io.fencelog.client.ClientBuilder;
 import io.fencelog.client.FencelogClient;
 import io.fencelog.client.FencelogTransport;
 import io.fencelog.harness.cluster.LocalCluster;
+import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.transport.TlsFiles;
+import io.fencelog.server.config.ClusterConfig;
+import io.fencelog.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -92,5 +96,21 @@ final class ClusterOptions extends DirectoryOption {
 
     FencelogTransport connectTransport() throws IOException {
         return createBuilder().connectTransport();
+    }
+
+    record Members(String clusterId, List<NodeInfo> nodes) {}
+
+    Members findMembers() throws IOException {
+        LocalCluster local = findLocalCluster();
+        if (local != null) {
+            ClusterConfig config = local.readConfig();
+            return new Members(
+                    config.clusterId(),
+                    config.nodes().stream().map(NodeConfig::toNodeInfo).toList());
+        }
+        try (FencelogTransport transport = connectTransport()) {
+            return new Members(
+                    transport.getMetadata().clusterId(), transport.getMetadata().nodes());
+        }
     }
 }

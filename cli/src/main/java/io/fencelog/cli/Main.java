@@ -46,6 +46,7 @@ public final class Main {
             NodeCommand.class,
             LeaderCommand.class,
             InspectCommand.class,
+            ConfirmCopyCommand.class,
             UnsafeRecoverCommand.class,
             ConfigCommand.class);
 

@@ -1,10 +1,6 @@
 package io.fencelog.cli;
 
-import io.fencelog.client.FencelogTransport;
-import io.fencelog.harness.cluster.LocalCluster;
 import io.fencelog.protocol.NodeInfo;
-import io.fencelog.server.config.ClusterConfig;
-import io.fencelog.server.config.NodeConfig;
 import io.fencelog.server.status.StatusClient;
 import io.fencelog.server.status.StatusReport;
 import java.io.IOException;
@@ -38,11 +34,11 @@ final class StatusCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         StatusClient client = new StatusClient(cluster.getTls(), NODE_TIMEOUT);
-        Members members = findMembers();
+        ClusterOptions.Members members = cluster.findMembers();
         List<NodeInfo> nodes = members.nodes();
         while (true) {
             List<StatusReport> reports = client.fetchReachable(nodes);
-            reports.forEach(members::checkClusterId);
+            reports.forEach(report -> report.checkClusterId(members.clusterId()));
             ClusterHealth health = ClusterHealth.of(nodes, reports);
             output.printResult(health, StatusTable.formatHealth(health, showShards));
             if (!watch || System.out.checkError()) {
@@ -52,29 +48,6 @@ final class StatusCommand implements Callable<Integer> {
                     ? nodes
                     : ClusterHealth.findNewest(health.nodes()).nodes();
             Thread.sleep(1000);
-        }
-    }
-
-    private record Members(String clusterId, List<NodeInfo> nodes) {
-        void checkClusterId(StatusReport report) {
-            if (!report.clusterId().equals(clusterId)) {
-                throw new IllegalStateException("expected clusterId=%s, found %s; another cluster uses the same ports"
-                        .formatted(clusterId, report.clusterId()));
-            }
-        }
-    }
-
-    private Members findMembers() throws IOException {
-        LocalCluster local = cluster.findLocalCluster();
-        if (local != null) {
-            ClusterConfig config = local.readConfig();
-            return new Members(
-                    config.clusterId(),
-                    config.nodes().stream().map(NodeConfig::toNodeInfo).toList());
-        }
-        try (FencelogTransport transport = cluster.connectTransport()) {
-            return new Members(
-                    transport.getMetadata().clusterId(), transport.getMetadata().nodes());
         }
     }
 }

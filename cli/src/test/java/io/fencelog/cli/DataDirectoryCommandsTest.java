@@ -2,9 +2,6 @@ package io.fencelog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fencelog.raft.DiskTrust;
-import io.fencelog.storage.DirectoryInspector;
-import io.fencelog.storage.DirectoryReport;
 import io.fencelog.storage.DiskStorage;
 import io.fencelog.storage.disk.LocalDisk;
 import java.io.IOException;
@@ -34,18 +31,5 @@ class DataDirectoryCommandsTest {
         assertThat(Main.execute("inspect", directory.resolve("missing").toString()))
                 .isEqualTo(1);
         assertThat(directory.resolve("missing")).doesNotExist();
-    }
-
-    @Test
-    void unsafeRecoverNeedsConfirmationAndChangesOnlyChosenShards() throws IOException {
-        assertThat(Main.execute("unsafe-recover", directory.toString(), "--all-shards"))
-                .isEqualTo(2);
-        assertThat(Main.execute("unsafe-recover", directory.toString(), "--yes"))
-                .isEqualTo(2);
-        assertThat(Main.execute("unsafe-recover", directory.toString(), "--shard", "-1", "--yes", "--json"))
-                .isZero();
-        assertThat(DirectoryInspector.inspectDirectory(new LocalDisk(directory)).shards())
-                .map(DirectoryReport.Shard::trust)
-                .containsExactly(DiskTrust.INTACT, DiskTrust.LOST);
     }
 }

@@ -21,6 +21,7 @@ final class CallIntake {
     private final NodeState node;
     private final CallRouter router;
     private final GrantChecks grantChecks;
+    private final GenerationStarter generations;
     /** The peers that wait for replies, with their number of calls. They get heartbeats meanwhile. */
     private final SortedMap<Integer, Integer> waitingPeers = new TreeMap<>();
 
@@ -28,7 +29,8 @@ final class CallIntake {
     private int longPollCount;
     private long waitingBytes;
 
-    CallIntake(NodeState node, CallRouter router, GrantChecks grantChecks) {
+    CallIntake(NodeState node, CallRouter router, GrantChecks grantChecks, GenerationStarter generations) {
+        this.generations = generations;
         this.grantChecks = grantChecks;
         this.node = node;
         this.router = router;
@@ -78,6 +80,8 @@ final class CallIntake {
                             + " bytes in waiting calls"));
         } else if (forwarded && call.request() instanceof Request.GetEpoch check && check.relayCount() > 0) {
             grantChecks.relayCheck(check, callback);
+        } else if (call.request() instanceof Request.ForceRecovery recovery) {
+            callback.accept(generations.forceRecovery(call.shard(), recovery));
         } else {
             router.route(call.shard(), call.request(), forwarded, callback);
         }

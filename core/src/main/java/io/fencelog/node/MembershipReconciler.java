@@ -1,6 +1,7 @@
 package io.fencelog.node;
 
 import io.fencelog.protocol.ClusterMetadata;
+import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.Membership;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.RaftMessage;
@@ -35,6 +36,11 @@ final class MembershipReconciler {
             if (leader == null || !leader.canChangeMembership() || metadata.version() < current.metadataVersion()) {
                 continue;
             }
+            if (replica.isAwaitingGeneration() && current.learners().isEmpty()) {
+                // GenerationStarter would wait for the learners, although they may be gone.
+                continue;
+            }
+
             List<Integer> target = metadata.getPlacement(replica.getShard());
             List<Integer> voters = new ArrayList<>(current.voters());
             List<Integer> learners = new ArrayList<>(target);
@@ -66,6 +72,7 @@ final class MembershipReconciler {
     void deleteIfRemoved(Replica replica, RaftMessage.ProbeReply answer) {
         if (!node.getMetadata().getPlacement(replica.getShard()).contains(node.nodeId)
                 && !answer.committedMembership().getMembers().contains(node.nodeId)
+                && Generation.of(answer.lastTerm()) >= Generation.of(replica.getTerm())
                 && answer.commitIndex() >= Math.max(1, replica.getMembershipIndex())) {
             LOG.info("shard={}: deleting the replica, which was removed from the shard", replica.getShard());
             node.replicas.remove(replica);

@@ -31,6 +31,7 @@ import io.fencelog.replica.Tuning;
 import io.fencelog.storage.Storage;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -50,6 +51,7 @@ public final class Node {
     private final Forwarder forwarder;
     private final CallRouter router;
     private final GrantChecks grantChecks;
+    private final GenerationStarter generations;
     private final CallIntake intake;
     private final GrowthChecks growthChecks;
     private final MessageDelivery delivery;
@@ -83,7 +85,8 @@ public final class Node {
         forwarder = new Forwarder(state, directory);
         router = new CallRouter(state, directory, forwarder);
         grantChecks = new GrantChecks(state, router, forwarder);
-        intake = new CallIntake(state, router, grantChecks);
+        generations = new GenerationStarter(state, router);
+        intake = new CallIntake(state, router, grantChecks, generations);
         growthChecks = new GrowthChecks(state, router);
         delivery = new MessageDelivery(new NodeDeliveryHost(state, directory));
         leaderPolicy = new LeaderPolicy(state);
@@ -134,6 +137,11 @@ public final class Node {
         NodeState.saveMetadata(
                 storage,
                 formatVersion == ReplicatedFormat.V1 ? metadata : ClusterIdentity.toFoundingMetadata(metadata));
+    }
+
+    /** Returns the copy of the metadata in a data directory. */
+    public static Optional<ClusterMetadata> findStoredMetadata(Storage storage) {
+        return NodeState.findStoredMetadata(storage);
     }
 
     /** Takes over from the {@code monitor} that ran during the construction. Precedes every other input. */
@@ -235,6 +243,7 @@ public final class Node {
         delivery.tick();
         leaderPolicy.tick();
         if (placementInterval.tryRestart(nowMillis)) {
+            generations.tick();
             reconciler.reconcile();
             leaderPolicy.balance();
             heartbeats.updatePeers();
@@ -329,6 +338,7 @@ public final class Node {
                         false));
             }
         });
+        replicas.getAll().forEach(replica -> replica.observeGeneration(metadata.getLostGeneration(replica.getShard())));
     }
 
     private void broadcast(ClientMessage message) {

@@ -4,6 +4,7 @@ import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.codec.MetadataCodec;
 import io.fencelog.replica.Tuning;
 import io.fencelog.storage.Storage;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What the parts of one {@link Node} share. */
@@ -43,8 +44,12 @@ final class NodeState {
     }
 
     static ClusterMetadata loadMetadata(Storage storage, ClusterMetadata seedMetadata) {
+        return findStoredMetadata(storage).orElse(seedMetadata);
+    }
+
+    static Optional<ClusterMetadata> findStoredMetadata(Storage storage) {
         byte[] stored = storage.getNodeValue(METADATA_STORAGE_KEY);
-        return stored.length == 0 ? seedMetadata : MetadataCodec.decode(stored);
+        return stored.length == 0 ? Optional.empty() : Optional.of(MetadataCodec.decode(stored));
     }
 
     static void saveMetadata(Storage storage, ClusterMetadata metadata) {

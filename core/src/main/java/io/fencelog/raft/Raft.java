@@ -194,6 +194,20 @@ public final class Raft {
         state.saveTrust(DiskTrust.INTACT);
     }
 
+    /** Returns whether {@link #forceMembership}, or its offline equivalent, wrote the last entry on this replica. */
+    public boolean endsWithForcedMembership() {
+        long generation = Generation.of(getTerm());
+        return generation > 0
+                && log.getLastTerm() == Generation.getBase(generation)
+                && log.getMembershipIndex() == log.getLastIndex()
+                && getDiskTrust().isTrusted();
+    }
+
+    /** Requires {@link #endsWithForcedMembership}. */
+    public void appendAfterForcedMembership(byte[] commands) {
+        log.append(new LogEntry(log.getLastIndex() + 1, log.getLastTerm(), LogEntry.Kind.COMMANDS, commands));
+    }
+
     public LogStatus getLogStatus() {
         return new LogStatus(getDiskTrust().isTrusted(), log.getLastTerm(), log.getLastIndex());
     }

@@ -19,6 +19,7 @@ final class LeaderService {
     final DeliveryWaits deliveryWaits;
     final DeferredAppends deferredAppends;
 
+    private final Replica replica;
     private final RaftLog log;
     private final ShardState state;
     private final RequestValidator validator;
@@ -30,6 +31,7 @@ final class LeaderService {
 
     LeaderService(Replica replica, ReplicaContext context, AppliedState applied, Leader leader) {
         this.leader = leader;
+        this.replica = replica;
         log = replica.getRaft().getLog();
         state = applied.state;
         validator = new RequestValidator(
@@ -46,6 +48,11 @@ final class LeaderService {
     }
 
     void serve(Request request, Consumer<Reply> callback) {
+        if (replica.isAwaitingGeneration()) {
+            callback.accept(new Reply.Failure(
+                    ErrorCode.UNAVAILABLE, "shard=" + replica.getShard() + " is starting a new generation"));
+            return;
+        }
         try {
             validator.checkRequest(request);
         } catch (IllegalArgumentException exception) {

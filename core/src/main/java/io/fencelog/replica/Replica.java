@@ -16,6 +16,7 @@ import io.fencelog.raft.HardState;
 import io.fencelog.raft.Leader;
 import io.fencelog.raft.Leadership;
 import io.fencelog.raft.LogBase;
+import io.fencelog.raft.LogStatus;
 import io.fencelog.raft.PeerProbes;
 import io.fencelog.raft.Raft;
 import io.fencelog.raft.RaftLog;
@@ -136,6 +137,7 @@ public final class Replica {
         if (haltReason != null) {
             return;
         }
+        markUncommittedRecords();
         raft.tick();
         onRaftInput();
         if (service != null) {
@@ -270,6 +272,31 @@ public final class Replica {
         raft.recordLoss();
     }
 
+    /** See {@link Raft#observeGeneration}. */
+    public void observeGeneration(long generation) {
+        if (haltReason == null && generation > Generation.of(getTerm())) {
+            raft.observeGeneration(generation);
+            onRaftInput();
+        }
+    }
+
+    /** See {@link Raft#forceMembership}. */
+    public void forceMembership(long generation, Membership membership) {
+        LOG.warn("shard={}: starting generation={} from {}", shard, generation, getLogStatus());
+        raft.forceMembership(generation, membership);
+        markUncommittedRecords();
+        onRaftInput();
+    }
+
+    /** Returns whether the generation of the term is not applied yet. Until it is, a leader refuses every request. */
+    public boolean isAwaitingGeneration() {
+        return Generation.of(getTerm()) > getState().getLostGeneration();
+    }
+
+    public LogStatus getLogStatus() {
+        return raft.getLogStatus();
+    }
+
     /** Returns null unless {@link #isServing}. */
     public @Nullable Leadership findLeadership() {
         return service == null ? null : service.leader;
@@ -367,6 +394,17 @@ public final class Replica {
             reportedLeaderId = raft.getLeaderId();
             reportedTerm = raft.getTerm();
             context.host().onLeaderChanged(this);
+        }
+    }
+
+    /** Precedes the election of a chosen replica, whose term fence commits its whole log. */
+    private void markUncommittedRecords() {
+        if (raft.endsWithForcedMembership()) {
+            raft.appendAfterForcedMembership(EntryBuilder.encode(
+                    0,
+                    List.of(
+                            new Command.RaiseVersion(ReplicatedFormat.V2, 1),
+                            new Command.MarkUncommitted(uncommitted.countRecords()))));
         }
     }
 

@@ -35,6 +35,8 @@ final class ReplicaStatusCollector {
                 log.getMembership().voters(),
                 log.getMembership().learners(),
                 info.checkpoints(),
+                info.generation(),
+                raft.getLogStatus(),
                 findProblem(replica),
                 findLaggingVoters(replica));
     }
@@ -77,6 +79,9 @@ final class ReplicaStatusCollector {
         if (replica.getHaltReason() != null) {
             return replica.getHaltReason();
         }
+        if (replica.isLeading() && replica.isAwaitingGeneration()) {
+            return "starting a new generation, which needs the learners and a metadata shard whose replicas are all upgraded";
+        }
         if (raft.getLeaderId() != NodeInfo.NO_NODE) {
             return raft.isRecovering() || replica.countMissingRecords() > 0
                     ? "catching up"
@@ -85,7 +90,7 @@ final class ReplicaStatusCollector {
         return switch (raft.getDiskTrust()) {
             case INTACT -> "no leader with a majority is reachable";
             case COPIED ->
-                "the data directory was copied or restored, so the replica is untrusted; it waits for the leader of a trusted majority";
+                "the data directory was copied or restored, so the replica is untrusted; it waits for the leader of a trusted majority; if a majority was copied, see `fencelog confirm-copy`";
             case LOST ->
                 "the replica is new or has lost data, so it is untrusted; it waits for the leader of a trusted majority; if a majority has lost data, see `fencelog unsafe-recover`";
         };

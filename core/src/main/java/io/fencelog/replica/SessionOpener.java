@@ -1,7 +1,10 @@
 package io.fencelog.replica;
 
 import io.fencelog.api.ErrorCode;
+import io.fencelog.api.Sharding;
+import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.SessionId;
 import java.util.ArrayList;
@@ -44,7 +47,7 @@ final class SessionOpener {
         }
         if (!(reply instanceof Reply.Epoch granted)) {
             complete(session, reply);
-        } else if (granted.epoch() < session.epoch()) {
+        } else if (granted.epoch() < session.epoch() && !mayHaveLostGrant(session)) {
             complete(
                     session,
                     new Reply.Failure(
@@ -55,6 +58,13 @@ final class SessionOpener {
             proposals.add(new Command.Open(session), opened -> complete(session, opened));
             flushRequester.run();
         }
+    }
+
+    /** Such an epoch is never granted again, so opening it fences no later process. */
+    private boolean mayHaveLostGrant(SessionId session) {
+        ClusterMetadata metadata = host.getMetadata();
+        return Generation.of(session.epoch())
+                < metadata.getLostGeneration(Sharding.getHomeShard(session.clientId(), metadata.shardCount()));
     }
 
     private void complete(SessionId session, Reply reply) {

@@ -3,6 +3,7 @@ package io.fencelog.replica;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.RequestId;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Reply;
@@ -59,6 +60,11 @@ final class SessionRequests {
     void grantEpoch(Command.GrantEpoch grant, Consumer<Reply> callback) {
         Reply.Failure refusal = growth.findRefusal(grant);
         if (refusal == null) {
+            long generation = context.host().getMetadata().getGeneration();
+            if (generation > applied.state.getGeneration() && applied.state.supports(CommandType.START_GENERATION)) {
+                // The shards that lost history refuse every epoch of an earlier generation.
+                proposals.add(new Command.StartGeneration(generation, false), reply -> {});
+            }
             proposals.add(grant, callback);
         } else {
             callback.accept(refusal);

@@ -1,107 +1,157 @@
 package io.fencelog.storage;
 
+import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.Membership;
 import io.fencelog.protocol.NodeInfo;
+import io.fencelog.protocol.TimeSource;
 import io.fencelog.raft.DiskTrust;
 import io.fencelog.raft.HardState;
 import io.fencelog.raft.LogBase;
+import io.fencelog.raft.LogStatus;
+import io.fencelog.raft.Survivor;
 import io.fencelog.storage.disk.Disk;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeSet;
 
-/**
- * Lets the replicas of a stopped node vote again although they may lack acknowledged entries. It voids the promises
- * for those entries: a committed request may resolve as never afterwards, and a never verdict may be forgotten.
- */
-public final class UnsafeRecovery {
-    private long lastIndex;
-    private long lastTerm;
-    private Membership membership = Membership.EMPTY;
+/** The data directory of a stopped node, opened to start a generation on replicas that may lack acknowledged entries. */
+public final class UnsafeRecovery implements AutoCloseable {
+    private final int nodeId;
+    private final DiskStorage storage;
+    private final Map<Integer, SalvagedLog> logsByShard = new HashMap<>();
 
-    /** The log that one replica continues from, and its voters from now on. */
-    public record Result(int shard, DiskTrust previousTrust, long lastIndex, long lastTerm, List<Integer> voters) {}
+    private UnsafeRecovery(int nodeId, DiskStorage storage) {
+        this.nodeId = nodeId;
+        this.storage = storage;
+    }
 
-    private UnsafeRecovery() {}
+    /** Locks the directory. Changes are durable when {@link #close} returns. */
+    public static UnsafeRecovery open(Disk disk) throws IOException {
+        return open(disk, StorageOptions.forHeap(0), TimeSource.SYSTEM);
+    }
+
+    /** Like {@link #open(Disk)}, with the simulator's sizes and clock. */
+    public static UnsafeRecovery open(Disk disk, StorageOptions options, TimeSource time) throws IOException {
+        Identity identity = Identity.readRequired(disk);
+        return new UnsafeRecovery(
+                identity.nodeId(),
+                DiskStorage.openOffline(disk, identity.clusterId(), identity.nodeId(), options, time));
+    }
+
+    public int getNodeId() {
+        return nodeId;
+    }
+
+    public Storage getStorage() {
+        return storage;
+    }
+
+    /** Returns each replica with the log that verified segments and the WAL yield. */
+    public List<Survivor> surveyReplicas() throws IOException {
+        List<Survivor> survivors = new ArrayList<>();
+        for (Map.Entry<Integer, DiskShardStore> shard : storage.shards.entrySet()) {
+            SalvagedLog log = loadLog(shard.getKey(), shard.getValue());
+            survivors.add(new Survivor(
+                    nodeId,
+                    shard.getKey(),
+                    Math.max(log.stored.term(), log.lastTerm),
+                    0,
+                    new LogStatus(log.stored.trust().isTrusted(), log.lastTerm, log.lastIndex),
+                    log.membership.voters(),
+                    false));
+        }
+        return survivors;
+    }
 
     /**
-     * Sets the trust of {@code shards} to {@link DiskTrust#INTACT}.
+     * Makes this node's replica the sole voter if it is {@code chosen}, and otherwise untrusted.
      *
-     * @param shards empty for all stored shards
-     * @param becomeSoleVoter whether to force a membership of this node alone. No other membership is offered, because
-     *     forcing one on two nodes would put equal terms and indexes on different logs
-     * @throws IllegalArgumentException if a shard is not stored; no shard is changed then
+     * @param wholeCopy whether the shard serves only once its other replicas vote again
      */
-    public static List<Result> acceptLoss(Disk disk, Set<Integer> shards, boolean becomeSoleVoter) throws IOException {
-        Identity identity = Identity.readRequired(disk);
-        try (DiskStorage storage = DiskStorage.openOffline(disk, identity.clusterId(), identity.nodeId())) {
-            SortedMap<Integer, DiskShardStore> stores = storage.shards;
-            if (!stores.keySet().containsAll(shards)) {
-                throw new IllegalArgumentException("shards=%s are not all in dataDirectory=%s, which holds %s"
-                        .formatted(new TreeSet<>(shards), disk, stores.keySet()));
-            }
-            List<Result> results = new ArrayList<>();
-            for (Map.Entry<Integer, DiskShardStore> shard : stores.entrySet()) {
-                if (shards.isEmpty() || shards.contains(shard.getKey())) {
-                    List<Integer> forcedVoters = becomeSoleVoter ? List.of(identity.nodeId()) : List.of();
-                    results.add(
-                            new UnsafeRecovery().recoverShard(storage, shard.getKey(), shard.getValue(), forcedVoters));
-                }
-            }
-            return results;
-        }
-    }
-
-    private Result recoverShard(DiskStorage storage, int shard, DiskShardStore store, List<Integer> forcedVoters)
-            throws IOException {
-        HardState stored = store.recover((base, state) -> observeSnapshot(base), this::observeEntry)
-                .hardState();
-        store.finishRecovery();
-        store.history.salvageEntries(this::observeEntry);
-        storage.finishOfflineWork();
-        adoptSalvagedEntries(store.log);
-        store.log.getTail().forEach(this::observeEntry);
-
-        // The vote in the stored term may be lost, and a forced membership needs a term that no leader has used here.
-        long term = Math.max(stored.term(), lastTerm) + 1;
-        store.saveHardState(new HardState(term, NodeInfo.NO_NODE, DiskTrust.INTACT));
-        if (!forcedVoters.isEmpty()) {
-            membership = new Membership(membership.metadataVersion(), forcedVoters, List.of());
-            store.appendEntry(new LogEntry(lastIndex + 1, term, LogEntry.Kind.MEMBERSHIP, membership.encode()));
-        }
-        return new Result(shard, stored.trust(), lastIndex, lastTerm, membership.voters());
-    }
-
-    /** Keeps the rest of the WAL's tail only if it continues the salvaged entries (Raft's log matching property). */
-    private void adoptSalvagedEntries(ShardLog log) {
-        Manifest manifest = log.getManifest();
-        if (lastIndex == manifest.syncPoint().index()) {
+    public void startGeneration(long generation, Survivor chosen, boolean wholeCopy) throws IOException {
+        DiskShardStore store = storage.shards.get(chosen.shard());
+        if (store == null) {
             return;
         }
-        Manifest extended = manifest.withSyncPoint(manifest.syncPoint().withIndex(lastIndex));
-        if (log.getTail().stream().anyMatch(entry -> entry.index() == lastIndex && entry.term() == lastTerm)) {
-            log.saveManifest(extended);
-        } else {
-            log.reset(extended);
+
+        SalvagedLog log = loadLog(chosen.shard(), store);
+        long term = Generation.getBase(generation);
+        store.saveHardState(new HardState(term, NodeInfo.NO_NODE, DiskTrust.LOST));
+        if (chosen.nodeId() == nodeId) {
+            store.history.deleteUnreplayedSegments();
+            storage.finishOfflineWork();
+            log.adoptSalvagedEntries(store.log);
+            Membership membership = Membership.ofSoleVoter(
+                    log.membership.metadataVersion(), nodeId, wholeCopy ? log.membership.voters() : List.of());
+            store.appendEntry(new LogEntry(log.lastIndex + 1, term, LogEntry.Kind.MEMBERSHIP, membership.encode()));
+            store.saveHardState(new HardState(term, NodeInfo.NO_NODE, DiskTrust.INTACT));
         }
     }
 
-    private void observeSnapshot(LogBase base) {
-        lastIndex = base.index();
-        lastTerm = base.term();
-        membership = base.membership();
+    @Override
+    public void close() throws IOException {
+        storage.close();
     }
 
-    private void observeEntry(LogEntry entry) {
-        lastIndex = entry.index();
-        lastTerm = entry.term();
-        if (entry.kind() == LogEntry.Kind.MEMBERSHIP) {
-            membership = Membership.decode(entry.data());
+    private SalvagedLog loadLog(int shard, DiskShardStore store) throws IOException {
+        SalvagedLog log = logsByShard.get(shard);
+        if (log == null) {
+            log = new SalvagedLog(store);
+            logsByShard.put(shard, log);
+        }
+        return log;
+    }
+
+    private static final class SalvagedLog {
+        final HardState stored;
+        long lastIndex;
+        long lastTerm;
+        Membership membership = Membership.EMPTY;
+
+        private final long salvagedIndex;
+
+        /** Whether the WAL's tail continues the entries from segments (Raft's log matching property). */
+        private final boolean tailMatches;
+
+        SalvagedLog(DiskShardStore store) throws IOException {
+            stored = store.recover((base, state) -> observeSnapshot(base), this::observeEntry)
+                    .hardState();
+            store.finishRecovery();
+            store.history.salvageEntries(this::observeEntry);
+            salvagedIndex = lastIndex;
+            List<LogEntry> tail = store.log.getTail();
+            tailMatches = salvagedIndex == store.log.getManifest().syncPoint().index()
+                    || tail.stream().anyMatch(entry -> entry.index() == lastIndex && entry.term() == lastTerm);
+            if (tailMatches) {
+                tail.forEach(this::observeEntry);
+            }
+        }
+
+        void adoptSalvagedEntries(ShardLog log) {
+            Manifest extended = log.getManifest()
+                    .withSyncPoint(log.getManifest().syncPoint().withIndex(salvagedIndex));
+            if (tailMatches) {
+                log.saveManifest(extended);
+            } else {
+                log.reset(extended);
+            }
+        }
+
+        private void observeSnapshot(LogBase base) {
+            lastIndex = base.index();
+            lastTerm = base.term();
+            membership = base.membership();
+        }
+
+        private void observeEntry(LogEntry entry) {
+            lastIndex = entry.index();
+            lastTerm = entry.term();
+            if (entry.kind() == LogEntry.Kind.MEMBERSHIP) {
+                membership = Membership.decode(entry.data());
+            }
         }
     }
 }

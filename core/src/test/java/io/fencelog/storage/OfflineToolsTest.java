@@ -3,14 +3,16 @@ package io.fencelog.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.Membership;
 import io.fencelog.raft.DiskTrust;
+import io.fencelog.raft.LogStatus;
+import io.fencelog.raft.Survivor;
 import io.fencelog.storage.disk.MemoryDisk;
 import io.fencelog.storage.segment.Extent;
 import java.io.IOException;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class OfflineToolsTest {
@@ -34,19 +36,17 @@ class OfflineToolsTest {
     }
 
     @Test
-    void refusesEmptyDirectoryAndUnknownShard() {
+    void refusesEmptyDirectory() {
         assertThatThrownBy(() -> DirectoryInspector.inspectDirectory(new MemoryDisk()))
                 .hasMessageContaining("not a data directory");
-        assertThatThrownBy(() -> UnsafeRecovery.acceptLoss(node.disk, Set.of(0, 7), false))
-                .hasMessageContaining("shards=[0, 7]");
+        assertThatThrownBy(() -> UnsafeRecovery.open(new MemoryDisk())).hasMessageContaining("not a data directory");
     }
 
     @Test
     void recoveryRebuildsLogFromSegmentsWhenSnapshotIsDamaged() throws IOException {
         node.disk.flipBit(node.listFiles("snapshot").get(0), 999);
-        assertThat(UnsafeRecovery.acceptLoss(node.disk, Set.of(), false).get(0).previousTrust())
-                .isEqualTo(DiskTrust.LOST);
-        assertThat(node.start().hardState().trust()).isEqualTo(DiskTrust.INTACT);
+        assertThat(recoverShard()).isEqualTo(new LogStatus(false, 1, 300));
+        assertThat(reopenShard().hardState().trust()).isEqualTo(DiskTrust.INTACT);
         node.assertHistory(1, 300);
     }
 
@@ -54,10 +54,9 @@ class OfflineToolsTest {
     void recoveryDeletesHistoryBeyondLossSoNewEntriesReplaceIt() throws IOException {
         List<String> segments = node.listFiles("segment");
         node.disk.delete(segments.get(segments.size() - 4));
-        long lastIndex =
-                UnsafeRecovery.acceptLoss(node.disk, Set.of(0), false).get(0).lastIndex();
+        long lastIndex = recoverShard().lastIndex();
         node.disk.crash(node.random);
-        assertThat(node.start().getLastIndex()).isEqualTo(lastIndex).isBetween(100L, 299L);
+        assertThat(reopenShard().tail().get(0).index() - 1).isEqualTo(lastIndex).isBetween(100L, 299L);
 
         for (long index = lastIndex + 1; index <= 300; index++) {
             node.getStore().appendApplied(TestEntries.createApplied(index, 5));
@@ -70,13 +69,31 @@ class OfflineToolsTest {
 
     @Test
     void recoveryForcesMembershipInNewTerm() throws IOException {
-        assertThat(UnsafeRecovery.acceptLoss(node.disk, Set.of(0), true))
-                .containsExactly(new UnsafeRecovery.Result(0, DiskTrust.INTACT, 300, 1, List.of(1)));
-        node.open();
-        LogEntry expected =
-                new LogEntry(301, 2, LogEntry.Kind.MEMBERSHIP, new Membership(3, List.of(1), List.of()).encode());
-        assertThat(node.getStore().recover((base, state) -> {}, entry -> {}).tail())
+        assertThat(recoverShard()).isEqualTo(new LogStatus(true, 1, 300));
+        LogEntry expected = new LogEntry(
+                301,
+                Generation.getBase(Generation.MIN),
+                LogEntry.Kind.MEMBERSHIP,
+                new Membership(3, List.of(1), List.of()).encode());
+        assertThat(reopenShard().tail())
                 .map(TestEntries::describeEntry)
                 .isEqualTo(List.of(TestEntries.describeEntry(expected)));
+    }
+
+    /** Opens the directory twice, as the command does, and returns the log that the shard continues from. */
+    private LogStatus recoverShard() throws IOException {
+        Survivor survivor;
+        try (UnsafeRecovery recovery = UnsafeRecovery.open(node.disk)) {
+            survivor = recovery.surveyReplicas().get(0);
+        }
+        try (UnsafeRecovery recovery = UnsafeRecovery.open(node.disk)) {
+            recovery.startGeneration(Generation.MIN, survivor, false);
+        }
+        return survivor.log();
+    }
+
+    private ShardStore.RecoveredLog reopenShard() throws IOException {
+        node.open();
+        return node.getStore().recover((base, state) -> {}, entry -> {});
     }
 }

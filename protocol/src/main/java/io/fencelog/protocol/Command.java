@@ -183,4 +183,10 @@ public sealed interface Command extends Request {
             Limits.checkRange("trimBeforeOffset", trimBeforeOffset, 0, Long.MAX_VALUE);
         }
     }
+
+    /**
+     * Follows the log from which a generation starts. Up to {@code recordCount} of its last records were not known to be
+     * committed, so in the lost history other records may have had their offsets.
+     */
+    record MarkUncommitted(long recordCount) implements Command {}
 }

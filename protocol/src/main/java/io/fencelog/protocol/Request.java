@@ -9,7 +9,8 @@ public sealed interface Request
                 Request.Describe,
                 Request.GetMembership,
                 Request.MessageRequest,
-                Request.TransferLeader {
+                Request.TransferLeader,
+                Request.ForceRecovery {
     /** Returns the lowest {@link WireVersion} that has this request. A call is not sent on an older connection. */
     default int getMinWireVersion() {
         return WireVersion.V1;
@@ -73,4 +74,18 @@ public sealed interface Request
      * and otherwise with a {@link Reply.Value} that holds their indexes as a {@link java.util.BitSet}.
      */
     record CheckGrowth(byte[] batch) implements MessageRequest {}
+
+    /**
+     * Makes the replica on {@code nodeId}, which must receive this request, the sole voter of a shard without a leader, if
+     * its log still ends at {@code lastTerm} and {@code lastIndex}; answered with {@link Reply.Done}.
+     *
+     * @param wholeCopy whether the shard serves only once its other replicas vote again
+     */
+    record ForceRecovery(int nodeId, long generation, long lastTerm, long lastIndex, boolean wholeCopy)
+            implements Request {
+        @Override
+        public int getMinWireVersion() {
+            return WireVersion.V2;
+        }
+    }
 }

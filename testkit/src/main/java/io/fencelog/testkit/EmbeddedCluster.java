@@ -1,6 +1,7 @@
 package io.fencelog.testkit;
 
 import io.fencelog.api.StateMachine;
+import io.fencelog.node.GenerationPlanner;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Reply;
 import io.fencelog.replica.ReplicaRole;
@@ -14,7 +15,9 @@ import io.fencelog.server.config.Endpoints;
 import io.fencelog.server.config.NodeConfig;
 import io.fencelog.server.config.PortReservation;
 import io.fencelog.server.config.TuningKey;
+import io.fencelog.server.recovery.OnlineRecovery;
 import io.fencelog.server.service.NodeService;
+import io.fencelog.server.status.StatusClient;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -28,6 +31,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Queue;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -183,6 +187,16 @@ public final class EmbeddedCluster implements AutoCloseable {
         FileUtils.deleteDirectory(config.getNode(nodeId).dataDirectory().toFile());
     }
 
+    /** Does what {@code fencelog confirm-copy} does, with the stopped nodes as lost. Returns the new generation. */
+    public long confirmCopy() throws IOException, InterruptedException {
+        return startGeneration(true);
+    }
+
+    /** Does what {@code fencelog unsafe-recover --all-shards} does, as {@link #confirmCopy} does. */
+    public long recoverUnsafely() throws IOException, InterruptedException {
+        return startGeneration(false);
+    }
+
     /** Starts a further node on an empty directory. It hosts nothing until an administrator adds it to the cluster. */
     public NodeConfig startNewNode() throws IOException {
         NodeConfig node = createNode(directory, reservations, config.nodes().size() + 1)
@@ -200,6 +214,26 @@ public final class EmbeddedCluster implements AutoCloseable {
         servers.clear();
         releaseResources(directory, reservations);
         checkNoFatalError();
+    }
+
+    private long startGeneration(boolean wholeCopy) throws IOException, InterruptedException {
+        Set<Integer> stoppedIds = config.nodes().stream()
+                .map(NodeConfig::id)
+                .filter(nodeId -> !servers.containsKey(nodeId))
+                .collect(Collectors.toSet());
+        OnlineRecovery recovery = new OnlineRecovery(
+                new StatusClient(config.nodes().get(0).tls(), WAIT_TIMEOUT),
+                config.clusterId(),
+                config.createSeedMetadata().nodes(),
+                WAIT_TIMEOUT,
+                LOG::info);
+        GenerationPlanner.Plan plan =
+                recovery.createPlan(new GenerationPlanner.Decision(Set.of(), stoppedIds, wholeCopy));
+        if (plan.chosen().isEmpty()) {
+            throw new IllegalStateException("every shard has a trusted majority");
+        }
+        recovery.executePlan(plan);
+        return plan.generation();
     }
 
     private boolean shouldDeliver(Reply reply) {

@@ -3,6 +3,7 @@ package io.fencelog.node.metadata;
 import io.fencelog.api.Limits;
 import io.fencelog.protocol.ClusterIdentity;
 import io.fencelog.protocol.ClusterMetadata;
+import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.Setting;
 import io.fencelog.protocol.admin.MetadataChange;
@@ -48,6 +49,9 @@ final class MetadataEditor {
             preferLeader(prefer.shard(), prefer.nodeId());
         } else if (change instanceof MetadataChange.Enroll enroll) {
             enrollNodes(enroll);
+        } else if (change instanceof MetadataChange.StartGeneration start) {
+            settings.merge(ClusterMetadata.GENERATION_KEY, start.generation(), Math::max);
+            settings.put(ClusterMetadata.getGenerationKey(start.shard()), start.generation());
         } else if (change instanceof MetadataChange.SetSetting setting) {
             setSetting(setting.key(), setting.value());
         } else {
@@ -55,7 +59,10 @@ final class MetadataEditor {
         }
         return new ClusterMetadata(
                 current.clusterId(),
-                current.version() + 1,
+                // Nodes and clients keep the highest version, which may be from discarded history.
+                Math.max(
+                        current.version() + 1,
+                        Generation.getBase(settings.getOrDefault(ClusterMetadata.GENERATION_KEY, 0L))),
                 current.shardCount(),
                 current.replicaCount(),
                 current.stateMachine(),

@@ -4,6 +4,7 @@ import io.fencelog.api.Limits;
 import io.fencelog.api.RecordView;
 import io.fencelog.api.StateMachine;
 import io.fencelog.protocol.ClusterMetadata;
+import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.admin.MetadataChange;
 import io.fencelog.protocol.admin.MetadataResult;
 import io.fencelog.protocol.admin.MetadataResult.Status;
@@ -100,6 +101,9 @@ public final class MetadataMachine implements StateMachine {
         long version = metadata == null ? 0 : metadata.version();
         try {
             MetadataChange change = MetadataChange.decode(encodedChange);
+            if (change instanceof MetadataChange.Unconditional) {
+                return new MetadataResult(Status.APPLIED, applyUnconditionally(change, version), "");
+            }
             if (Arrays.equals(appliedChanges.get(change.expectedVersion()), encodedChange)) {
                 return new MetadataResult(Status.APPLIED, change.expectedVersion() + 1, "");
             }
@@ -113,13 +117,39 @@ public final class MetadataMachine implements StateMachine {
             ClusterMetadata changed = metadata == null
                     ? getFoundingMetadata(change)
                     : new MetadataEditor(metadata, retiredNodeIds).applyChange(change);
-            encodedMetadata = MetadataCodec.encode(changed);
-            metadata = changed;
+            setMetadata(changed);
             recordChange(change, encodedChange);
             return new MetadataResult(Status.APPLIED, changed.version(), "");
         } catch (IllegalArgumentException e) {
             return new MetadataResult(Status.REFUSED, version, String.valueOf(e.getMessage()));
         }
+    }
+
+    private void setMetadata(ClusterMetadata changed) {
+        encodedMetadata = MetadataCodec.encode(changed);
+        metadata = changed;
+    }
+
+    /** Returns the version that follows {@code version}. */
+    private long applyUnconditionally(MetadataChange change, long version) {
+        if (change instanceof MetadataChange.Reinstate reinstate
+                && reinstate.metadata().version() >= version) {
+            getNodeIds(metadata).stream()
+                    .filter(nodeId -> reinstate.metadata().findNode(nodeId).isEmpty())
+                    .forEach(nodeId -> retiredNodeIds.add(nodeId));
+            setMetadata(reinstate.metadata());
+        } else if (change instanceof MetadataChange.StartGeneration start
+                && metadata != null
+                && start.generation() > metadata.getLostGeneration(start.shard())) {
+            setMetadata(new MetadataEditor(metadata, retiredNodeIds).applyChange(start));
+        }
+        return metadata == null ? 0 : metadata.version();
+    }
+
+    private static List<Integer> getNodeIds(@Nullable ClusterMetadata metadata) {
+        return metadata == null
+                ? List.of()
+                : metadata.nodes().stream().map(NodeInfo::id).toList();
     }
 
     private void recordChange(MetadataChange change, byte[] encodedChange) {

@@ -23,6 +23,9 @@ final class GenerationHistory {
     private long generation;
     private long lostGeneration;
 
+    /** Bounds the surviving offset of the next loss. */
+    private long offsetLimit = Long.MAX_VALUE;
+
     GenerationHistory(SessionTable sessions) {
         this.sessions = sessions;
     }
@@ -32,9 +35,15 @@ final class GenerationHistory {
         generation = Math.max(generation, start.generation());
         boolean newLoss = start.historyLost() && start.generation() > lostGeneration;
         if (newLoss) {
-            addLoss(start.generation(), endOffset);
+            addLoss(start.generation(), Math.min(endOffset, offsetLimit));
+            offsetLimit = Long.MAX_VALUE;
         }
         return newLoss;
+    }
+
+    Reply limitSurvivingOffset(long offset) {
+        offsetLimit = Math.min(offsetLimit, offset);
+        return new Reply.Done();
     }
 
     long getGeneration() {
@@ -91,13 +100,15 @@ final class GenerationHistory {
     }
 
     StateMachine.Snapshot snapshot() {
-        LongStream.Builder values = LongStream.builder().add(generation).add(survivingOffsetByGeneration.size());
+        LongStream.Builder values =
+                LongStream.builder().add(generation).add(offsetLimit).add(survivingOffsetByGeneration.size());
         survivingOffsetByGeneration.forEach((loss, offset) -> values.add(loss).add(offset));
         return StateMachine.Snapshot.ofLongs(values.build().toArray());
     }
 
     void restore(DataInput input) throws IOException {
         generation = input.readLong();
+        offsetLimit = input.readLong();
         for (long remaining = input.readLong(); remaining > 0; remaining--) {
             addLoss(input.readLong(), input.readLong());
         }

@@ -119,7 +119,7 @@ final class SessionTable {
         if (row == RowTable.NONE || session.epoch() > getEpoch(row)) {
             return UNSEEN;
         }
-        return isOpen(row, session.epoch()) ? latest.get(row + SETTLED_THROUGH) : CLOSED;
+        return latest.get(row + EPOCH) == session.epoch() ? latest.get(row + SETTLED_THROUGH) : CLOSED;
     }
 
     /** Ends the sessions through {@code epoch} without settling anything, because lost entries may have settled it. */

@@ -387,6 +387,9 @@ public final class ShardState {
             case CHANGE_MACHINE -> changeMachine(((Command.ChangeMachine) command).change());
             case ADMINISTER -> applyChange(((Command.Administer) command).change(), machine::apply);
             case CHECK_HASH -> recordHash((Command.CheckHash) command, index);
+            case MARK_UNCOMMITTED ->
+                generations.limitSurvivingOffset(
+                        Math.max(getTrimOffset(), endOffset - ((Command.MarkUncommitted) command).recordCount()));
             case START_GENERATION -> startGeneration((Command.StartGeneration) command);
             case RESUME_MESSAGES -> resumeMessages((Command.ResumeMessages) command);
             case RAISE_VERSION -> raiseVersions((Command.RaiseVersion) command);

@@ -254,8 +254,7 @@ public final class ShardHistory {
     }
 
     /**
-     * Continues the replay as far as verified segments reach without a gap, and deletes the later ones, because other
-     * entries will take their indexes. Blocks; for offline recovery only.
+     * Continues the replay as far as verified segments reach without a gap. Blocks; for offline recovery only.
      */
     public void salvageEntries(Consumer<LogEntry> replay) throws IOException {
         try {
@@ -263,7 +262,10 @@ public final class ShardHistory {
         } catch (DamagedSegmentException e) {
             Quarantine.logDamage(e.segment.getFileName(replica), e.description);
         }
+    }
 
+    /** Deletes the segments after the replayed entries, because other entries will take their indexes. */
+    public void deleteUnreplayedSegments() {
         long appliedIndex = catalog.appliedIndex;
         tasks.changeFiles(() -> writer.deleteSegments(extent -> extent.lastIndex() > appliedIndex), () -> {});
     }

@@ -9,6 +9,7 @@ import io.fencelog.server.ClusterInitializer;
 import io.fencelog.server.config.ClusterConfig;
 import io.fencelog.server.config.ConfigFile;
 import io.fencelog.server.config.NodeConfig;
+import io.fencelog.server.recovery.OnlineRecovery;
 import io.fencelog.server.status.StatusClient;
 import io.fencelog.server.status.StatusReport;
 import io.fencelog.testkit.Polling;
@@ -22,7 +23,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.commons.io.FileUtils;
@@ -123,7 +126,7 @@ public final class LocalCluster {
         List<NodeInfo> startedNodes =
                 nodes.stream().filter(node -> launchNode(node.id())).toList();
         try {
-            nodes.forEach(node -> awaitHttpSuccess(node, "/readyz"));
+            nodes.forEach(node -> awaitHttpSuccess(node, "/readyz", this::checkTrustedMajorities));
         } catch (IllegalStateException e) {
             startedNodes.forEach(node -> getProcess(node.id()).kill());
             if (proxyStarted) {
@@ -135,10 +138,14 @@ public final class LocalCluster {
 
     /** Starts a node unless it runs, and returns when it answers status. */
     public void startNode(int nodeId) {
-        NodeInfo node = readConfig().getNode(nodeId).toNodeInfo();
+        startNodes(List.of(readConfig().getNode(nodeId).toNodeInfo()));
+    }
+
+    /** Like {@link #startNode}, in parallel. */
+    public void startNodes(List<NodeInfo> nodes) {
         startProxy();
-        launchNode(nodeId);
-        awaitHttpSuccess(node, "/v1/status");
+        nodes.forEach(node -> launchNode(node.id()));
+        nodes.forEach(node -> awaitHttpSuccess(node, "/v1/status", client -> {}));
     }
 
     public void stopAll() {
@@ -274,7 +281,26 @@ public final class LocalCluster {
         }
     }
 
-    private void awaitHttpSuccess(NodeInfo node, String path) {
+    /** Ends a wait that only an operator could end otherwise. */
+    private void checkTrustedMajorities(StatusClient client) {
+        List<NodeInfo> nodes = getNodes();
+        List<StatusReport> reports = client.fetchReachable(nodes);
+        if (reports.size() == nodes.size()
+                && reports.stream()
+                        .allMatch(report -> !report.lacksReplicas()
+                                && report.streamReplicas()
+                                        .allMatch(replica ->
+                                                replica.log() != null && replica.leader() == NodeInfo.NO_NODE))) {
+            Set<Integer> shards = OnlineRecovery.createPlanner(reports).findShardsWithoutTrustedMajority();
+            if (!shards.isEmpty()) {
+                throw new IllegalStateException(
+                        "shards " + shards
+                                + " have no trusted majority; if the data directories were copied or restored, see `fencelog confirm-copy`, and otherwise `fencelog unsafe-recover`");
+            }
+        }
+    }
+
+    private void awaitHttpSuccess(NodeInfo node, String path, Consumer<StatusClient> check) {
         ClusterConfig config = readConfig();
         StatusClient client = new StatusClient(config.getNode(node.id()).tls(), Duration.ofSeconds(5));
         Polling.waitUntil(START_TIMEOUT, () -> path + " of node " + node.id() + "; see its server.log", () -> {
@@ -284,6 +310,7 @@ public final class LocalCluster {
                     .filter(report -> report.clusterId().equals(config.clusterId()))
                     .findFirst();
             status.ifPresent(report -> checkRegisteredPort(client, node, report));
+            check.accept(client);
             return status.isPresent()
                     && client.fetchBody(node, path)
                             .handle((body, failure) -> failure == null)

@@ -30,6 +30,11 @@ public sealed interface MetadataChange {
         return MetadataChangeCodec.getMinFormatVersion(bytes);
     }
 
+    /** Returns whether {@code bytes} has the type of an {@link Unconditional} change. */
+    static boolean isUnconditional(byte[] bytes) {
+        return MetadataChangeCodec.isUnconditional(bytes);
+    }
+
     /** Sets the first metadata of a cluster. It has no effect afterwards. */
     record Found(ClusterMetadata metadata) implements MetadataChange {
         @Override
@@ -62,4 +67,18 @@ public sealed interface MetadataChange {
 
     /** Sets the {@link io.fencelog.protocol.Setting} named {@code key}. */
     record SetSetting(long expectedVersion, String key, long value) implements MetadataChange {}
+
+    /** A change that only nodes send. It applies to any version, because a delayed duplicate has no effect. */
+    sealed interface Unconditional extends MetadataChange {
+        @Override
+        default long expectedVersion() {
+            return 0;
+        }
+    }
+
+    /** Records that {@code shard} may have lost history at the start of {@code generation}. */
+    record StartGeneration(long generation, int shard) implements Unconditional {}
+
+    /** Replaces the metadata with a node's copy, unless that is older. It follows a loss of the metadata shard's history. */
+    record Reinstate(ClusterMetadata metadata) implements Unconditional {}
 }

@@ -36,6 +36,8 @@ final class MetadataChangeCodec {
     private static final int SET_SETTING = 7;
     private static final int ENROLL = 8;
     private static final int MOVE_NODE = 9;
+    private static final int START_GENERATION = 20;
+    private static final int REINSTATE = 21;
 
     private MetadataChangeCodec() {}
 
@@ -47,6 +49,10 @@ final class MetadataChangeCodec {
             throw new IllegalArgumentException("metadata change has a string over the limit of 65535 bytes", e);
         }
         return bytes.toByteArray();
+    }
+
+    static boolean isUnconditional(byte[] bytes) {
+        return bytes.length > 0 && (bytes[0] == START_GENERATION || bytes[0] == REINSTATE);
     }
 
     static MetadataChange decode(byte[] bytes) {
@@ -69,6 +75,13 @@ final class MetadataChangeCodec {
         if (change instanceof Found found) {
             writeHeader(output, FOUND, change);
             output.write(MetadataCodec.encode(found.metadata()));
+        } else if (change instanceof MetadataChange.StartGeneration start) {
+            writeHeader(output, START_GENERATION, change);
+            output.writeLong(start.generation());
+            output.writeInt(start.shard());
+        } else if (change instanceof MetadataChange.Reinstate reinstate) {
+            writeHeader(output, REINSTATE, change);
+            output.write(MetadataCodec.encode(reinstate.metadata()));
         } else if (change instanceof AddNode add) {
             writeHeader(output, ADD_NODE, change);
             writeNode(output, add.node());
@@ -106,6 +119,8 @@ final class MetadataChangeCodec {
         long expectedVersion = input.readLong();
         return switch (type) {
             case FOUND -> new Found(MetadataCodec.decode(input.readAllBytes()));
+            case START_GENERATION -> new MetadataChange.StartGeneration(input.readLong(), input.readInt());
+            case REINSTATE -> new MetadataChange.Reinstate(MetadataCodec.decode(input.readAllBytes()));
             case ADD_NODE -> new AddNode(expectedVersion, readNode(input));
             case MOVE_NODE -> new MetadataChange.MoveNode(expectedVersion, readNode(input));
             case DRAIN_NODE -> new DrainNode(expectedVersion, input.readInt());
@@ -114,9 +129,7 @@ final class MetadataChangeCodec {
             case PREFER_LEADER -> new PreferLeader(expectedVersion, input.readInt(), input.readInt());
             case ENROLL -> new MetadataChange.Enroll(expectedVersion, input.readLong(), readDirectoryIds(input));
             case SET_SETTING -> new SetSetting(expectedVersion, input.readUTF(), input.readLong());
-            default ->
-                throw new IllegalArgumentException(
-                        "metadata change type=" + type + " is unknown; expected " + FOUND + " to " + MOVE_NODE);
+            default -> throw new IllegalArgumentException("metadata change type=" + type + " is unknown");
         };
     }
 

@@ -20,6 +20,8 @@ import io.fencelog.protocol.codec.sbe.DescribeMessagesDecoder;
 import io.fencelog.protocol.codec.sbe.DescribeMessagesEncoder;
 import io.fencelog.protocol.codec.sbe.EncodedCommandDecoder;
 import io.fencelog.protocol.codec.sbe.EncodedCommandEncoder;
+import io.fencelog.protocol.codec.sbe.ForceRecoveryDecoder;
+import io.fencelog.protocol.codec.sbe.ForceRecoveryEncoder;
 import io.fencelog.protocol.codec.sbe.GetEpochDecoder;
 import io.fencelog.protocol.codec.sbe.GetEpochEncoder;
 import io.fencelog.protocol.codec.sbe.GetMembershipDecoder;
@@ -58,6 +60,7 @@ final class RequestCodec {
     private final DescribeEncoder describeEncoder = new DescribeEncoder();
     private final GetMembershipEncoder getMembershipEncoder = new GetMembershipEncoder();
     private final TransferLeaderEncoder transferLeaderEncoder = new TransferLeaderEncoder();
+    private final ForceRecoveryEncoder forceRecoveryEncoder = new ForceRecoveryEncoder();
     private final DescribeMessagesEncoder describeMessagesEncoder = new DescribeMessagesEncoder();
     private final AwaitDeliveryEncoder awaitDeliveryEncoder = new AwaitDeliveryEncoder();
     private final CheckGrowthEncoder checkGrowthEncoder = new CheckGrowthEncoder();
@@ -76,6 +79,7 @@ final class RequestCodec {
     private final DescribeDecoder describeDecoder = new DescribeDecoder();
     private final GetMembershipDecoder getMembershipDecoder = new GetMembershipDecoder();
     private final TransferLeaderDecoder transferLeaderDecoder = new TransferLeaderDecoder();
+    private final ForceRecoveryDecoder forceRecoveryDecoder = new ForceRecoveryDecoder();
     private final DescribeMessagesDecoder describeMessagesDecoder = new DescribeMessagesDecoder();
     private final AwaitDeliveryDecoder awaitDeliveryDecoder = new AwaitDeliveryDecoder();
     private final CheckGrowthDecoder checkGrowthDecoder = new CheckGrowthDecoder();
@@ -129,6 +133,13 @@ final class RequestCodec {
             output.begin(getMembershipEncoder);
         } else if (request instanceof Request.TransferLeader transferLeader) {
             output.begin(transferLeaderEncoder).nodeId(transferLeader.nodeId());
+        } else if (request instanceof Request.ForceRecovery recovery) {
+            output.begin(forceRecoveryEncoder)
+                    .nodeId(recovery.nodeId())
+                    .generation(recovery.generation())
+                    .lastTerm(recovery.lastTerm())
+                    .lastIndex(recovery.lastIndex())
+                    .wholeCopy(MessageOutput.toFlag(recovery.wholeCopy()));
         } else if (request instanceof Request.DescribeMessages) {
             output.begin(describeMessagesEncoder);
         } else if (request instanceof Request.AwaitDelivery delivery) {
@@ -206,6 +217,15 @@ final class RequestCodec {
                         CommandType.ofId(input.begin(encodedCommandDecoder).commandType());
                 byte[] body = input.readBytes();
                 yield type.decodeBody(body, 0, body.length);
+            }
+            case ForceRecoveryDecoder.TEMPLATE_ID -> {
+                ForceRecoveryDecoder fields = input.begin(forceRecoveryDecoder);
+                yield new Request.ForceRecovery(
+                        fields.nodeId(),
+                        fields.generation(),
+                        fields.lastTerm(),
+                        fields.lastIndex(),
+                        fields.wholeCopy() != 0);
             }
             case GetEpochDecoder.TEMPLATE_ID -> {
                 int relayCount = input.begin(getEpochDecoder).relayCount();

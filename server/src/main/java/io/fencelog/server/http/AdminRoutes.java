@@ -4,6 +4,7 @@ import io.fencelog.api.Limits;
 import io.fencelog.node.MembershipChecks;
 import io.fencelog.node.NodeObservation;
 import io.fencelog.protocol.ClusterMetadata;
+import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.Membership;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.Reply;
@@ -35,6 +36,7 @@ final class AdminRoutes {
 
     List<Route> getRoutes() {
         String[] nodeFields = {"id", "host", "clientPort", "httpPort", "peerPort", "zone"};
+        String[] recoveryFields = {"node", "generation", "lastTerm", "lastIndex"};
         return List.of(
                 Route.of("GET /v1/cluster", exchange -> readMetadata(exchange).thenApply(Response::ofJson)),
                 Route.of("POST /v1/nodes?expectedVersion", AdminRoutes::addNode, nodeFields),
@@ -50,6 +52,14 @@ final class AdminRoutes {
                 Route.of("DELETE /v1/nodes/{node}?expectedVersion", AdminRoutes::removeNode),
                 Route.of("GET /v1/nodes/{node}/safe-to-stop", this::checkSafeToStop),
                 Route.of("POST /v1/shards/{shard}/leader?expectedVersion", AdminRoutes::transferLeader, "node"),
+                Route.of(
+                        "POST /v1/shards/{shard}/confirm-copy",
+                        exchange -> forceRecovery(exchange, true),
+                        recoveryFields),
+                Route.of(
+                        "POST /v1/shards/{shard}/unsafe-recover",
+                        exchange -> forceRecovery(exchange, false),
+                        recoveryFields),
                 Route.of("GET /v1/config", AdminRoutes::getSettings),
                 Route.of("PUT /v1/config/{key}?expectedVersion", AdminRoutes::setSetting, "value"));
     }
@@ -124,6 +134,20 @@ final class AdminRoutes {
                         unused -> exchange.gateway().call(shard, new Request.TransferLeader(nodeId), Reply.Done.class))
                 .thenApply(done -> Response.ofJson(
                         Response.createObject().put("shard", shard).put("leader", nodeId)));
+    }
+
+    private static CompletableFuture<Response> forceRecovery(Exchange exchange, boolean wholeCopy) {
+        Gateway gateway = exchange.gateway();
+        int shard = (int) exchange.getLong("shard", ClusterMetadata.METADATA_SHARD, gateway.getShardCount() - 1);
+        JsonBody body = exchange.body();
+        Request.ForceRecovery request = new Request.ForceRecovery(
+                body.getInt("node", 1, Integer.MAX_VALUE),
+                body.getLong("generation", Generation.MIN, Generation.MAX),
+                body.getLong("lastTerm", 0),
+                body.getLong("lastIndex", 0),
+                wholeCopy);
+        return gateway.call(shard, request, Reply.Done.class)
+                .thenApply(done -> Response.ofJson(Map.of("generation", request.generation())));
     }
 
     private static CompletableFuture<Response> getSettings(Exchange exchange) {

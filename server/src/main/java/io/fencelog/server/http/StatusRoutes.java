@@ -9,6 +9,7 @@ import io.fencelog.node.delivery.DeliveryStatus;
 import io.fencelog.protocol.ClusterIdentity;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.ReplicatedFormat;
+import io.fencelog.raft.LogStatus;
 import io.fencelog.replica.ReplicaRole;
 import io.fencelog.replica.ReplicaStatus;
 import io.fencelog.server.metrics.MetricsExporter;
@@ -108,6 +109,8 @@ final class StatusRoutes {
                 List.of(node.nodeId()),
                 List.of(),
                 Collections.unmodifiableSortedMap(new TreeMap<>(Map.of("", 0L))),
+                0L,
+                new LogStatus(true, 0, 0),
                 "",
                 List.of());
         NodeStatus sample = new NodeStatus(

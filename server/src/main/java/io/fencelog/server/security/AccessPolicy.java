@@ -17,7 +17,7 @@ public final class AccessPolicy {
      * @throws IllegalArgumentException if the request is malformed
      */
     public static @Nullable String findDenial(Caller caller, Request request) {
-        if (request instanceof Command command && command.getType().getSender() != CommandType.Sender.CLIENT) {
+        if (isInternal(request)) {
             return getName(request) + " is internal to the cluster, and no client may send it";
         }
         if (caller.role() == CallerRole.NODE || caller.role() == CallerRole.ADMIN || isRead(request)) {
@@ -66,6 +66,12 @@ public final class AccessPolicy {
                 ? isForeignName || checkpoint.isDeletion()
                 : isForeignName && request instanceof Command.Close;
         return isAdministrative ? request.toString() : null;
+    }
+
+    private static boolean isInternal(Request request) {
+        return request instanceof Command.Administer administer
+                ? MetadataChange.isUnconditional(administer.change())
+                : request instanceof Command command && command.getType().getSender() != CommandType.Sender.CLIENT;
     }
 
     private static boolean isRead(Request request) {

@@ -7,10 +7,12 @@ import io.fencelog.protocol.transport.TlsContexts;
 import io.fencelog.protocol.transport.TlsFiles;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -21,8 +23,9 @@ import java.util.concurrent.Executors;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
 
-/** Sends GET requests to one node's HTTP port, with no retry through another node. Thread-safe. */
+/** Sends requests to one node's HTTP port, with no retry through another node. Thread-safe. */
 public final class StatusClient {
     /** The request that starts a disk probe. */
     public static final String PROBE_PATH = "/v1/status?probeDisk=1";
@@ -82,9 +85,32 @@ public final class StatusClient {
 
     /** Returns the body of a successful response. The future fails for an error status too. */
     public CompletableFuture<byte[]> fetchBody(NodeInfo node, String path) {
-        String host = node.host().contains(":") && !node.host().startsWith("[") ? "[" + node.host() + "]" : node.host();
-        URI uri = URI.create((socketFactory == null ? "http://" : "https://") + host + ":" + node.httpPort() + path);
+        URI uri = createUri(node, path);
         return CompletableFuture.supplyAsync(() -> readBody(uri), EXECUTOR);
+    }
+
+    /** Blocks, and throws with the node's reason unless it answers with success. */
+    public void postJson(NodeInfo node, String path, Object body) throws IOException {
+        HttpURLConnection connection = openConnection(createUri(node, path));
+        connection.setDoOutput(true);
+        connection.setRequestProperty("Content-Type", "application/json");
+        try (OutputStream output = connection.getOutputStream()) {
+            output.write(JsonMapper.shared().writeValueAsBytes(body));
+        }
+        if (connection.getResponseCode() != HttpURLConnection.HTTP_OK) {
+            try (InputStream error = connection.getErrorStream()) {
+                throw new IOException("node " + node.id() + " refused POST " + path + ": "
+                        + (error == null
+                                ? connection.getResponseMessage()
+                                : new String(error.readAllBytes(), StandardCharsets.UTF_8)));
+            }
+        }
+        connection.getInputStream().close();
+    }
+
+    private URI createUri(NodeInfo node, String path) {
+        String host = node.host().contains(":") && !node.host().startsWith("[") ? "[" + node.host() + "]" : node.host();
+        return URI.create((socketFactory == null ? "http://" : "https://") + host + ":" + node.httpPort() + path);
     }
 
     private static void checkSameCluster(StatusReport first, StatusReport second) {
@@ -96,18 +122,20 @@ public final class StatusClient {
         }
     }
 
+    private HttpURLConnection openConnection(URI uri) throws IOException {
+        HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+        if (connection instanceof HttpsURLConnection secureConnection) {
+            secureConnection.setSSLSocketFactory(socketFactory);
+        }
+        connection.setConnectTimeout(timeoutMillis);
+        connection.setReadTimeout(timeoutMillis);
+        connection.setInstanceFollowRedirects(false);
+        return connection;
+    }
+
     private byte[] readBody(URI uri) {
-        try {
-            HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
-            if (connection instanceof HttpsURLConnection secureConnection) {
-                secureConnection.setSSLSocketFactory(socketFactory);
-            }
-            connection.setConnectTimeout(timeoutMillis);
-            connection.setReadTimeout(timeoutMillis);
-            connection.setInstanceFollowRedirects(false);
-            try (InputStream body = connection.getInputStream()) {
-                return body.readAllBytes();
-            }
+        try (InputStream body = openConnection(uri).getInputStream()) {
+            return body.readAllBytes();
         } catch (IOException e) {
             throw new UncheckedIOException("GET " + uri + " failed: " + e.getMessage(), e);
         }

@@ -76,4 +76,22 @@ public record StatusReport(
                 .readerFor(StatusReport.class)
                 .without(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES);
     }
+
+    /** Returns the replica of the metadata shard, if any, and those of the data shards. */
+    public Stream<ReplicaStatus> streamReplicas() {
+        return Stream.concat(Stream.ofNullable(metadataShard), shards.stream());
+    }
+
+    /** Returns whether the node is still loading, so that this report omits its replicas. */
+    public boolean lacksReplicas() {
+        return phase.equals("starting");
+    }
+
+    /** Throws {@link IllegalStateException} if this report is from another cluster. */
+    public void checkClusterId(String expectedClusterId) {
+        if (!clusterId.equals(expectedClusterId)) {
+            throw new IllegalStateException("expected clusterId=%s, found %s; another cluster uses the same ports"
+                    .formatted(expectedClusterId, clusterId));
+        }
+    }
 }

@@ -252,10 +252,7 @@ paths:
       summary: Makes the shard's stopped pairs continue from where their two ends are
       parameters:
         - $ref: '#/components/parameters/shard'
-        - name: trimBeforeOffset
-          in: query
-          description: Also trims the shard, and abandons the undelivered messages stored before this offset
-          schema: {type: integer, format: int64, minimum: 0}
+        - $ref: '#/components/parameters/trimBeforeOffset'
       responses:
         '200': {$ref: '#/components/responses/MessagePairs'}
         default: {$ref: '#/components/responses/Error'}
@@ -632,6 +629,52 @@ paths:
                   shard: {type: integer, format: int64, minimum: 0}
                   leader: {type: integer, format: int64, minimum: 1}
         default: {$ref: '#/components/responses/Error'}
+  /v1/shards/{shard}/confirm-copy:
+    post:
+      operationId: confirmCopy
+      tags: [administration]
+      summary: One step of `fencelog confirm-copy`, which first compares the replicas. The shard serves once they vote again
+      parameters:
+        - $ref: '#/components/parameters/anyShard'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: &recovery
+              type: object
+              additionalProperties: false
+              required: [node, generation, lastTerm, lastIndex]
+              properties:
+                node: {type: integer, minimum: 1, description: The receiving node}
+                generation: {type: integer, minimum: 1048576, maximum: 2147483647}
+                lastTerm: {type: integer, format: int64, minimum: 0, description: From the status of the replica}
+                lastIndex: {type: integer, format: int64, minimum: 0, description: From the status of the replica}
+      responses:
+        '200':
+          description: The replica is the sole voter
+          content:
+            application/json:
+              schema: {type: object, required: [generation], properties: {generation: {type: integer}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/shards/{shard}/unsafe-recover:
+    post:
+      operationId: recoverUnsafely
+      tags: [administration]
+      summary: One step of `fencelog unsafe-recover`, which first compares the replicas. The shard serves from this replica
+      parameters:
+        - $ref: '#/components/parameters/anyShard'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: *recovery
+      responses:
+        '200':
+          description: The replica is the sole voter
+          content:
+            application/json:
+              schema: {type: object, required: [generation], properties: {generation: {type: integer}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/config:
     get:
       operationId: getConfig
@@ -795,6 +838,7 @@ components:
     node: {name: node, in: path, required: true, schema: {type: integer, format: int64, minimum: 1}}
     clientId: {name: clientId, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
     consumer: {name: consumer, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
+    anyShard: {name: shard, in: path, required: true, description: '-1 is the metadata shard', schema: {type: integer, minimum: -1}}
     key: {name: key, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
     from:
       name: from
@@ -820,6 +864,11 @@ components:
       name: readIndex
       in: query
       description: From getCheckpoint. 409 refuses a deletion if the checkpoint was saved since, and a save if it was deleted since
+      schema: {type: integer, format: int64, minimum: 0}
+    trimBeforeOffset:
+      name: trimBeforeOffset
+      in: query
+      description: Also trims the shard, and abandons the undelivered messages stored before this offset
       schema: {type: integer, format: int64, minimum: 0}
     expectedVersion:
       name: expectedVersion
@@ -1021,5 +1070,12 @@ components:
         voters: {type: array, items: {type: integer, format: int64, minimum: 1}}
         learners: {type: array, items: {type: integer, format: int64, minimum: 1}}
         checkpoints: {type: object, additionalProperties: {type: integer, format: int64, minimum: 0}}
+        generation: {$ref: '#/components/schemas/Generation'}
+        log:
+          type: object
+          properties:
+            trusted: {type: boolean}
+            lastTerm: {type: integer, format: int64, minimum: 0}
+            lastIndex: {type: integer, format: int64, minimum: 0}
         problem: {type: [string, 'null']}
         laggingVoters: {type: array, items: {type: integer}, description: 'On a leader, the voters that do not answer or are over a second behind'}

@@ -1,6 +1,7 @@
 package io.fencelog.server.status;
 
 import io.fencelog.protocol.ReplicatedFormat;
+import io.fencelog.raft.LogStatus;
 import io.fencelog.replica.ReplicaRole;
 import io.fencelog.replica.ReplicaStatus;
 import java.util.List;
@@ -30,6 +31,8 @@ public final class TestStatuses {
                 List.of(1, 2, 3),
                 List.of(4),
                 new TreeMap<>(Map.of("billing", 20L)),
+                0L,
+                new LogStatus(true, 3, 10),
                 null,
                 List.of());
     }

@@ -27,6 +27,7 @@ class ArchiveFormatCompatibilityTest {
             assertThat(directory).isDirectoryContaining("regex:.*/segment(_\\d+){11}");
 
             cluster.startNode(1);
+            cluster.confirmCopy();
 
             JsonClient node = JsonClient.of(cluster, 1);
             for (int sequence = 1; sequence <= FormatFixtureWriter.BULK_DEPOSIT_COUNT; sequence++) {

@@ -67,10 +67,14 @@ class FormatCompatibilityTest {
     @Test
     void readsEveryRetainedRecord() throws Exception {
         cluster.startNode(1);
+        cluster.confirmCopy();
 
-        node.call("GET /v1/shards/1")
-                .assertBody(
-                        "{'shard':1,'trimOffset':1,'generation':0,'endOffset':135,'checkpoints':{'ledger-relay':2}}");
+        node.callUntil(
+                        "GET /v1/shards/1",
+                        "",
+                        response -> response.status() == 200
+                                && response.body().path("checkpoints").isEmpty())
+                .assertBody("{'shard':1,'trimOffset':1,'generation':0,'endOffset':135,'checkpoints':{}}");
         node.call("GET /v1/shards/1/records?from=0").assertError(410, "OFFSET_TRIMMED");
         assertRecord(
                 1, "open:1:1:3", "02 0100000000000000 4600000000000000 0400000000000000", 0, "00 0100000000000000");
@@ -91,6 +95,7 @@ class FormatCompatibilityTest {
     @Test
     void keepsVerdicts() throws Exception {
         cluster.startNode(1);
+        cluster.confirmCopy();
 
         String committed = "{'outcome':'committed','duplicate':true,%s}";
         assertVerdict("open:1:1:1", committed.formatted("'shard':1,'detailsTrimmed':true"));
@@ -109,14 +114,10 @@ class FormatCompatibilityTest {
     @Test
     void keepsBalancesAndCreditsTheTransferInTransit() throws Exception {
         cluster.startNode(1);
+        cluster.confirmCopy();
 
         node.call("GET /v1/ledger/accounts/1").assertBody("{'account':1,'balance':150}");
-        node.call("GET /v1/ledger/accounts/4").assertBody("{'account':4,'balance':70}");
-        node.call(
-                        "POST /v1/ledger/credits",
-                        "{'requestId':'open:0:1:2','sourceShard':1,'pairNumber':2,'account':4,'amount':15}")
-                .assertSuccess();
-        node.call("GET /v1/ledger/accounts/4").assertBody("{'account':4,'balance':85}");
+        node.awaitBalance(4, 85);
     }
 
     private void assertVerdict(String requestId, String expectedJson) throws InterruptedException {

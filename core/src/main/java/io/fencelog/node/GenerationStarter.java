@@ -1,0 +1,128 @@
+package io.fencelog.node;
+
+import io.fencelog.api.ErrorCode;
+import io.fencelog.protocol.ClusterIdentity;
+import io.fencelog.protocol.ClusterMetadata;
+import io.fencelog.protocol.Command;
+import io.fencelog.protocol.Generation;
+import io.fencelog.protocol.Membership;
+import io.fencelog.protocol.NodeInfo;
+import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.Request;
+import io.fencelog.protocol.admin.MetadataChange;
+import io.fencelog.raft.LogStatus;
+import io.fencelog.replica.Replica;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a shard from an operator's decision to service in a new generation. The chosen replica becomes the sole voter in
+ * a term of that generation, the metadata shard commits the generation, and then the shard logs it. Each step follows
+ * from the leader's term, so an interrupted start resumes under any leader.
+ */
+final class GenerationStarter {
+    /** How far the operator's clock, from which a generation derives, may differ from this node's. */
+    private static final long MAX_CLOCK_DIFFERENCE_SECONDS = 300;
+
+    private final NodeState node;
+    private final CallRouter router;
+
+    /** The shards with an unanswered call to the metadata shard. */
+    private final Set<Integer> reportingShards = new HashSet<>();
+
+    GenerationStarter(NodeState node, CallRouter router) {
+        this.node = node;
+        this.router = router;
+    }
+
+    Reply forceRecovery(int shard, Request.ForceRecovery request) {
+        Replica replica = node.replicas.find(shard);
+        if (replica == null || request.nodeId() != node.nodeId) {
+            return new Reply.Failure(
+                    ErrorCode.INVALID_REQUEST,
+                    "node=%d does not hold the replica of shard=%d on node=%d"
+                            .formatted(node.nodeId, shard, request.nodeId()));
+        }
+        String refusal = findRefusal(replica, request);
+        if (refusal != null) {
+            return new Reply.Failure(
+                    ErrorCode.INVALID_REQUEST, "shard=" + shard + " cannot start a generation: " + refusal);
+        }
+
+        ClusterMetadata metadata = node.getMetadata();
+        replica.forceMembership(
+                request.generation(),
+                Membership.ofSoleVoter(
+                        metadata.version(),
+                        node.nodeId,
+                        request.wholeCopy() ? metadata.getPlacement(shard) : List.of()));
+        return new Reply.Done();
+    }
+
+    void tick() {
+        for (Replica replica : node.replicas.getAll()) {
+            if (replica.isServing() && replica.isAwaitingGeneration()) {
+                advanceShard(replica, Generation.of(replica.getTerm()));
+            }
+        }
+    }
+
+    private void advanceShard(Replica replica, long generation) {
+        int shard = replica.getShard();
+        boolean isMetadataShard = shard == ClusterMetadata.METADATA_SHARD;
+        Command report = new Command.Administer(new MetadataChange.StartGeneration(generation, shard).encode());
+        if (!isMetadataShard && node.getMetadata().getLostGeneration(shard) < generation) {
+            // The instance ID shows that the metadata shard has the format for this change.
+            if (ClusterIdentity.of(node.getMetadata()).instanceId() != 0 && reportingShards.add(shard)) {
+                router.route(ClusterMetadata.METADATA_SHARD, report, false, reply -> reportingShards.remove(shard));
+            }
+        } else if (!isWaitingForReplicas(replica.getMembership())) {
+
+            if (isMetadataShard) {
+                // The data shards may have followed a change of nodes that only the nodes' copies still hold.
+                replica.propose(new Command.Administer(new MetadataChange.Reinstate(node.getMetadata()).encode()));
+                replica.propose(report);
+            }
+            replica.propose(new Command.StartGeneration(generation, true));
+        }
+    }
+
+    /** Only a whole copy has learners by now. Its first write must be as durable as any later one. */
+    private boolean isWaitingForReplicas(Membership membership) {
+        return membership.learners().size() >= membership.voters().size()
+                || membership.learners().stream().anyMatch(node.peers::isAlive);
+    }
+
+    private @Nullable String findRefusal(Replica replica, Request.ForceRecovery request) {
+        LogStatus log = replica.getLogStatus();
+        if (replica.getHaltReason() != null) {
+            return replica.getHaltReason();
+        }
+        if (replica.getLeaderId() != NodeInfo.NO_NODE && !replica.isAwaitingGeneration()) {
+            return "node=" + replica.getLeaderId() + " leads it";
+        }
+        if (log.lastTerm() != request.lastTerm() || log.lastIndex() != request.lastIndex()) {
+            return "its log now ends at lastTerm=%d and lastIndex=%d; compare the replicas again"
+                    .formatted(log.lastTerm(), log.lastIndex());
+        }
+
+        long lowestGeneration = Math.max(
+                Generation.of(replica.getTerm()) + 1, node.getMetadata().getGeneration());
+        long expectedGeneration = Math.max(
+                lowestGeneration, Generation.ofWallClock(node.environment.time().getWallMillis()));
+        if (request.generation() < Math.max(Generation.MIN, lowestGeneration)
+                || request.generation() > Generation.MAX
+                || Math.abs(request.generation() - expectedGeneration) > MAX_CLOCK_DIFFERENCE_SECONDS) {
+            return "generation=%d must be at least %d, and within %d of %d; check the clocks of this machine and of node=%d"
+                    .formatted(
+                            request.generation(),
+                            lowestGeneration,
+                            MAX_CLOCK_DIFFERENCE_SECONDS,
+                            expectedGeneration,
+                            node.nodeId);
+        }
+        return null;
+    }
+}

@@ -1,0 +1,137 @@
+package io.fencelog.server.recovery;
+
+import io.fencelog.node.GenerationPlanner;
+import io.fencelog.protocol.Generation;
+import io.fencelog.protocol.NodeInfo;
+import io.fencelog.raft.Survivor;
+import io.fencelog.replica.ReplicaRole;
+import io.fencelog.replica.ReplicaStatus;
+import io.fencelog.server.status.StatusClient;
+import io.fencelog.server.status.StatusReport;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** Recovers running nodes, on any machines, through their HTTP ports. */
+public final class OnlineRecovery extends RecoveryProcedure {
+    private static final long POLL_MILLIS = 100;
+    private static final int POLLS_PER_PROGRESS_LINE = 20;
+
+    private final StatusClient client;
+    private final String clusterId;
+    private final Map<Integer, NodeInfo> nodesById;
+    private final Duration timeout;
+    private final Consumer<String> progress;
+
+    /** {@code timeout} limits each wait, and {@code progress} receives lines for the operator. */
+    public OnlineRecovery(
+            StatusClient client, String clusterId, List<NodeInfo> nodes, Duration timeout, Consumer<String> progress) {
+        this.client = client;
+        this.clusterId = clusterId;
+        nodesById = nodes.stream().collect(Collectors.toMap(NodeInfo::id, node -> node));
+        this.timeout = timeout;
+        this.progress = progress;
+    }
+
+    /** Returns a planner for the nodes that sent {@code reports}, of which there must be at least one. */
+    public static GenerationPlanner createPlanner(List<StatusReport> reports) {
+        List<Survivor> survivors = new ArrayList<>();
+        reports.forEach(
+                report -> report.streamReplicas().forEach(replica -> survivors.add(replica.toSurvivor(report.node()))));
+        StatusReport newest = Collections.max(reports, Comparator.comparingLong(StatusReport::metadataVersion));
+        return new GenerationPlanner(getNodeIds(reports), survivors, newest.metadataVersion(), newest.placement());
+    }
+
+    @Override
+    GenerationPlanner surveyNodes() throws IOException, InterruptedException {
+        List<StatusReport> reports = awaitReports(current -> current.stream()
+                .filter(StatusReport::lacksReplicas)
+                .findFirst()
+                .map(report -> "node " + report.node() + " has loaded its replicas"));
+        if (reports.isEmpty()) {
+            throw new IOException(
+                    "none of the nodes " + nodesById.keySet() + " answers; start them, or pass their data directories");
+        }
+        return createPlanner(reports);
+    }
+
+    @Override
+    void startGeneration(GenerationPlanner.Plan plan) throws IOException, InterruptedException {
+        for (Survivor survivor : plan.chosen()) {
+            NodeInfo node = Objects.requireNonNull(nodesById.get(survivor.nodeId()));
+            client.postJson(
+                    node,
+                    "/v1/shards/" + survivor.shard() + (plan.wholeCopy() ? "/confirm-copy" : "/unsafe-recover"),
+                    Map.of(
+                            "node",
+                            survivor.nodeId(),
+                            "generation",
+                            plan.generation(),
+                            "lastTerm",
+                            survivor.log().lastTerm(),
+                            "lastIndex",
+                            survivor.log().lastIndex()));
+        }
+        awaitReports(reports -> findPendingStep(plan, reports));
+    }
+
+    private static Optional<String> findPendingStep(GenerationPlanner.Plan plan, List<StatusReport> reports) {
+        Set<Integer> runningIds = getNodeIds(reports);
+        Set<Integer> closedShards =
+                plan.chosen().stream().map(Survivor::shard).collect(Collectors.toCollection(TreeSet::new));
+        for (StatusReport report : reports) {
+            if (Generation.of(report.metadataVersion()) < plan.generation()) {
+                return Optional.of("the metadata of node " + report.node() + " has the generation");
+            }
+            for (ReplicaStatus replica : report.streamReplicas().toList()) {
+                if (replica.role() == ReplicaRole.LEADER
+                        && replica.hasLoggedGeneration(plan.generation())
+                        && report.placement().getOrDefault(replica.shard(), List.of()).stream()
+                                .filter(runningIds::contains)
+                                .allMatch(replica.voters()::contains)) {
+                    closedShards.remove(replica.shard());
+                }
+            }
+        }
+        return closedShards.isEmpty()
+                ? Optional.empty()
+                : Optional.of("shards " + closedShards + " serve with all their running replicas");
+    }
+
+    private static Set<Integer> getNodeIds(List<StatusReport> reports) {
+        return reports.stream().map(StatusReport::node).collect(Collectors.toSet());
+    }
+
+    /** Returns the first reports for which {@code findCondition} names nothing to wait for. */
+    private List<StatusReport> awaitReports(Function<List<StatusReport>, Optional<String>> findCondition)
+            throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        for (int pollCount = 1; ; pollCount++) {
+            List<StatusReport> reports = client.fetchReachable(List.copyOf(nodesById.values()));
+            reports.forEach(report -> report.checkClusterId(clusterId));
+            Optional<String> condition = findCondition.apply(reports);
+            if (condition.isEmpty()) {
+                return reports;
+            }
+            if (Duration.ofNanos(System.nanoTime() - startNanos).compareTo(timeout) >= 0) {
+                throw new IOException("timeout after " + timeout.toSeconds() + " s waiting until " + condition.get()
+                        + "; see `fencelog status`");
+            }
+            if (pollCount % POLLS_PER_PROGRESS_LINE == 0) {
+                progress.accept("waiting until " + condition.get());
+            }
+            Thread.sleep(POLL_MILLIS);
+        }
+    }
+}
