@@ -1,16 +1,21 @@
 package io.fencelog.harness.bench;
 
-import io.fencelog.replica.ReplicaRole;
 import io.fencelog.api.ErrorCode;
+import io.fencelog.harness.bench.load.GeneratorAffinity;
+import io.fencelog.harness.bench.workload.AccountSampler;
+import io.fencelog.harness.bench.workload.Transfer;
+import io.fencelog.harness.bench.workload.Workload;
 import io.fencelog.ledger.Accounts;
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.protocol.NodeInfo;
+import io.fencelog.replica.ReplicaRole;
 import io.fencelog.server.affinity.ProcessorSet;
 import io.fencelog.server.affinity.ThreadAffinity;
 import io.fencelog.server.status.StatusReport;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.InputStream;
@@ -25,15 +30,14 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
-import io.netty.channel.nio.NioIoHandler;
-import java.util.concurrent.locks.LockSupport;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.SynchronizedHistogram;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * The peak workload over HTTP, open loop: Poisson arrivals, Zipf accounts, 64 clients, 128-byte records and one read per

@@ -1,11 +1,11 @@
 package io.fencelog.cli;
 
-import io.fencelog.harness.bench.BenchOptions;
-import io.fencelog.harness.bench.BenchResult;
 import io.fencelog.harness.bench.BenchRun;
-import io.fencelog.harness.bench.BenchTarget;
-import io.fencelog.harness.bench.HtmlReport;
-import io.fencelog.harness.bench.Workload;
+import io.fencelog.harness.bench.context.BenchOptions;
+import io.fencelog.harness.bench.context.BenchTarget;
+import io.fencelog.harness.bench.report.BenchResult;
+import io.fencelog.harness.bench.report.HtmlReport;
+import io.fencelog.harness.bench.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,6 +3,8 @@ package io.fencelog.harness.bench;
 import io.fencelog.api.ShardDescription;
 import io.fencelog.api.internal.Futures;
 import io.fencelog.client.FencelogTransport;
+import io.fencelog.harness.bench.context.BenchTarget;
+import io.fencelog.harness.bench.context.RunContext;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

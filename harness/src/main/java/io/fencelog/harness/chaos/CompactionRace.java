@@ -1,8 +1,8 @@
 package io.fencelog.harness.chaos;
 
 import io.fencelog.api.internal.Futures;
-import io.fencelog.harness.bench.ActiveFault;
-import io.fencelog.harness.bench.Fault;
+import io.fencelog.harness.bench.fault.ActiveFault;
+import io.fencelog.harness.bench.workload.Fault;
 import io.fencelog.harness.proxy.Link;
 import io.fencelog.harness.proxy.LinkRule;
 import io.fencelog.harness.proxy.ProxyClient;

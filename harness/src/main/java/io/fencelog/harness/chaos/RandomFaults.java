@@ -1,8 +1,8 @@
 package io.fencelog.harness.chaos;
 
 import io.fencelog.api.internal.Futures;
-import io.fencelog.harness.bench.Fault;
-import io.fencelog.harness.bench.FaultTarget;
+import io.fencelog.harness.bench.workload.Fault;
+import io.fencelog.harness.bench.workload.FaultTarget;
 import io.fencelog.ledger.client.AuditReport;
 import io.fencelog.ledger.client.LedgerAudit;
 import java.util.ArrayList;

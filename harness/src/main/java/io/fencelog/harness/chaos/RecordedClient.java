@@ -8,7 +8,7 @@ import io.fencelog.client.FencelogClient;
 import io.fencelog.client.FencelogTransport;
 import io.fencelog.client.PreparedAppend;
 import io.fencelog.harness.bench.BenchRun;
-import io.fencelog.harness.bench.Transfer;
+import io.fencelog.harness.bench.workload.Transfer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,6 @@
 package io.fencelog.harness.chaos;
 
-import io.fencelog.harness.bench.Fault;
+import io.fencelog.harness.bench.workload.Fault;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package io.fencelog.harness.chaos;
 
 import io.fencelog.api.Limits;
-import io.fencelog.harness.bench.Workload;
+import io.fencelog.harness.bench.workload.Workload;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 

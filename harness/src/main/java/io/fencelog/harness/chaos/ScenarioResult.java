@@ -1,6 +1,6 @@
 package io.fencelog.harness.chaos;
 
-import io.fencelog.harness.bench.BenchResult;
+import io.fencelog.harness.bench.report.BenchResult;
 import java.util.List;
 import java.util.Locale;
 

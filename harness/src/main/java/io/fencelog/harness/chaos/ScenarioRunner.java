@@ -1,10 +1,10 @@
 package io.fencelog.harness.chaos;
 
-import io.fencelog.harness.bench.BenchOptions;
-import io.fencelog.harness.bench.BenchResult;
 import io.fencelog.harness.bench.BenchRun;
-import io.fencelog.harness.bench.BenchTarget;
-import io.fencelog.harness.bench.Workload;
+import io.fencelog.harness.bench.context.BenchOptions;
+import io.fencelog.harness.bench.context.BenchTarget;
+import io.fencelog.harness.bench.report.BenchResult;
+import io.fencelog.harness.bench.workload.Workload;
 import io.fencelog.harness.cluster.ClusterSpec;
 import io.fencelog.harness.cluster.LocalCluster;
 import io.fencelog.harness.cluster.TemporaryCluster;

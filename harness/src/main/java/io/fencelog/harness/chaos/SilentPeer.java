@@ -1,7 +1,7 @@
 package io.fencelog.harness.chaos;
 
 import io.fencelog.checker.history.FaultEffect;
-import io.fencelog.harness.bench.ActiveFault;
+import io.fencelog.harness.bench.fault.ActiveFault;
 import io.fencelog.harness.proxy.Link;
 import io.fencelog.harness.proxy.LinkRule;
 import io.fencelog.harness.proxy.ProxyClient;

@@ -2,9 +2,9 @@ package io.fencelog.harness.chaos;
 
 import io.fencelog.api.RequestId;
 import io.fencelog.api.internal.Futures;
-import io.fencelog.harness.bench.ActiveFault;
-import io.fencelog.harness.bench.Fault;
-import io.fencelog.harness.bench.FaultTarget;
+import io.fencelog.harness.bench.fault.ActiveFault;
+import io.fencelog.harness.bench.workload.Fault;
+import io.fencelog.harness.bench.workload.FaultTarget;
 import io.fencelog.replica.ReplicaMetrics;
 import java.util.List;
 

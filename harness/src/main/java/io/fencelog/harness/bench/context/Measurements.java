@@ -1,0 +1,84 @@
+package io.fencelog.harness.bench.context;
+
+import io.fencelog.api.internal.Futures;
+import io.fencelog.harness.bench.workload.Transfer;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/** The counters and latencies of one run. Counters include the warm-up unless they say otherwise. Thread-safe. */
+public final class Measurements {
+    private static final long SLOW_COMMIT_MICROS = 2_000_000;
+
+    /** Every scheduled transfer; the timeline takes it once a second. */
+    public final LatencyRecorder timelineLatency = new LatencyRecorder();
+
+    // The operations whose intended send time is after the warm-up.
+    public final LatencyRecorder commitLatency = new LatencyRecorder();
+    public final LatencyRecorder creditLag = new LatencyRecorder();
+    public final LatencyRecorder readLatency = new LatencyRecorder();
+    public final LatencyRecorder resolveLatency = new LatencyRecorder();
+    public final LatencyRecorder subscriberLag = new LatencyRecorder();
+    public final LatencyRecorder sendLag = new LatencyRecorder();
+    public final LongAdder slowCommitCount = new LongAdder();
+
+    /** The commits that were acknowledged between the warm-up and the end of the load. */
+    public final LongAdder measuredCommitCount = new LongAdder();
+
+    public final LongAdder commitCount = new LongAdder();
+    public final LongAdder neverCount = new LongAdder();
+    public final LongAdder refusedCount = new LongAdder();
+    public final LongAdder unsentCount = new LongAdder();
+    public final LongAdder failedReadCount = new LongAdder();
+    public final LongAdder failedResolveCount = new LongAdder();
+    public final LongAdder trimmedSubscriptionCount = new LongAdder();
+    public final LongAdder clientRestartCount = new LongAdder();
+    /** The sampled transfers whose credit no client has seen yet. */
+    public final LongAdder awaitedCreditCount = new LongAdder();
+
+    public final AtomicLong maxUncreditedCount = new AtomicLong();
+
+    private final RunClock clock;
+    private final AtomicReference<@Nullable String> firstError = new AtomicReference<>();
+
+    Measurements(RunClock clock) {
+        this.clock = clock;
+    }
+
+    public void recordCommit(long intendedMicros) {
+        commitCount.increment();
+        if (intendedMicros == Transfer.UNSCHEDULED) {
+            return;
+        }
+        long nowMicros = clock.getMicros();
+        timelineLatency.recordMicros(nowMicros - intendedMicros);
+        if (clock.isMeasured(nowMicros)) {
+            measuredCommitCount.increment();
+        }
+        if (clock.isMeasured(intendedMicros)) {
+            commitLatency.recordMicros(nowMicros - intendedMicros);
+            if (nowMicros - intendedMicros > SLOW_COMMIT_MICROS) {
+                slowCommitCount.increment();
+            }
+        }
+    }
+
+    /** Records the time since {@code intendedMicros}, unless that is in the warm-up. */
+    public void recordSince(LatencyRecorder recorder, long intendedMicros) {
+        if (clock.isMeasured(intendedMicros)) {
+            recorder.recordMicros(clock.getMicros() - intendedMicros);
+        }
+    }
+
+    public void recordError(Throwable failure) {
+        if (firstError.get() == null) {
+            firstError.compareAndSet(null, Futures.unwrapFailure(failure).toString());
+        }
+    }
+
+    @Nullable
+    public String getFirstError() {
+        return firstError.get();
+    }
+}

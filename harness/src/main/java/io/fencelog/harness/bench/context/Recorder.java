@@ -1,0 +1,144 @@
+package io.fencelog.harness.bench.context;
+
+import io.fencelog.api.Committed;
+import io.fencelog.api.LogRecord;
+import io.fencelog.api.MessageStream;
+import io.fencelog.api.Never;
+import io.fencelog.api.Outcome;
+import io.fencelog.api.RequestId;
+import io.fencelog.api.Verdict;
+import io.fencelog.checker.history.Answer;
+import io.fencelog.checker.history.Event;
+import io.fencelog.checker.history.HistoryFileWriter;
+import io.fencelog.checker.history.Operation;
+import io.fencelog.checker.history.RequestKey;
+import io.fencelog.harness.bench.workload.Transfer;
+import io.fencelog.ledger.LedgerOperation;
+import io.fencelog.ledger.LedgerResult;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.zip.CRC32C;
+
+/** Translates what clients send and receive into the checker's events. An operation completes when it is recorded. Thread-safe. */
+public final class Recorder {
+    /** The history stays in memory up to this size, so that a short run's file writes do not disturb the servers' disk. */
+    private static final long MAX_BUFFERED_BYTES =
+            Math.min(512L << 20, Runtime.getRuntime().maxMemory() / 8);
+
+    private final HistoryFileWriter history;
+    private final RunClock clock;
+
+    Recorder(HistoryFileWriter history, RunClock clock) {
+        this.history = history;
+        this.clock = clock;
+    }
+
+    /** Records one request of a transfer. Record every request of a session, or none. */
+    public void recordWrite(Transfer transfer, RequestId id, long invokeMicros, Outcome outcome) {
+        Operation operation = new Operation(
+                Operation.Kind.TRANSFER,
+                transfer.debitAccount(),
+                transfer.creditAccount(),
+                transfer.amount(),
+                0,
+                computeChecksum(transfer.key(), transfer.payload()));
+        history.add(new Event.Write(
+                toKey(id), transfer.id(), operation, invokeMicros, clock.getMicros(), toAnswer(outcome)));
+    }
+
+    public void recordResolve(RequestId id, long invokeMicros, Verdict verdict) {
+        history.add(new Event.Resolve(toKey(id), invokeMicros, clock.getMicros(), toAnswer(verdict)));
+    }
+
+    public void recordRead(int shard, long account, long invokeMicros, long balance) {
+        history.add(new Event.Read(shard, account, invokeMicros, clock.getMicros(), balance));
+    }
+
+    public void recordDelivery(int subscriber, long expectedOffset, LogRecord record) {
+        history.add(new Event.Delivery(
+                toKey(record.requestId()),
+                subscriber,
+                expectedOffset,
+                record.offset(),
+                computeChecksum(record.key(), record.payload())));
+    }
+
+    public void recordLogged(LogRecord record) {
+        history.add(new Event.Logged(
+                toKey(record.requestId()), toOperation(record), toAnswer(record.offset(), record.result())));
+    }
+
+    public void recordEvent(Event event) {
+        history.add(event);
+    }
+
+    /** Bounds the history's memory. It may write to the file, so an I/O thread must not call it. */
+    public void spillHistory() {
+        try {
+            history.spill(MAX_BUFFERED_BYTES);
+        } catch (IOException e) {
+            throw createHistoryError(e);
+        }
+    }
+
+    public static UncheckedIOException createHistoryError(IOException cause) {
+        return new UncheckedIOException("cannot write the history file: " + cause, cause);
+    }
+
+    private static RequestKey toKey(RequestId id) {
+        return new RequestKey(id.clientId(), id.shard(), id.epoch(), id.sequence());
+    }
+
+    private static Answer toAnswer(Outcome outcome) {
+        if (outcome instanceof Committed committed) {
+            return committed.detailsTrimmed()
+                    ? Answer.DETAILS_TRIMMED
+                    : toAnswer(committed.offset(), committed.result());
+        }
+        return outcome instanceof Never ? Answer.NEVER : Answer.UNKNOWN;
+    }
+
+    private static Answer toAnswer(long offset, byte[] resultBytes) {
+        LedgerResult result = LedgerResult.decode(resultBytes);
+        return Answer.of(offset, Answer.Result.valueOf(result.status().name()), result.pairNumber());
+    }
+
+    private static Operation toOperation(LogRecord record) {
+        int checksum = computeChecksum(record.key(), record.payload());
+        LedgerOperation operation;
+        try {
+            operation = LedgerOperation.decode(record.payload());
+        } catch (IllegalArgumentException e) {
+            return new Operation(Operation.Kind.MALFORMED, 0, 0, 0, 0, checksum);
+        }
+        if (operation instanceof LedgerOperation.Transfer transfer) {
+            return new Operation(
+                    Operation.Kind.TRANSFER,
+                    transfer.debitAccount(),
+                    transfer.creditAccount(),
+                    transfer.amount(),
+                    0,
+                    checksum);
+        }
+        if (operation instanceof LedgerOperation.Credit credit) {
+            return new Operation(
+                    MessageStream.isStreamEpoch(record.requestId().epoch())
+                            ? Operation.Kind.CREDIT
+                            : Operation.Kind.CLIENT_CREDIT,
+                    credit.account(),
+                    credit.sourceShard(),
+                    credit.amount(),
+                    credit.pairNumber(),
+                    checksum);
+        }
+        LedgerOperation.Deposit deposit = (LedgerOperation.Deposit) operation;
+        return new Operation(Operation.Kind.DEPOSIT, deposit.account(), 0, deposit.amount(), 0, checksum);
+    }
+
+    private static int computeChecksum(byte[] key, byte[] payload) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(key, 0, key.length);
+        checksum.update(payload, 0, payload.length);
+        return (int) checksum.getValue();
+    }
+}

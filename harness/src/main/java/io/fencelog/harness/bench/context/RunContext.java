@@ -1,0 +1,101 @@
+package io.fencelog.harness.bench.context;
+
+import io.fencelog.api.internal.Futures;
+import io.fencelog.checker.history.HistoryFileWriter;
+import io.fencelog.client.FencelogTransport;
+import io.fencelog.harness.bench.workload.Workload;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** What the parts of one run share. It owns their transports and threads. */
+public final class RunContext implements AutoCloseable {
+    private static final Duration MIN_DEADLINE = Duration.ofSeconds(10);
+    private static final Executor RETRY_EXECUTOR =
+            CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, Runnable::run);
+
+    public final Workload workload;
+    public final BenchTarget target;
+    public final BenchOptions options;
+    public final RunClock clock = new RunClock();
+    public final Measurements measurements = new Measurements(clock);
+    public final Recorder recorder;
+
+    /** For metadata and administration, apart from the load. */
+    public final FencelogTransport controlTransport;
+
+    private final Queue<FencelogTransport> transports = new ConcurrentLinkedQueue<>();
+    private volatile boolean closed;
+
+    public RunContext(
+            Workload workload,
+            BenchTarget target,
+            BenchOptions options,
+            FencelogTransport controlTransport,
+            HistoryFileWriter history) {
+        this.workload = workload;
+        this.target = target;
+        this.options = options;
+        this.controlTransport = controlTransport;
+        recorder = new Recorder(history, clock);
+        transports.add(controlTransport);
+    }
+
+    /** Runs {@code task} on a new daemon thread. */
+    public static CompletableFuture<@Nullable Void> startThread(String name, Runnable task) {
+        return CompletableFuture.runAsync(
+                task,
+                command -> new DefaultThreadFactory("bench-" + name, true)
+                        .newThread(command)
+                        .start());
+    }
+
+    /** Blocks until all futures are complete, then throws the failure of one, if any. */
+    public static void awaitAll(Collection<? extends CompletableFuture<?>> futures) {
+        Futures.await(CompletableFuture.allOf(futures.toArray(new CompletableFuture<?>[0])));
+    }
+
+    /** Connects a transport with the workload's client settings, whose futures complete on its I/O thread. */
+    public FencelogTransport connectTransport() {
+        Workload.Clients clients = workload.clients();
+        Duration timeout = Duration.ofMillis(clients.timeoutMillis());
+        FencelogTransport transport = target.createClientBuilder()
+                .requestTimeout(timeout)
+                .deadline(Collections.max(List.of(timeout, MIN_DEADLINE)))
+                .onTimeout(clients.onTimeout())
+                .routing(clients.routing())
+                .callbackExecutor(Runnable::run)
+                .connectTransport();
+        transports.add(transport);
+        return transport;
+    }
+
+    /** Runs {@code task} after a short delay, unless the run is closed by then. */
+    public void scheduleRetry(Runnable task) {
+        RETRY_EXECUTOR.execute(() -> {
+            if (!closed) {
+                task.run();
+            }
+        });
+    }
+
+    public void reportProgress(String line) {
+        options.progress().accept(line);
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        awaitAll(transports.stream()
+                .map(transport -> startThread("close", transport::close))
+                .toList());
+    }
+}

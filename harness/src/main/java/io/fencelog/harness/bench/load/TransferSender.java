@@ -1,0 +1,145 @@
+package io.fencelog.harness.bench.load;
+
+import io.fencelog.api.Committed;
+import io.fencelog.api.FencelogException;
+import io.fencelog.api.RequestId;
+import io.fencelog.api.Unknown;
+import io.fencelog.api.Verdict;
+import io.fencelog.client.FencelogClient;
+import io.fencelog.client.PreparedAppend;
+import io.fencelog.harness.bench.context.RunContext;
+import io.fencelog.harness.bench.workload.Transfer;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+
+/**
+ * Takes each transfer to its commit as a correct application would: an unknown outcome is resolved, and only a never
+ * verdict leads to a new request ID. Thread-safe.
+ */
+final class TransferSender {
+    private final RunContext context;
+    private final Consumer<RequestId> settledListener;
+    private final LongAdder startedCount = new LongAdder();
+    private final LongAdder finishedCount = new LongAdder();
+    private volatile boolean stopped;
+
+    TransferSender(RunContext context, Consumer<RequestId> settledListener) {
+        this.context = context;
+        this.settledListener = settledListener;
+    }
+
+    /** How a transfer ended. */
+    enum Completion {
+        COMMITTED,
+        COMMITTED_AFTER_NEVER,
+        /** The client refused the transfer before it had a request ID. */
+        REFUSED
+    }
+
+    void sendTransfer(ClientSlot slot, Transfer transfer, Consumer<Completion> listener) {
+        startedCount.increment();
+        new PendingTransfer(slot, transfer, listener).sendRequest();
+    }
+
+    /** Returns at least the number of transfers that have not ended. */
+    long getPendingCount() {
+        long finished = finishedCount.sum();
+        return startedCount.sum() - finished;
+    }
+
+    /** Starts no further request, so that the final log is not read while it grows. */
+    void stopSending() {
+        stopped = true;
+    }
+
+    private final class PendingTransfer {
+        private final ClientSlot slot;
+        private final Transfer transfer;
+        private final Consumer<Completion> listener;
+        private boolean resent;
+
+        PendingTransfer(ClientSlot slot, Transfer transfer, Consumer<Completion> listener) {
+            this.slot = slot;
+            this.transfer = transfer;
+            this.listener = listener;
+        }
+
+        void sendRequest() {
+            if (!stopped) {
+                slot.getClient().thenAccept(this::sendThrough);
+            }
+        }
+
+        private void sendThrough(FencelogClient client) {
+            long invokeMicros = context.clock.getMicros();
+            PreparedAppend request;
+            try {
+                request = client.prepare(transfer.key(), transfer.payload());
+            } catch (FencelogException | IllegalStateException e) {
+                onRefusal(client, e);
+                return;
+            }
+            request.send().whenComplete((outcome, failure) -> {
+                if (failure != null) {
+                    context.measurements.recordError(failure);
+                }
+                context.recorder.recordWrite(
+                        transfer, request.id(), invokeMicros, failure == null ? outcome : new Unknown(request.id()));
+                if (outcome instanceof Verdict verdict) {
+                    onVerdict(verdict);
+                } else {
+                    resolveRequest(request.id());
+                }
+            });
+        }
+
+        private void onRefusal(FencelogClient client, RuntimeException refusal) {
+            if (!client.equals(slot.getClient().getNow(null))) {
+                sendRequest(); // The client was restarted after this transfer had selected it.
+                return;
+            }
+            context.measurements.recordError(refusal);
+            if (resent) {
+                context.scheduleRetry(this::sendRequest);
+            } else {
+                context.measurements.refusedCount.increment();
+                finishTransfer(Completion.REFUSED);
+            }
+        }
+
+        private void resolveRequest(RequestId id) {
+            long invokeMicros = context.clock.getMicros();
+            slot.getClient().thenCompose(client -> client.resolve(id)).whenComplete((verdict, failure) -> {
+                if (failure == null) {
+                    context.recorder.recordResolve(id, invokeMicros, verdict);
+                    onVerdict(verdict);
+                } else {
+                    context.measurements.recordError(failure);
+                    context.scheduleRetry(() -> resolveRequest(id));
+                }
+            });
+        }
+
+        private void onVerdict(Verdict verdict) {
+            settledListener.accept(verdict.requestId());
+            if (verdict instanceof Committed committed) {
+                context.measurements.recordCommit(Transfer.readIntendedMicros(transfer.payload()));
+                if (CreditMonitor.isSampled(transfer, committed)) {
+                    context.measurements.awaitedCreditCount.increment();
+                    new CreditMonitor(context)
+                            .measureLag(slot, transfer, committed, context.measurements.awaitedCreditCount::decrement);
+                }
+                finishTransfer(resent ? Completion.COMMITTED_AFTER_NEVER : Completion.COMMITTED);
+            } else {
+                context.measurements.neverCount.increment();
+                resent = true;
+                sendRequest();
+            }
+        }
+
+        private void finishTransfer(Completion completion) {
+            finishedCount.increment();
+            listener.accept(completion);
+        }
+    }
+}

@@ -1,0 +1,164 @@
+package io.fencelog.harness.bench.report;
+
+import static io.fencelog.harness.bench.context.LatencyRecorder.getMillis;
+
+import io.fencelog.checker.CheckReport;
+import io.fencelog.harness.bench.context.LatencyRecorder;
+import io.fencelog.harness.bench.context.Measurements;
+import io.fencelog.harness.bench.context.RunContext;
+import io.fencelog.harness.bench.workload.Workload;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The figures of one run; component names are the keys of {@code bench --json}, which docs/bench.md defines. Rates and
+ * latencies leave out the warm-up, and counts include it. The server figures are null for a remote cluster.
+ */
+public record BenchResult(
+        String name,
+        long seed,
+        double durationSeconds,
+        double warmupSeconds,
+        long offeredRate,
+        long achievedRate,
+        double p50Ms,
+        double p99Ms,
+        double p999Ms,
+        double maxMs,
+        long over2s,
+        long committed,
+        long never,
+        long unsettled,
+        long refused,
+        long unsent,
+        long clientRestarts,
+        Latencies creditLag,
+        long maxUncredited,
+        double readP99Ms,
+        Latencies reads,
+        Latencies resolves,
+        Latencies subscriberLag,
+        Latencies sendLag,
+        double maxStatusMs,
+        long elections,
+        @Nullable Double serverCpuCores,
+        @Nullable Long maxNodeResidentMiB,
+        double benchCpuCores,
+        @Nullable String firstError,
+        long violations,
+        CheckReport check,
+        List<FaultSpan> faults,
+        List<Second> timeline) {
+
+    /** The rate and the latency percentiles of one kind of operation, and how many of them failed. */
+    public record Latencies(long rate, double p50Ms, double p99Ms, double p999Ms, double maxMs, long failed) {
+        private static Latencies of(LatencyRecorder recorder, double seconds, long failedCount) {
+            Histogram histogram = recorder.takeHistogram();
+            return new Latencies(
+                    Math.round(histogram.getTotalCount() / seconds),
+                    getMillis(histogram, 50),
+                    getMillis(histogram, 99),
+                    getMillis(histogram, 99.9),
+                    getMillis(histogram, 100),
+                    failedCount);
+        }
+    }
+
+    /** One fault, from the start of its injection until it was undone. */
+    public record FaultSpan(String label, List<Integer> nodes, double startSecond, double endSecond) {}
+
+    /** The scheduled transfers that were acknowledged in the second that starts at {@code second}. */
+    public record Second(
+            int second,
+            long offered,
+            long committed,
+            long refused,
+            long pending,
+            double p50Ms,
+            double p99Ms,
+            double p999Ms,
+            double maxMs,
+            double serverCpuCores,
+            long maxNodeResidentMiB,
+            double benchCpuCores) {}
+
+    /** Collects the figures after the run. {@code pendingCount} is the number of transfers that never committed. */
+    public static BenchResult of(
+            RunContext context,
+            long pendingCount,
+            long electionCount,
+            CheckReport check,
+            List<FaultSpan> faults,
+            List<Second> timeline) {
+        Workload workload = context.workload;
+        Measurements measurements = context.measurements;
+        double endSecond = context.clock.toSecond(context.clock.getStopMicros());
+        double seconds = endSecond - workload.warmupSeconds();
+        Latencies commits = Latencies.of(measurements.commitLatency, seconds, 0);
+        List<Second> measured = timeline.stream()
+                .filter(sample -> sample.second + 1 > workload.warmupSeconds())
+                .toList();
+        boolean local = context.target.localCluster() != null;
+        Latencies reads = Latencies.of(measurements.readLatency, seconds, measurements.failedReadCount.sum());
+        return new BenchResult(
+                workload.name(),
+                workload.seed(),
+                endSecond,
+                workload.warmupSeconds(),
+                Math.round(workload.rate().integrateRate(workload.warmupSeconds(), endSecond) / seconds),
+                Math.round(measurements.measuredCommitCount.sum() / seconds),
+                commits.p50Ms,
+                commits.p99Ms,
+                commits.p999Ms,
+                commits.maxMs,
+                measurements.slowCommitCount.sum(),
+                measurements.commitCount.sum(),
+                measurements.neverCount.sum(),
+                Math.max(pendingCount, check.unsettled()),
+                measurements.refusedCount.sum(),
+                measurements.unsentCount.sum(),
+                measurements.clientRestartCount.sum(),
+                Latencies.of(measurements.creditLag, seconds, measurements.awaitedCreditCount.sum()),
+                measurements.maxUncreditedCount.get(),
+                reads.p99Ms,
+                reads,
+                Latencies.of(measurements.resolveLatency, seconds, measurements.failedResolveCount.sum()),
+                Latencies.of(measurements.subscriberLag, seconds, measurements.trimmedSubscriptionCount.sum()),
+                Latencies.of(measurements.sendLag, seconds, 0),
+                check.maxStatusMs(),
+                electionCount,
+                local ? computeMean(measured, Second::serverCpuCores) : null,
+                local
+                        ? timeline.stream()
+                                .mapToLong(Second::maxNodeResidentMiB)
+                                .max()
+                                .orElse(0)
+                        : null,
+                computeMean(measured, Second::benchCpuCores),
+                measurements.getFirstError(),
+                check.violations(),
+                check,
+                faults,
+                timeline);
+    }
+
+    /** Returns whether there is no violation and no unsettled transfer. */
+    public boolean isPassed() {
+        return violations == 0 && unsettled == 0;
+    }
+
+    /** Returns the figures and the checker's findings as lines of text. */
+    public String formatSummary() {
+        return TextReport.formatResult(this);
+    }
+
+    static double roundToHundredths(double value) {
+        return Math.round(value * 100) / 100.0;
+    }
+
+    private static double computeMean(List<Second> samples, ToDoubleFunction<Second> field) {
+        return roundToHundredths(samples.stream().mapToDouble(field).average().orElse(0));
+    }
+}

@@ -1,0 +1,43 @@
+package io.fencelog.harness.bench.workload;
+
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
+import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
+
+/** Draws account numbers from 1 to {@code accounts} by popularity. It belongs to one thread. */
+public final class AccountSampler {
+    static final int MAX_ACCOUNTS = 1_000_000_000;
+
+    /** A prime above {@link #MAX_ACCOUNTS}, so multiplying by it permutes the ranks for every account count. */
+    private static final long RANK_STRIDE = 2_654_435_761L;
+
+    private final Workload.Data data;
+    private final RandomGenerator random;
+    private final DiscreteSampler zipfSampler;
+
+    /** Makes the popular accounts, and with them the busiest shards, depend on the seed. */
+    private final long rankShift;
+
+    public AccountSampler(Workload workload, RandomGenerator random) {
+        this.data = workload.data();
+        this.random = random;
+        zipfSampler = RejectionInversionZipfSampler.of(random::nextLong, data.accounts(), data.zipfExponent());
+        rankShift = new SplittableRandom(workload.seed()).nextInt(data.accounts());
+    }
+
+    /** Returns an account to debit or read at {@code second} of the run. */
+    public long sampleAccount(double second) {
+        Workload.HotAccounts hot = data.hotAccounts();
+        if (hot == null || random.nextDouble() >= hot.share()) {
+            return getAccount(zipfSampler.sample());
+        }
+        // Hot accounts come from the least popular ranks, so that their share is the configured one.
+        long rotation = hot.rotateEverySeconds() == 0 ? 0 : (long) (second / hot.rotateEverySeconds());
+        return getAccount(Math.floorMod(-rotation * hot.count() - random.nextInt(hot.count()), data.accounts()));
+    }
+
+    private long getAccount(long rank) {
+        return 1 + (rank * RANK_STRIDE + rankShift) % data.accounts();
+    }
+}

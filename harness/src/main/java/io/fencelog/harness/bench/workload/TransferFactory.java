@@ -1,0 +1,62 @@
+package io.fencelog.harness.bench.workload;
+
+import io.fencelog.api.Limits;
+import io.fencelog.ledger.LedgerOperation;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import org.agrona.collections.IntArrayList;
+import org.apache.commons.rng.sampling.DiscreteProbabilityCollectionSampler;
+
+/** Creates transfers from a popular account to a uniformly drawn one. It belongs to one thread at a time. */
+public final class TransferFactory {
+    /** The most factories in one run. Each numbers its transfers in its own residue class, so they share no counter. */
+    public static final int MAX_FACTORIES = 64;
+
+    private static final int MAX_AMOUNT = 10_000;
+
+    private final int accountCount;
+    private final RandomGenerator random;
+    private final AccountSampler accountSampler;
+    private final DiscreteProbabilityCollectionSampler<Workload.RecordSize> sizeSampler;
+    private long nextId;
+
+    public TransferFactory(Workload workload, int factoryIndex, RandomGenerator random) {
+        this.random = random;
+        accountCount = workload.data().accounts();
+        accountSampler = new AccountSampler(workload, random);
+        List<Workload.RecordSize> sizes = workload.data().recordBytes();
+        sizeSampler = new DiscreteProbabilityCollectionSampler<>(
+                random::nextLong,
+                sizes,
+                sizes.stream().mapToDouble(Workload.RecordSize::weight).toArray());
+        nextId = Objects.checkIndex(factoryIndex, MAX_FACTORIES);
+    }
+
+    public Transfer createScheduled(double second, long intendedMicros) {
+        return createTransfer(
+                accountSampler.sampleAccount(second), sizeSampler.sample().size(), intendedMicros);
+    }
+
+    /** Returns a transfer from one of {@code debitAccounts}, drawn uniformly. */
+    public Transfer createUnscheduled(IntArrayList debitAccounts, int recordBytes) {
+        Limits.checkRange("recordBytes", recordBytes, Transfer.MIN_RECORD_BYTES, Limits.MAX_PAYLOAD_BYTES);
+        return createTransfer(
+                debitAccounts.getInt(random.nextInt(debitAccounts.size())), recordBytes, Transfer.UNSCHEDULED);
+    }
+
+    private Transfer createTransfer(long debitAccount, int recordBytes, long intendedMicros) {
+        LedgerOperation.Transfer operation = new LedgerOperation.Transfer(
+                debitAccount, 1L + random.nextInt(accountCount), 1L + random.nextInt(MAX_AMOUNT));
+        byte[] payload = new byte[recordBytes];
+        ByteBuffer output = ByteBuffer.wrap(payload).put(operation.encode());
+        while (output.remaining() > Long.BYTES) {
+            output.putLong(random.nextLong());
+        }
+        output.putLong(recordBytes - Long.BYTES, intendedMicros);
+        nextId += MAX_FACTORIES;
+        return new Transfer(
+                nextId, debitAccount, operation.creditAccount(), operation.amount(), operation.getKey(), payload);
+    }
+}

@@ -1,0 +1,147 @@
+package io.fencelog.harness.bench.workload;
+
+import io.fencelog.api.Routing;
+import io.fencelog.api.TimeoutPolicy;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** The contents of a workload file. {@code durationSeconds} and the times of steps and faults include the warm-up. */
+public record Workload(
+        String name,
+        long seed,
+        double durationSeconds,
+        double warmupSeconds,
+        RateSchedule rate,
+        Data data,
+        Clients clients,
+        OptionalLong retentionBytes,
+        List<Fault> faults) {
+    /** One week, which keeps every time of a history within 31 bits of milliseconds. */
+    public static final int MAX_SECONDS = 604_800;
+
+    /** The distribution of accounts and record sizes. */
+    public record Data(
+            int accounts,
+            double zipfExponent,
+            List<RecordSize> recordBytes,
+            @Nullable HotAccounts hotAccounts) {}
+
+    /** A payload size and its relative frequency. */
+    public record RecordSize(int size, double weight) {}
+
+    /** Accounts that together take {@code share} of debits and reads. With {@code rotateEverySeconds} 0 they are fixed. */
+    public record HotAccounts(int count, double share, double rotateEverySeconds) {}
+
+    /** The number and the behavior of the clients. */
+    public record Clients(
+            int count,
+            double restartsPerSecond,
+            double readsPerWrite,
+            double resolvesPerWrite,
+            ResolveAge resolveAge,
+            int subscribers,
+            int timeoutMillis,
+            TimeoutPolicy onTimeout,
+            Routing routing,
+            SenderWait senderWait) {}
+
+    /**
+     * How the threads that send transfers wait for the next arrival. {@link #SPIN} removes about 75 microseconds of median send
+     * lag, and milliseconds of its tail on a busy machine. It is not the default because it takes a core per sender and
+     * the peers' load driver parks; use it when {@code sendLag} is a large part of the latency (journal/bench.md).
+     */
+    public enum SenderWait {
+        PARK,
+        SPIN
+    }
+
+    /** The settled requests from which {@code resolvesPerWrite} draws. */
+    public enum ResolveAge {
+        ANY,
+        RECENT
+    }
+
+    /** Returns the defaults, with a new seed. */
+    public static Workload createPeak() {
+        return parse("{\"name\": \"peak\"}");
+    }
+
+    /** Reads a workload file, or throws {@link IllegalArgumentException} with the key, the value and the limit. */
+    public static Workload read(Path file) {
+        try (InputStream input = Files.newInputStream(file)) {
+            return WorkloadParser.parseWorkload(input);
+        } catch (IOException e) {
+            throw new IllegalArgumentException(
+                    "cannot read workload file=" + file + ": " + e.getClass().getSimpleName(), e);
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException("workload file=" + file + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** Parses the text of a workload file, as {@link #read} does. */
+    public static Workload parse(String json) {
+        return WorkloadParser.parseWorkload(new ByteArrayInputStream(json.getBytes(StandardCharsets.UTF_8)));
+    }
+
+    public Workload withRate(double writesPerSecond) {
+        checkRange("rate", writesPerSecond, RateSchedule.MAX_RATE);
+        return new Workload(
+                name,
+                seed,
+                durationSeconds,
+                warmupSeconds,
+                RateSchedule.of(writesPerSecond),
+                data,
+                clients,
+                retentionBytes,
+                faults);
+    }
+
+    public Workload withTimes(double durationSeconds, double warmupSeconds) {
+        checkRange("durationSeconds", durationSeconds, MAX_SECONDS);
+        checkRange("warmupSeconds", warmupSeconds, MAX_SECONDS);
+        return new Workload(name, seed, durationSeconds, warmupSeconds, rate, data, clients, retentionBytes, faults);
+    }
+
+    public Workload withFaults(List<Fault> faults) {
+        return new Workload(
+                name, seed, durationSeconds, warmupSeconds, rate, data, clients, retentionBytes, List.copyOf(faults));
+    }
+
+    /**
+     * Throws {@link IllegalArgumentException} if a run would measure nothing or skip a fault. This is separate from
+     * parsing because options can override the times and the rate.
+     */
+    public void checkRunnable() {
+        if (warmupSeconds >= durationSeconds) {
+            throw new IllegalArgumentException(
+                    "warmupSeconds=%s must be below durationSeconds=%s, which includes the warm-up"
+                            .formatted(warmupSeconds, durationSeconds));
+        }
+        if (rate.integrateRate(warmupSeconds, durationSeconds) == 0) {
+            throw new IllegalArgumentException(
+                    "rate=0 from warmupSeconds=%s to durationSeconds=%s; expected a positive writesPerSecond"
+                            .formatted(warmupSeconds, durationSeconds));
+        }
+        for (Fault fault : faults) {
+            if (fault.atSecond() >= durationSeconds) {
+                throw new IllegalArgumentException("atSecond=%s of the fault \"%s\" must be below durationSeconds=%s"
+                        .formatted(fault.atSecond(), fault.formatLabel(), durationSeconds));
+            }
+        }
+    }
+
+    private static void checkRange(String field, double value, int maximum) {
+        if (!(value >= 0 && value <= maximum)) {
+            throw new IllegalArgumentException(
+                    field + "=" + value + " is invalid; expected a number from 0 to " + maximum);
+        }
+    }
+}
