@@ -22,6 +22,10 @@ Compaction deletes whole segments below the snapshot. With 40 shards and a few h
 snapshot becomes due while appends are refused. So low space now triggers a snapshot, and then a copy of the first segment without its
 trimmed entries. Copies run one at a time, because 40 at once could exceed the reserve.
 
+On five real nodes, four of them on 800 MiB volumes, 16 MB/s stopped with 487 MiB free on each of the four. Resolve and `config set`
+worked, and a retention of 1 MiB per shard brought them above the reserve of 512 MiB in about 15 s. That run also showed a bug
+that the simulator had tolerated: the source of a copy stayed in the list of segments, and was later reported as missing.
+
 ## The client
 
 The Java client retried `DISK_FULL` until its deadline and then returned never, with no cause. Failing at once would fail requests

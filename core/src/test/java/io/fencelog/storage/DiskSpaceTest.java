@@ -6,6 +6,7 @@ import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.raft.DiskTrust;
 import io.fencelog.raft.HardState;
+import io.fencelog.storage.disk.MemoryDisk;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
@@ -104,6 +105,11 @@ class DiskSpaceTest {
 
         node.runUntil(() -> !node.storage.isFull());
         assertThat(node.getStore().needsSnapshot()).isFalse();
+        node.disk.setHook(
+                (operation, name) -> assertThat(operation == MemoryDisk.Operation.RENAME && name.startsWith("segment"))
+                        .as("%s is quarantined", name)
+                        .isFalse());
+        node.assertHistory(146, 150);
         node.stop();
         assertThat(node.start().getLastIndex()).isEqualTo(150);
         node.assertHistory(146, 150);

@@ -156,7 +156,9 @@ final class HistoryWriter {
         if (!rewrite.copyNextBlocks(filter)) {
             return true;
         }
-        putSegment(sealFile(rewrite.writer));
+        Segment copy = sealFile(rewrite.writer);
+        removeSegment(source);
+        putSegment(copy);
         syncDirectory();
         unusedFiles.add(source.getFileName(replica));
         return false;
