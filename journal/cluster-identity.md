@@ -13,7 +13,7 @@ took whichever answered first, and got never for a committed request.
 | Where the instance ID lives | Reserved keys in the metadata's settings | New fields in `Topology`: a 0.3.0 node outside the metadata shard decodes, stores and forwards the metadata, and would drop them under an unchanged version |
 | Who draws it | The first metadata leader | `init`: it runs separately on each machine |
 | How the leader learns directory IDs | From each peer's `Hello`; nodes that start within 50 ms share one entry | A request per node: 200 nodes would each store 200 versions of the metadata |
-| A member that ran `init` again | Refused until its directory is emptied | Accepting it as untrusted: it looks exactly like a founder of a new cluster that meets one directory of the old one, and would adopt the old cluster |
+| A member that ran `init` again | Refused, until half of the metadata replicas refuse it; it then joins as untrusted | Refusing it for good: a seed restored a first directory that was never enrolled, and the node stayed out. Accepting it as untrusted at once: it looks exactly like a founder of a new cluster that meets one directory of the old one, and would adopt the old cluster |
 | Telling a clone from its original | Dial the registered address and compare a random boot ID; one extra connection, unless this node has dialed that boot already | Directory or instance IDs: a clone has the same. The source IP address: proxies and NAT change it, and a clone on the same machine shares it. Sending only on dialed connections: a clone's messages would still arrive |
 | Two clusters among a client's servers | Connecting waits for all servers, for at most 1 s | Failing the transport later: a Resolve may have been answered by then |
 

@@ -25,6 +25,12 @@ final class ClusterOptions extends DirectoryOption {
             description = "The client addresses of some nodes; overrides --dir.")
     private @Nullable String servers;
 
+    @Option(
+            names = "--instance-id",
+            paramLabel = "ID",
+            description = "Refuses every cluster with another instanceId in its status.")
+    private @Nullable String instanceId;
+
     @Spec(Spec.Target.MIXEE)
     private CommandSpec command = CommandSpec.create();
 
@@ -90,6 +96,9 @@ final class ClusterOptions extends DirectoryOption {
         ClientBuilder builder =
                 local == null ? FencelogClient.builder().servers(getServers()) : local.createClientBuilder();
         builder.deadline(timeout);
+        if (instanceId != null) {
+            builder.instanceId(instanceId);
+        }
         TlsFiles tls = getTls();
         return tls == null ? builder : builder.tls(tls.ca(), tls.certificate(), tls.key());
     }

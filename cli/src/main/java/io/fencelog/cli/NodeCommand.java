@@ -1,11 +1,15 @@
 package io.fencelog.cli;
 
+import io.fencelog.api.internal.Futures;
 import io.fencelog.cli.admin.ClusterWatcher;
 import io.fencelog.cli.admin.NodeChanges;
 import io.fencelog.client.FencelogTransport;
+import io.fencelog.client.admin.ClusterAdmin;
 import io.fencelog.harness.cluster.LocalCluster;
 import io.fencelog.protocol.NodeInfo;
+import io.fencelog.server.config.ConfigFile;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +18,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -39,6 +44,29 @@ final class NodeCommand {
             NodeChanges changes = options.createNodeChanges(transport);
             int nodeId = newNode.joinNode(options.cluster, changes, requestedId, changes::addNode);
             options.output.printResult(Map.of("added", nodeId), "Node " + nodeId + " has joined.");
+        }
+    }
+
+    @Command(
+            name = "move",
+            description = "Registers another host or other ports for a node. Restart it there afterwards.")
+    void moveNode(
+            @Mixin ClusterOptions cluster,
+            @Mixin Output output,
+            @Option(
+                            names = "--config",
+                            paramLabel = "FILE",
+                            required = true,
+                            description = "A configuration file with the node's new addresses.")
+                    Path configFile,
+            @Parameters(paramLabel = "N") Integer nodeId)
+            throws IOException {
+        NodeInfo node = ConfigFile.load(configFile).getNode(nodeId).toNodeInfo();
+        try (FencelogTransport transport = cluster.connectTransport()) {
+            Futures.await(new ClusterAdmin(transport).moveNode(node));
+            output.printResult(
+                    Map.of("moved", nodeId),
+                    "Node %d is registered at %s:%d.".formatted(nodeId, node.host(), node.clientPort()));
         }
     }
 

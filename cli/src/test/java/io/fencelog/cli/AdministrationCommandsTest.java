@@ -1,6 +1,7 @@
 package io.fencelog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fencelog.client.FencelogClient;
 import io.fencelog.client.FencelogTransport;
@@ -9,8 +10,13 @@ import io.fencelog.harness.cluster.LocalCluster;
 import io.fencelog.ledger.client.LedgerClient;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.Setting;
+import io.fencelog.server.config.ClusterConfig;
+import io.fencelog.server.config.ConfigFile;
+import io.fencelog.server.config.NodeConfig;
+import io.fencelog.server.config.PortReservation;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -66,6 +72,30 @@ class AdministrationCommandsTest {
             assertThat(LedgerClient.getBalance(transport, 7).join()).isEqualTo(100);
             assertThat(transport.getMetadata().getSetting(Setting.RETENTION_BYTES))
                     .isEqualTo(1_000_000);
+        }
+    }
+
+    @Test
+    void movesANodeAndRefusesToStartItElsewhereBefore() throws IOException {
+        assertThat(runCommand("node add")).isZero();
+        local.getProcess(2).stop();
+        ClusterConfig config = local.readConfig();
+        Path configFile = local.getDirectory().resolve(LocalCluster.CONFIG_FILE);
+        try (PortReservation ports = PortReservation.reserveBlocks(1)) {
+            ClusterConfig moved = config.withNodes(List.of(
+                    config.getNode(1),
+                    NodeConfig.of(2, ports.getEndpoints(), config.getNode(2).dataDirectory())));
+            ConfigFile.save(moved, configFile);
+            assertThatThrownBy(local::startAll).hasMessageContaining("cannot run at another address");
+            ConfigFile.save(config, configFile);
+            local.startAll();
+
+            ConfigFile.save(moved, configFile);
+            assertThat(runCommand("node move 2 --config " + configFile)).isZero();
+            local.getProcess(2).stop();
+            local.startAll();
+
+            assertThat(runCommand("ledger audit")).isZero();
         }
     }
 

@@ -23,6 +23,9 @@ import java.util.TreeMap;
 final class Enrollment {
     private static final int STARTED_EMPTY_STORAGE_KEY = 13;
 
+    /** A replica in this term has only the entries that every founder has. */
+    private static final long FOUNDING_TERM = 1;
+
     private final NodeState node;
 
     /** Nodes that start together share a proposal, since every node stores each version of the metadata. */
@@ -71,7 +74,7 @@ final class Enrollment {
             return false;
         }
         if (current.version() == 0) {
-            node.environment.storage().putNodeValue(STARTED_EMPTY_STORAGE_KEY, new byte[] {1});
+            saveStartedEmpty();
         }
         if (pending && isEnrolled(next, node.nodeId)) {
             pending = false;
@@ -91,6 +94,7 @@ final class Enrollment {
 
     void tick(MetadataSync metadataSync) {
         if (pending && pollInterval.tryRestart(node.getNowMillis())) {
+            joinRunningInstanceIfRefused();
             // The Hello of this connection gives the directory ID to the leader.
             List<Integer> voterIds = node.getMetadata().getPlacement(ClusterMetadata.METADATA_SHARD);
             int voterId = voterIds.get(Math.floorMod(pollRotation++, voterIds.size()));
@@ -111,6 +115,31 @@ final class Enrollment {
                         new MetadataChange.MoveNode(machine.getMetadata().version(), address).encode()));
             }
         }
+    }
+
+    /**
+     * One refusal may come from a stray directory of an earlier cluster. Once so many founders refuse that the others
+     * cannot found a cluster, this directory is the stray one, and recovers as an empty one does.
+     */
+    private void joinRunningInstanceIfRefused() {
+        PeerAdmission admission = node.environment.admission();
+        List<Integer> voterIds = node.getMetadata().getPlacement(ClusterMetadata.METADATA_SHARD);
+        if (!admission.getIdentity().startedEmpty()
+                && admission.getIdentity().cluster().instanceId() == 0
+                && 2
+                                * voterIds.stream()
+                                        .filter(admission::isRefusedByRunningInstance)
+                                        .count()
+                        >= voterIds.size()
+                && node.replicas.getAll().stream().allMatch(replica -> replica.getTerm() == FOUNDING_TERM)) {
+            node.replicas.getAll().forEach(Replica::recordLoss);
+            saveStartedEmpty();
+            admission.markStartedEmpty();
+        }
+    }
+
+    private void saveStartedEmpty() {
+        node.environment.storage().putNodeValue(STARTED_EMPTY_STORAGE_KEY, new byte[] {1});
     }
 
     private void proposeEnrollment(Replica replica, ClusterMetadata metadata) {

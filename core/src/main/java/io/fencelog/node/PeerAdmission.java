@@ -10,9 +10,11 @@ import io.fencelog.protocol.WireVersion;
 import io.fencelog.storage.Storage;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
@@ -42,6 +44,7 @@ public final class PeerAdmission {
     private final Map<Integer, Long> answeringBootIds = new HashMap<>();
     private final Map<Integer, Long> directoryIds = new HashMap<>();
     private final SortedMap<Integer, Refusal> refusals = new TreeMap<>();
+    private final Set<Integer> peerIdsWithInstanceId = new HashSet<>();
     private ClusterMetadata metadata;
     private NodeIdentity identity;
     private @Nullable String addressProblem;
@@ -102,6 +105,12 @@ public final class PeerAdmission {
 
     /** Records the Hello with which a registered address answered. Returns whether it came from a new boot. */
     public boolean recordAnswer(Message.Hello answer) {
+        if (answer.identity().cluster().instanceId() != 0
+                && !identity.cluster().conflictsWith(answer.identity().cluster())) {
+            peerIdsWithInstanceId.add(answer.nodeId());
+        } else {
+            peerIdsWithInstanceId.remove(answer.nodeId());
+        }
         long bootId = answer.identity().bootId();
         if (hasAnswered(answer.nodeId(), bootId)) {
             return false;
@@ -190,13 +199,24 @@ public final class PeerAdmission {
         return directoryIds.getOrDefault(nodeId, 0L);
     }
 
+    /** Returns whether {@code nodeId} runs an instance with this node's founding settings, and refuses this node. */
+    boolean isRefusedByRunningInstance(int nodeId) {
+        Refusal refusal = refusals.get(nodeId);
+        return refusal != null && isRecent(refusal) && peerIdsWithInstanceId.contains(nodeId);
+    }
+
+    /** Makes later Hellos state that the directory claims no earlier vote or entry. */
+    void markStartedEmpty() {
+        identity = new NodeIdentity(identity.cluster(), identity.bootId(), identity.directoryId(), true);
+    }
+
     List<String> findProblems(IntPredicate isPeerAlive) {
         if (addressProblem != null) {
             return List.of(addressProblem);
         }
         List<String> problems = new ArrayList<>();
         refusals.forEach((nodeId, refusal) -> {
-            if (time.getMonotonicMillis() - refusal.timeMillis() < REFUSAL_REPORT_MILLIS && !isPeerAlive.test(nodeId)) {
+            if (isRecent(refusal) && !isPeerAlive.test(nodeId)) {
                 problems.add("the connection to node " + nodeId + " is refused: " + refusal.reason());
             }
         });
@@ -244,6 +264,10 @@ public final class PeerAdmission {
         return address.host().equals(configuredAddress.host())
                 && address.clientPort() == configuredAddress.clientPort()
                 && address.peerPort() == configuredAddress.peerPort();
+    }
+
+    private boolean isRecent(Refusal refusal) {
+        return time.getMonotonicMillis() - refusal.timeMillis() < REFUSAL_REPORT_MILLIS;
     }
 
     private boolean hasAnswered(int nodeId, long bootId) {

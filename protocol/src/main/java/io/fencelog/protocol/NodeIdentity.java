@@ -5,7 +5,7 @@ package io.fencelog.protocol;
  *
  * @param bootId random for each process
  * @param directoryId random for each data directory; a copy has the same one
- * @param startedEmpty whether the node first started on an empty directory, which claims no earlier vote or entry
+ * @param startedEmpty whether the node joined as on an empty directory, which claims no earlier vote or entry
  */
 public record NodeIdentity(ClusterIdentity cluster, long bootId, long directoryId, boolean startedEmpty) {
     /** The identity of a client, and of a node of release 0.3.0. */

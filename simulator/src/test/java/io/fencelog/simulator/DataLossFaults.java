@@ -13,6 +13,8 @@ import java.util.TreeSet;
  * A fault that would exceed the limit is skipped.
  */
 final class DataLossFaults {
+    private static final long OPERATOR_INTERVAL_MILLIS = 20_000;
+
     private final SimulationContext context;
     private final SimulatedCluster cluster;
     private final Map<Integer, DirectoryBackup> backups = new HashMap<>();
@@ -27,6 +29,7 @@ final class DataLossFaults {
         this.context = context;
         this.cluster = cluster;
         cluster.getNodes().forEach(this::takeBackup);
+        context.events().repeatWhile(() -> true, () -> OPERATOR_INTERVAL_MILLIS, this::emptyRefusedDirectories);
     }
 
     void takeBackup(SimulatedNode node) {
@@ -138,6 +141,18 @@ final class DataLossFaults {
         corruptedNodeIds.add(node.id);
         cluster.replicaChecker.allowReportedLoss(node.id);
         return true;
+    }
+
+    /** Follows the advice in status: a directory that predates the enrolled one may be from another cluster. */
+    private void emptyRefusedDirectories() {
+        for (int nodeId : List.copyOf(damagedNodeIds)) {
+            SimulatedNode node = cluster.getNode(nodeId);
+            if (node.isRunning()
+                    && node.getProcess().getNode().getStatus().problems().stream()
+                            .anyMatch(problem -> problem.contains("node " + nodeId + " has directoryId="))) {
+                wipeDisk(node).heal();
+            }
+        }
     }
 
     private boolean tryMarkDamaged(SimulatedNode node) {

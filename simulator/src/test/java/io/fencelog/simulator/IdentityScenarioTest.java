@@ -13,6 +13,7 @@ import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.admin.MetadataChange;
+import io.fencelog.raft.DiskTrust;
 import io.fencelog.storage.disk.MemoryDisk;
 import java.util.ArrayList;
 import java.util.List;
@@ -89,7 +90,7 @@ class IdentityScenarioTest extends Scenario {
     }
 
     @Test
-    void memberThatRanInitAgainIsRefusedUntilItsDirectoryIsEmptied() {
+    void memberThatRanInitAgainRecoversAsUntrusted() {
         ActiveFault lag = commitOnBareMajority();
         crashNodes(ALL_NODE_IDS);
         lag.heal();
@@ -101,8 +102,9 @@ class IdentityScenarioTest extends Scenario {
         checkServiceRefused(List.of(3, 4, 5));
         assertProblem(node, "init was run again");
 
-        node.replaceDirectory(new MemoryDisk());
-        startNodes(ALL_NODE_IDS);
+        startNodes(List.of(2));
+        simulation.waitUntil(
+                "directory-untrusted", () -> getReplica(3).getRaft().getDiskTrust() == DiskTrust.LOST);
         assertThat(resolveSequences(1)).containsExactly(RecordVerdict.Status.DUPLICATE);
     }
 

@@ -43,6 +43,11 @@ public final class ClusterAdmin {
         return applyChange(version -> new MetadataChange.AddNode(version, node));
     }
 
+    /** Registers another host or other ports for a node, which then restarts there with its data directory. */
+    public CompletableFuture<Long> moveNode(NodeInfo node) {
+        return applyChange(version -> new MetadataChange.MoveNode(version, node));
+    }
+
     /** Moves every replica off a node. */
     public CompletableFuture<Long> drainNode(int nodeId) {
         return applyChange(version -> new MetadataChange.DrainNode(version, nodeId));
