@@ -36,12 +36,10 @@ class Changer(Actor):
             return
         if self._is_acknowledged:
             self._change = self.create_change(self._change)
-        if condition:
-            self._conditional_changes.append(self._change | condition)
+        self._conditional_changes.append(self._change | condition)
         self._is_acknowledged = self.send_change("change", self._change | condition).status == 200
         if self._is_acknowledged:
-            if condition:
-                self.send_change("repeated_change", self.choose_recent(self._conditional_changes, [2, 10]))
+            self.send_change("repeated_change", self.choose_recent(self._conditional_changes, [2, 10]))
             self.read_value()
 
 
@@ -50,10 +48,9 @@ class CheckpointChanger(Changer):
 
     PATH = "/v1/shards/{shard}/consumers/{name}"
 
-    def __init__(self, shared: SharedState, shard: int, is_conditional: bool) -> None:
+    def __init__(self, shared: SharedState, shard: int) -> None:
         super().__init__(shared)
         self._target: Json = {"shard": shard, "name": f"changer-{shard}"}
-        self._is_conditional = is_conditional
 
     def create_change(self, previous_change: Json) -> Json:
         if "offset" in previous_change:
@@ -64,10 +61,10 @@ class CheckpointChanger(Changer):
         read = self.read_value()
         if read.status != 200:
             return None
-        return {"readIndex": read.reply["readIndex"]} if self._is_conditional else {}
+        return {"readIndex": read.reply["readIndex"]}
 
     def send_change(self, kind: CallKind, change: Json) -> Call:
-        query = "?readIndex={readIndex}" if self._is_conditional else ""
+        query = "?readIndex={readIndex}"
         return self.send_call(kind, f"{'PUT' if 'offset' in change else 'DELETE'} {self.PATH}{query}", change)
 
     def read_value(self) -> Call:

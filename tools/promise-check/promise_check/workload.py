@@ -143,6 +143,8 @@ class Consumer(Actor):
             if self.send_call("admin", "PUT /v1/shards/{shard}/consumers/promise-check", checkpoint).status == 200:
                 trim = {"shard": self._shard, "beforeOffset": self.random.randint(0, offset)}
                 reply = self.send_call("admin", "POST /v1/shards/{shard}/trim", trim).reply
+                if "condition" in reply:
+                    reply = self.send_call("admin", "POST /v1/shards/{shard}/trim?" + reply["condition"], trim).reply
                 if reply.get("trimOffset", 0) > self._trim_offset:
                     self._trim_offset = reply["trimOffset"]
                     self.shared.cluster.count_archive_event("trims", self.shared.cluster.nodes)
@@ -184,8 +186,8 @@ def run_workload(cluster: Cluster, random: Random) -> Iterator[None]:
         *(Subscriber(shared, shard) for shard in range(2)),
         LargeWriter(shared, "large-writer"),
         *(HeavyLoadWriter(shared, f"heavy-writer-{index}") for index in range(3)),
-        CheckpointChanger(shared, shard=1, is_conditional=True),
-        CheckpointChanger(shared, shard=3, is_conditional=False),
+        CheckpointChanger(shared, shard=1),
+        CheckpointChanger(shared, shard=3),
         SettingChanger(shared),
     ]
     with ThreadPoolExecutor(len(actors)) as executor, cluster.record_interval("load"):

@@ -26,6 +26,7 @@
     <type name="optionalIndex" primitiveType="int64" presence="optional" nullValue="9223372036854775807"/>
     <type name="optionalGeneration" primitiveType="int64" presence="optional" nullValue="0"/>
     <type name="readerGeneration" primitiveType="int64" presence="optional" nullValue="-1"/>
+    <type name="optionalSequence" primitiveType="int64" presence="optional" nullValue="0"/>
     <type name="optionalFlag" primitiveType="int8" presence="optional" nullValue="0"/>
     <type name="optionalVersion" primitiveType="int32" presence="optional" nullValue="1"/>
     <type name="optionalId" primitiveType="int64" presence="optional" nullValue="0"/>
@@ -96,6 +97,15 @@
     <field name="machineVersion" id="6" type="int32"/>
     <field name="canLead" id="7" type="flag"/>
     <field name="refusedGrowthMask" id="8" type="mask" sinceVersion="1"/>
+    <field name="wallMillis" id="20" type="optionalIndex" sinceVersion="3"/>
+  </sbe:message>
+  <sbe:message name="HashReport" id="80">
+    <group name="digests" id="1">
+      <field name="shard" id="2" type="int32"/>
+      <field name="entryIndex" id="3" type="int64"/>
+      <field name="term" id="4" type="int64"/>
+      <field name="stateHash" id="5" type="int64"/>
+    </group>
   </sbe:message>
   <sbe:message name="TopologyPoll" id="8">
     <field name="knownVersion" id="1" type="int64"/>
@@ -222,6 +232,7 @@
   </sbe:message>
   <sbe:message name="Verdicts" id="205">
     <field name="sessionClosed" id="1" type="flag"/>
+    <field name="neverThrough" id="6" type="optionalSequence" sinceVersion="3"/>
     <group name="records" id="2">
       <field name="status" id="3" type="ordinal"/>
       <field name="recordOffset" id="4" type="int64"/>

@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 
 /**
  * One call that trims a shard or changes a checkpoint, on the I/O thread. It reads first, so that an attempt which is
- * delayed beyond the call can neither undo a later change nor name records that were appended later.
+ * delayed beyond the call can neither undo a later change nor delete records that were appended or released later.
  */
 record RetentionCall(ClientCore core, int shard, Consumer<Reply> callback) {
     void trimShard(long beforeOffset) {
@@ -18,7 +18,7 @@ record RetentionCall(ClientCore core, int shard, Consumer<Reply> callback) {
                 "beforeOffset",
                 beforeOffset,
                 Generation.UNSPECIFIED,
-                info -> core.call(shard, new Command.Trim(beforeOffset), callback));
+                info -> core.call(shard, new Command.Trim(Math.min(beforeOffset, info.getTrimLimit())), callback));
     }
 
     void changeCheckpoint(String consumer, long offset, long generation) {
@@ -34,8 +34,11 @@ record RetentionCall(ClientCore core, int shard, Consumer<Reply> callback) {
         core.call(shard, new Request.Describe(), reply -> {
             if (!(reply instanceof Reply.ShardInfo info)) {
                 callback.accept(reply);
-            } else if (info.isPastEnd(offset, generation)) {
-                callback.accept(Reply.Failure.ofOffsetPastEnd(field, offset, info.endOffset()));
+                return;
+            }
+            Reply.Failure refusal = info.findOffsetRefusal(field, offset, generation);
+            if (refusal != null) {
+                callback.accept(refusal);
             } else {
                 onValid.accept(info);
             }

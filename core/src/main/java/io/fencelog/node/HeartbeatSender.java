@@ -62,6 +62,7 @@ final class HeartbeatSender {
                                     machineVersion,
                                     canLead && !withdrawn,
                                     node.stateLimit.getOwnRefusalMask() | node.diskLimit.getOwnRefusalMask(),
+                                    node.environment.time().getWallMillis(),
                                     leaders));
         }
     }

@@ -27,6 +27,7 @@ import io.fencelog.replica.Replica;
 import io.fencelog.replica.ReplicaContext;
 import io.fencelog.replica.ReplicaHost;
 import io.fencelog.replica.StateGrowth;
+import io.fencelog.replica.TimestampSource;
 import io.fencelog.replica.Tuning;
 import io.fencelog.storage.Storage;
 import java.util.LinkedHashSet;
@@ -168,7 +169,10 @@ public final class Node {
         } else if (message instanceof Message.CallReply reply) {
             forwarder.onReply(reply);
         } else if (message instanceof PeerMessage.Heartbeat heartbeat) {
+            state.clusterClock.onHeartbeat(senderId, heartbeat);
             consensus.onHeartbeat(senderId, heartbeat);
+        } else if (message instanceof PeerMessage.HashReport report) {
+            state.divergence.onReport(senderId, report);
         } else if (message instanceof CatchUpMessage catchUp) {
             Replica replica = replicas.find(catchUp.shard());
             if (replica != null) {
@@ -186,6 +190,7 @@ public final class Node {
     /** Reports that a control or replication connection closed, which starts elections at once. */
     public void onPeerDisconnected(int nodeId) {
         state.peers.onDisconnected(nodeId);
+        state.divergence.onPeerDisconnected(nodeId);
         for (Replica replica : replicas.getAll()) {
             replica.onPeerDisconnected(nodeId);
         }
@@ -248,6 +253,9 @@ public final class Node {
             leaderPolicy.balance();
             heartbeats.updatePeers();
             forwarder.expireCalls();
+            state.clusterClock.compareWithPeers(heartbeats.getPeerIds().stream()
+                    .filter(state.peers::isAlive)
+                    .toList());
         }
         if (heartbeatInterval.tryRestart(nowMillis)) {
             state.stateLimit.update(heartbeats.getPeerIds());
@@ -258,6 +266,7 @@ public final class Node {
             maintenance.run();
             reconciler.probeUnplacedReplicas();
         }
+        state.divergence.tick(nowMillis, heartbeats.getPeerIds());
         metadataSync.tick();
         state.enrollment.tick(metadataSync);
         snapshots.tick();
@@ -392,6 +401,16 @@ public final class Node {
         @Override
         public void callShard(int shard, Request request, Consumer<Reply> callback) {
             router.route(shard, request, false, callback);
+        }
+
+        @Override
+        public TimestampSource getTimestampSource() {
+            return state.clusterClock;
+        }
+
+        @Override
+        public long getClientIdQuota() {
+            return state.stateLimit.getClientIdQuota();
         }
 
         @Override

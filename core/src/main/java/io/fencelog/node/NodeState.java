@@ -22,6 +22,8 @@ final class NodeState {
     final PeerTable peers;
     final ReplicaSet replicas = new ReplicaSet();
     final StateLimit stateLimit;
+    final ClusterClock clusterClock;
+    final DivergenceDetector divergence;
     final DiskLimit diskLimit;
     final Enrollment enrollment;
 
@@ -38,6 +40,8 @@ final class NodeState {
         positions = new DiskPositions(environment.storage(), environment.time());
         peers = new PeerTable(tuning, environment.network(), clock, positions);
         diskLimit = new DiskLimit(nodeId, environment.storage(), peers);
+        clusterClock = new ClusterClock(nodeId, environment.time(), clock);
+        divergence = new DivergenceDetector(nodeId, replicas, environment.network());
         stateLimit = new StateLimit(nodeId, tuning.maxStateBytes(), replicas, peers);
         metadata = loadMetadata(environment.storage(), seedMetadata);
         enrollment = new Enrollment(this);

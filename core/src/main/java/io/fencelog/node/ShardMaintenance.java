@@ -7,20 +7,17 @@ import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.protocol.Setting;
 import io.fencelog.replica.Replica;
 import io.fencelog.storage.ShardStore;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Objects;
 
 /** Proposes the periodic commands of the shards that this node leads: retention, hash checks and version changes. */
 final class ShardMaintenance {
-    private static final int RUNS_PER_HASH_CHECK = 10;
+    /** An unchanged state is still compared, rarely, because memory can be corrupted. */
+    private static final int RUNS_PER_IDLE_HASH_CHECK = 300;
 
-    /** An unchanged state is still compared, rarely, because a replica may have restored it differently since. */
-    private static final int RUNS_PER_IDLE_HASH_CHECK = 30 * RUNS_PER_HASH_CHECK;
+    /** A replica may have restored an unchanged state differently. */
+    private static final int RUNS_PER_RESTORED_HASH_CHECK = 5;
 
     private final NodeState node;
     private final int machineVersion;
-    private final Map<Integer, Long> proposedHashByShard = new HashMap<>();
     private long runCount;
 
     ShardMaintenance(NodeState node, int machineVersion) {
@@ -37,21 +34,18 @@ final class ShardMaintenance {
             raiseVersions(replica);
             if (replica.getShard() != ClusterMetadata.METADATA_SHARD) {
                 enforceRetention(replica);
-                if ((runCount + replica.getShard()) % RUNS_PER_HASH_CHECK == 0) {
-                    proposeHashCheck(replica);
-                }
+                proposeHashCheck(replica);
             }
         }
     }
 
     /** Skips most checks of a state that was already compared: they would be the only writes of an idle cluster. */
     private void proposeHashCheck(Replica replica) {
-        Command.CheckHash check = replica.getState().createHashCheck();
-        Long previousHash = proposedHashByShard.put(replica.getShard(), check.stateHash());
-        boolean compared =
-                check.index() == replica.getAppliedIndex() && Objects.equals(previousHash, check.stateHash());
-        if (!compared || (runCount + replica.getShard()) % RUNS_PER_IDLE_HASH_CHECK == 0) {
-            replica.propose(check);
+        boolean compared = replica.getState().getHashCheck().getIndex() == replica.getAppliedIndex();
+        int runsPerCheck =
+                node.divergence.isDigestMissing(replica) ? RUNS_PER_RESTORED_HASH_CHECK : RUNS_PER_IDLE_HASH_CHECK;
+        if (!compared || (runCount + replica.getShard()) % runsPerCheck == 0) {
+            replica.propose(Command.CheckHash.WITHOUT_HASH);
         }
     }
 

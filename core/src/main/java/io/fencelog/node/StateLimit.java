@@ -17,6 +17,12 @@ import org.jspecify.annotations.Nullable;
  * its heartbeats what it has no room for. Only leaders refuse, before they propose, so apply stays deterministic.
  */
 final class StateLimit {
+    private static final int IDENTITY_QUOTA_PERCENT = 25;
+
+    // The sizes for a client ID of about 40 characters.
+    private static final int SESSION_BYTES = 64;
+    private static final int GRANT_BYTES = 128;
+
     private final int ownId;
     private final long maxStateBytes;
     private final ReplicaSet replicas;
@@ -65,6 +71,14 @@ final class StateLimit {
 
     long getStateBytes() {
         return stateBytes;
+    }
+
+    /** Returns the number of client IDs that take a quarter of the limit, with a session on every replica of this node. */
+    long getClientIdQuota() {
+        return maxStateBytes
+                / 100
+                * IDENTITY_QUOTA_PERCENT
+                / (GRANT_BYTES + (long) SESSION_BYTES * replicas.getAll().size());
     }
 
     int getOwnRefusalMask() {

@@ -15,6 +15,8 @@ final class StatusCollector {
         problems.addAll(node.environment.admission().findProblems(node.peers::isAlive));
         problems.addAll(node.enrollment.findProblems());
         problems.addAll(messages.findProblems());
+        problems.addAll(node.divergence.getProblems());
+        problems.addAll(node.clusterClock.findProblems());
         String impairment = node.findImpairment();
         if (impairment != null) {
             problems.add(impairment);

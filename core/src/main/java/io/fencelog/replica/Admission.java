@@ -31,8 +31,13 @@ public final class Admission {
         stallMillis = 2L * tuning.quorumTimeoutMillis();
     }
 
-    /** Returns why new records are refused now, or null. Other commands are always admitted, so Resolve keeps working. */
-    Reply.@Nullable Failure findRefusal(Membership membership) {
+    /**
+     * Returns why new records are refused now, or null. Other commands are always admitted, so Resolve keeps working.
+     *
+     * @param isShardIdle whether the shard has no uncommitted record. Busy shards refill the shared limit as soon as they
+     *     commit, while refused clients back off, so an idle shard gets one batch beyond it. See journal/overload-stalls.md
+     */
+    Reply.@Nullable Failure findRefusal(Membership membership, boolean isShardIdle) {
         String diskRefusal = diskCheck.findRefusal(membership);
         if (diskRefusal != null) {
             return new Reply.Failure(ErrorCode.DISK_FULL, diskRefusal);
@@ -40,7 +45,7 @@ public final class Admission {
         // More proposals cannot speed up a disk that has a backlog. They would only delay its writes until the node
         // counts as impaired, and leave slower followers behind the log cache. See journal/capacity.md.
         long limitBytes = storage.getBacklogBytes() > busyBacklogBytes ? maxBytes / 16 : maxBytes;
-        if (uncommittedBytes > limitBytes) {
+        if (uncommittedBytes > (isShardIdle ? limitBytes + maxBytes : limitBytes)) {
             return new Reply.Failure(
                     ErrorCode.OVERLOADED,
                     "uncommittedBytes=" + uncommittedBytes + " exceeds the limit of " + limitBytes);

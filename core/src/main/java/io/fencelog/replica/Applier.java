@@ -47,7 +47,7 @@ final class Applier {
             ShardStore.RecoveredLog recovered = store.recover(this::restoreSnapshot, entry -> {
                 log.restore(entry, true);
                 applyEntry(entry, null);
-                evictLog(log.getBytesBetween(log.getBaseIndex(), entry.index()) - cacheBytes, entry.index());
+                evictLog(getCachedBytes(entry.index()) - cacheBytes, entry.index());
             });
             recovered.tail().forEach(entry -> log.restore(entry, false));
             return recovered.hardState();
@@ -73,8 +73,17 @@ final class Applier {
 
     /** Drops about {@code bytes} of applied entries from memory, through {@code maxIndex} at most. */
     void evictLog(long bytes, long maxIndex) {
-        log.evict(bytes, maxIndex);
-        applied.reader.evictThrough(log.getBaseIndex());
+        long targetBytes = getCachedBytes(log.getLastIndex()) - bytes;
+        long endIndex = Math.min(maxIndex, log.getDurableIndex());
+        while (log.getBaseIndex() < endIndex && getCachedBytes(log.getLastIndex()) > targetBytes) {
+            log.evict(Long.MAX_VALUE, log.getBaseIndex() + 1);
+            applied.reader.evictThrough(log.getBaseIndex());
+        }
+    }
+
+    /** Returns the heap size of the entries in memory through {@code index}, and of all cached results. */
+    long getCachedBytes(long index) {
+        return log.getBytesBetween(log.getBaseIndex(), index) + applied.reader.getCachedResultBytes();
     }
 
     AppliedState getApplied() {

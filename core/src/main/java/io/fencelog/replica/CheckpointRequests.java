@@ -5,6 +5,8 @@ import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Reply;
 import io.fencelog.replica.state.ShardState;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 
@@ -12,8 +14,8 @@ import java.util.function.Consumer;
  * Proposes a leader's checkpoint changes, and refuses those that a later change has made stale. The log gets only
  * unconditional changes, which replicas of every release apply alike.
  *
- * <p>Invariant: the proposed, unapplied changes are all saves or all deletions. Only a change of the other kind makes one
- * stale, so a check against the applied state still holds at the position of the change in this leader's log.
+ * <p>Invariant: the proposed, unapplied changes either all raise checkpoints, or are one that deletes or lowers one. No raise
+ * makes another stale, so a check against the applied state still holds at the position of the change in this leader's log.
  */
 final class CheckpointRequests {
     private final ShardState state;
@@ -21,7 +23,10 @@ final class CheckpointRequests {
     private final Queue<WaitingChange> waiting = new ArrayDeque<>();
 
     private int proposedCount;
-    private boolean deletionsProposed;
+    private boolean resetProposed;
+
+    /** The last proposed offset of each consumer with an unapplied change. */
+    private final Map<String, Long> proposedOffsets = new HashMap<>();
 
     private record WaitingChange(Command.SetCheckpoint change, Consumer<Reply> callback) {}
 
@@ -48,10 +53,16 @@ final class CheckpointRequests {
 
     private void proposeWaiting() {
         while (!waiting.isEmpty()
-                && (proposedCount == 0 || waiting.element().change().isDeletion() == deletionsProposed)) {
+                && (proposedCount == 0
+                        || (!resetProposed && !isReset(waiting.element().change())))) {
             WaitingChange next = waiting.remove();
             proposeChange(next.change(), next.callback());
         }
+    }
+
+    private boolean isReset(Command.SetCheckpoint change) {
+        long appliedOffset = state.describe().checkpoints().getOrDefault(change.consumer(), 0L);
+        return change.offset() < Math.max(appliedOffset, proposedOffsets.getOrDefault(change.consumer(), 0L));
     }
 
     private void proposeChange(Command.SetCheckpoint change, Consumer<Reply> callback) {
@@ -60,13 +71,17 @@ final class CheckpointRequests {
                     ErrorCode.FENCED,
                     "the checkpoint of consumer=%s may have been %s after readIndex=%d; read it again"
                             .formatted(
-                                    change.consumer(), change.isDeletion() ? "saved" : "deleted", change.readIndex())));
+                                    change.consumer(),
+                                    isReset(change) ? "saved" : "deleted or lowered",
+                                    change.readIndex())));
             return;
         }
         proposedCount++;
-        deletionsProposed = change.isDeletion();
+        resetProposed = isReset(change);
+        proposedOffsets.put(change.consumer(), change.offset());
         proposals.add(change, reply -> {
             proposedCount--;
+            proposedOffsets.remove(change.consumer(), change.offset());
             callback.accept(reply);
             proposeWaiting();
         });

@@ -4,6 +4,7 @@ import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
+import io.fencelog.replica.state.ClientIdCounts;
 import java.util.BitSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,22 @@ final class GrowthFilter {
         }
         String refusal = host.findStateRefusal(
                 replica, grant.expectedEpoch() == 0 ? StateGrowth.NEW_CLIENT_ID : StateGrowth.NEW_EPOCH);
+        if (refusal == null && grant.expectedEpoch() == 0) {
+            refusal = findQuotaRefusal(ClientIdCounts.getIdentity(grant.clientId()));
+        }
         return refusal == null ? null : new Reply.Failure(ErrorCode.STATE_FULL, refusal);
+    }
+
+    /** A hash spreads client IDs evenly over their home shards, so each shard enforces its share of the quota. */
+    private @Nullable String findQuotaRefusal(String identity) {
+        long quota = host.getClientIdQuota();
+        return replica.getState().getClientIdCounts().getCount(identity)
+                                * host.getMetadata().shardCount()
+                        < quota
+                ? null
+                : "identity=\"" + identity + "\" has reached its quota of about " + quota
+                        + " client IDs, which are never deleted;"
+                        + " reuse one client ID per process, and identify payments with idempotency keys";
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.fencelog.replica;
 
+import io.fencelog.api.Limits;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.CommandCursor;
@@ -7,6 +8,7 @@ import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Reply;
 import io.fencelog.raft.Leader;
+import io.fencelog.raft.RaftLog;
 import io.fencelog.replica.messages.MessageCommands;
 import io.fencelog.replica.state.EntryBuilder;
 import io.fencelog.replica.state.EntryBuilder.EncodedCommand;
@@ -22,9 +24,12 @@ import org.jspecify.annotations.Nullable;
 /** A leader's commands, from their arrival until they are applied. Those of one loop iteration share an entry. */
 final class ProposalQueue {
     private static final byte[] NO_BYTES = new byte[0];
+    private static final int MIN_CONTROL_BYTES = 128;
 
     private final ReplicaContext context;
     private final Leader leader;
+    private final RecordBatch batch = new RecordBatch();
+    private final RaftLog log;
     private final Queue<Proposal> queued = new ArrayDeque<>();
     /** In log order. Every command entry after the term fence comes from here. */
     private final Queue<Proposal> proposed = new ArrayDeque<>();
@@ -35,8 +40,16 @@ final class ProposalQueue {
     private final Queue<MessageShare> proposedMessages = new ArrayDeque<>();
     private long proposedMessageBytes;
     private boolean messageEntryRequested;
+    /** The highest timestamp in the log. Entries never get a lower one, so apply and reads show the same. */
+    private long timestampMillis;
+
+    /** The mean in the last applied entry that had records. */
+    private int resultBytesPerRecord;
+
+    private long unappliedRecordCount;
     private long queuedBytes;
     private long nextProposalMillis = Long.MIN_VALUE;
+    private long clockRetryMillis = Long.MIN_VALUE;
 
     /** Receives the reply of a command, or null if its verdicts have to be looked up. */
     @FunctionalInterface
@@ -45,28 +58,33 @@ final class ProposalQueue {
         void complete(@Nullable Reply reply, long firstOffset);
     }
 
-    private record Proposal(EncodedCommand command, long arrivalNanos, Completion completion) {
-        private static final int MIN_CONTROL_BYTES = 128;
-
-        int getBytes() {
-            return Math.max(command.body().length, command.type() == CommandType.APPEND ? 0 : MIN_CONTROL_BYTES);
-        }
-    }
+    /** {@code bytes} is the heap that the command is expected to need: for its body or, if they are larger, its results. */
+    private record Proposal(
+            EncodedCommand command, int recordCount, int bytes, long arrivalNanos, Completion completion) {}
 
     /** The size of the message commands in the entry at {@code index}. */
     private record MessageShare(long index, int bytes) {}
 
-    ProposalQueue(ReplicaContext context, Leader leader) {
+    ProposalQueue(ReplicaContext context, Leader leader, RaftLog log, long timestampMillis) {
         this.context = context;
         this.leader = leader;
+        this.log = log;
+        this.timestampMillis = timestampMillis;
     }
 
     void add(Command command, Completion completion) {
+        EncodedCommand encoded = new EncodedCommand(command);
+        int recordCount = encoded.type() == CommandType.APPEND
+                ? batch.wrap(encoded.body(), 0).getRecordCount()
+                : 0;
+        int bytes = Math.max(
+                encoded.body().length, recordCount == 0 ? MIN_CONTROL_BYTES : recordCount * resultBytesPerRecord);
         Proposal proposal =
-                new Proposal(new EncodedCommand(command), context.time().getMonotonicNanos(), completion);
-        context.admission().addUncommittedBytes(proposal.getBytes());
+                new Proposal(encoded, recordCount, bytes, context.time().getMonotonicNanos(), completion);
+        unappliedRecordCount += recordCount;
+        context.admission().addUncommittedBytes(proposal.bytes());
         queued.add(proposal);
-        queuedBytes += proposal.getBytes();
+        queuedBytes += proposal.bytes();
     }
 
     /** Adds a command whose application always produces a reply. */
@@ -93,6 +111,12 @@ final class ProposalQueue {
         if (!isProposalDue()) {
             return;
         }
+        long clockMillis = context.host().getTimestampSource().findTimestampMillis(log.getMembership());
+        if (clockMillis == TimestampSource.UNKNOWN) {
+            clockRetryMillis = context.getNowMillis() + 1;
+            return;
+        }
+        timestampMillis = Math.max(timestampMillis, clockMillis);
         nextProposalMillis = context.getNowMillis() + context.tuning().proposalIntervalMillis();
         queuedBytes = 0;
         messageEntryRequested = false;
@@ -109,14 +133,17 @@ final class ProposalQueue {
 
     private void proposeEntry(ByteBuffer messages) {
         List<EncodedCommand> commands = new ArrayList<>();
-        for (int bytes = 0; !queued.isEmpty() && bytes < context.tuning().chunkBytes(); ) {
+        // The limit on records bounds the entry's results, however small the records are.
+        for (int bytes = 0, recordCount = 0;
+                !queued.isEmpty() && bytes < context.tuning().chunkBytes() && recordCount < RecordBatch.MAX_RECORDS; ) {
             Proposal proposal = queued.remove();
-            bytes += proposal.getBytes();
+            recordCount += proposal.recordCount();
+            bytes += proposal.bytes();
             commands.add(proposal.command());
             proposed.add(proposal);
         }
         int messageBytes = messages.remaining();
-        long index = leader.propose(EntryBuilder.join(context.time().getWallMillis(), commands, messages));
+        long index = leader.propose(EntryBuilder.join(timestampMillis, commands, messages));
         if (messageBytes > 0) {
             proposedMessages.add(new MessageShare(index, messageBytes));
             addProposedMessageBytes(messageBytes);
@@ -130,6 +157,9 @@ final class ProposalQueue {
             addProposedMessageBytes(-proposedMessages.remove().bytes());
         }
         context.metrics().count(ReplicaMetrics.Event.COMMITTED_RECORDS, entry.recordCount());
+        if (entry.recordCount() > 0) {
+            resultBytesPerRecord = Math.min(entry.results().length / entry.recordCount(), Limits.MAX_RESULT_BYTES);
+        }
         if (replies.isEmpty()) {
             return;
         }
@@ -140,9 +170,8 @@ final class ProposalQueue {
         for (Reply reply : replies) {
             Proposal proposal = proposed.remove();
             finish(proposal, reply, offset);
-            if (reply instanceof Reply.Applied applied && proposal.command().type() == CommandType.APPEND) {
-                offset = applied.firstOffset()
-                        + new RecordBatch().wrap(proposal.command().body(), 0).getRecordCount();
+            if (reply instanceof Reply.Applied applied) {
+                offset = applied.firstOffset() + proposal.recordCount();
             }
         }
     }
@@ -157,6 +186,10 @@ final class ProposalQueue {
         }
     }
 
+    boolean hasRecords() {
+        return unappliedRecordCount > 0;
+    }
+
     int getWaitingCount() {
         return queued.size() + proposed.size();
     }
@@ -165,12 +198,14 @@ final class ProposalQueue {
     boolean isProposalDue() {
         return (!queued.isEmpty() || messageEntryRequested)
                 && !leader.isTransferring()
+                && context.getNowMillis() >= clockRetryMillis
                 && (context.getNowMillis() >= nextProposalMillis
                         || queuedBytes >= context.tuning().chunkBytes());
     }
 
     private void finish(Proposal proposal, @Nullable Reply reply, long firstOffset) {
-        context.admission().addUncommittedBytes(-proposal.getBytes());
+        unappliedRecordCount -= proposal.recordCount();
+        context.admission().addUncommittedBytes(-proposal.bytes());
         proposal.completion().complete(reply, firstOffset);
     }
 

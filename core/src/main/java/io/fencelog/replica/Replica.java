@@ -40,6 +40,9 @@ public final class Replica {
     /** A long tail commits at once after a restart. Applying it in one iteration would stop the heartbeats. */
     private static final int MAX_ENTRIES_PER_FLUSH = 256;
 
+    /** The limit on entries does not bound their results, which may be a hundred times larger than the records. */
+    private static final int MAX_EXCESS_RESULT_BYTES_PER_FLUSH = 1 << 20;
+
     private final int shard;
     private final ReplicaContext context;
     private final ShardStore store;
@@ -58,6 +61,9 @@ public final class Replica {
     private long reportedTerm;
     /** Raises the limit of the next flush, so that a follower cannot receive entries faster than it applies them. */
     private int receivedEntryCount;
+
+    /** Whether the last applied records were smaller than their results. Apply then waits for a saturated disk. */
+    private boolean hasLargeResults;
 
     private boolean flushRequested;
 
@@ -337,7 +343,7 @@ public final class Replica {
 
     /** Returns the heap size of the applied entries in memory. */
     public long getCachedBytes() {
-        return haltReason == null ? log.getBytesBetween(log.getBaseIndex(), getAppliedIndex()) : 0;
+        return haltReason == null ? applier.getCachedBytes(getAppliedIndex()) : 0;
     }
 
     public boolean isHistoryComplete() {
@@ -412,11 +418,19 @@ public final class Replica {
     private boolean applyCommitted() {
         long endIndex = Math.min(log.getCommitIndex(), getAppliedIndex() + MAX_ENTRIES_PER_FLUSH + receivedEntryCount);
         receivedEntryCount = 0;
-        while (getAppliedIndex() < endIndex) {
+        long excessResultBytes = 0;
+        while (getAppliedIndex() < endIndex
+                && excessResultBytes < MAX_EXCESS_RESULT_BYTES_PER_FLUSH
+                && !(hasLargeResults && context.admission().isStorageSaturated())) {
             AppliedEntry entry = applier.applyNext(service == null ? null : replies);
             if (entry == null) {
                 halt(Objects.requireNonNull(applier.getFailure()));
                 return false;
+            }
+            if (entry.recordCount() > 0) {
+                int excessBytes = entry.results().length - entry.entry().data().length;
+                hasLargeResults = excessBytes > 0;
+                excessResultBytes += excessBytes;
             }
             if (service != null) {
                 service.proposals.complete(entry, replies);

@@ -33,6 +33,11 @@ public interface ReplicaHost {
     /** Sends one attempt to the leader of {@code shard}. {@code callback} runs exactly once. */
     void callShard(int shard, Request request, Consumer<Reply> callback);
 
+    TimestampSource getTimestampSource();
+
+    /** Returns how many client IDs one identity may have in the cluster. */
+    long getClientIdQuota();
+
     /** Schedules {@link Replica#flush} for the end of this loop iteration. */
     void requestFlush(Replica replica);
 

@@ -166,7 +166,7 @@ final class SessionRequests {
         }
 
         private Reply.@Nullable Failure findRefusal(Command.Append append, long settledThrough) {
-            Reply.Failure refusal = context.admission().findRefusal(replica.getMembership());
+            Reply.Failure refusal = context.admission().findRefusal(replica.getMembership(), !proposals.hasRecords());
             if (refusal != null) {
                 return refusal;
             }

@@ -109,7 +109,8 @@ public sealed interface Command extends Request {
      * Registers, moves or deletes a consumer's checkpoint; answered with {@link Reply.ShardInfo}.
      *
      * @param readIndex from a {@link Reply.ShardInfo} that the sender read before its first attempt. The leader answers
-     *     {@code FENCED} to a deletion if the checkpoint was saved since, and to a save if it was deleted since
+     *     {@code FENCED} to a change that deletes or lowers the checkpoint if it was saved since, and to a save if
+     *     it was deleted or lowered since
      * @param generation from the page that ended at {@code offset}, or {@link Generation#UNSPECIFIED}
      */
     record SetCheckpoint(
@@ -120,6 +121,9 @@ public sealed interface Command extends Request {
             implements Command {
         /** The {@code offset} that deletes the checkpoint. */
         public static final long DELETE = -1;
+
+        /** The {@code readIndex} of a sender that has read nothing. It may raise a checkpoint that was never reset. */
+        public static final long NO_READ = 0;
 
         /** Creates an unconditional change, as the log stores it and as clients before 0.3.0 send it. */
         public SetCheckpoint(String consumer, long offset) {
@@ -162,8 +166,14 @@ public sealed interface Command extends Request {
         }
     }
 
-    /** Proposed by leaders only: {@code stateHash} is the leader's hash at the previous check, at {@code index}. */
-    record CheckHash(long index, long stateHash) implements Command {}
+    /**
+     * Makes every replica record its state hash at this entry. Leaders of release 0.3.0 add their own {@code stateHash} at
+     * the previous check, at {@code index}, and its replicas halt if theirs differs.
+     */
+    record CheckHash(long index, long stateHash) implements Command {
+        /** Names no previous check, so that no replica of any release halts on it. */
+        public static final CheckHash WITHOUT_HASH = new CheckHash(-1, 0);
+    }
 
     /** Proposed by leaders only, once every replica supports both versions. */
     record RaiseVersion(int formatVersion, int machineVersion) implements Command {}

@@ -1,6 +1,7 @@
 package io.fencelog.protocol;
 
 import java.util.List;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /** A message between two nodes. It may be lost, duplicated, delayed or reordered. */
@@ -11,6 +12,7 @@ public sealed interface PeerMessage extends Message
                 Message.Leaders,
                 PeerMessage.Heartbeat,
                 PeerMessage.TopologyPoll,
+                PeerMessage.HashReport,
                 PeerMessage.Deliveries,
                 PeerMessage.Receipts,
                 RaftMessage,
@@ -22,6 +24,7 @@ public sealed interface PeerMessage extends Message
      * @param observedDiskPosition the highest disk position of the receiver that the sender ever saw
      * @param canLead false while the sender is warming up, stopping or has a stalled disk
      * @param refusedGrowthMask one bit for each kind of new state that the sender has no heap for
+     * @param wallMillis the sender's wall clock, or {@link #NO_CLOCK} from release 0.3.0
      * @param leaders the shards that the sender leads
      */
     record Heartbeat(
@@ -32,8 +35,19 @@ public sealed interface PeerMessage extends Message
             int machineVersion,
             boolean canLead,
             int refusedGrowthMask,
+            long wallMillis,
             List<ShardLeader> leaders)
-            implements PeerMessage {}
+            implements PeerMessage {
+        public static final long NO_CLOCK = Long.MAX_VALUE;
+    }
+
+    /** The latest state hash of each of the sender's replicas. */
+    record HashReport(SortedMap<Integer, StateDigest> digestsByShard) implements PeerMessage {
+        @Override
+        public @Nullable Message toWireVersion(int wireVersion) {
+            return wireVersion >= WireVersion.V2 ? this : null;
+        }
+    }
 
     /** Requests a {@link Message.Topology} if the receiver's metadata is newer than {@code knownVersion}. */
     record TopologyPoll(long knownVersion) implements PeerMessage {}

@@ -4,6 +4,7 @@ import io.fencelog.api.ErrorCode;
 import io.fencelog.api.ShardDescription;
 import java.util.List;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /** The answer to a {@link Request}. */
 public sealed interface Reply {
@@ -52,8 +53,16 @@ public sealed interface Reply {
     /** Every record of a batch was applied at consecutive offsets. {@code results} is as in {@link AppliedEntry}. */
     record Applied(long firstOffset, byte[] results) implements Reply {}
 
-    /** One verdict per requested sequence, in order. If {@code sessionClosed}, no later sequence can commit. */
-    record Verdicts(boolean sessionClosed, List<RecordVerdict> verdicts) implements Reply {}
+    /**
+     * One verdict per requested sequence, in order. If {@code sessionClosed}, no later sequence can commit.
+     *
+     * @param neverThrough unless 0, every sequence from the last requested one through this one is never
+     */
+    record Verdicts(boolean sessionClosed, List<RecordVerdict> verdicts, long neverThrough) implements Reply {
+        public Verdicts(boolean sessionClosed, List<RecordVerdict> verdicts) {
+            this(sessionClosed, verdicts, 0);
+        }
+    }
 
     /** The client's current epoch, and whether it was granted to the request's nonce. */
     record Epoch(boolean granted, long epoch) implements Reply {}
@@ -87,9 +96,19 @@ public sealed interface Reply {
             return callerGeneration == Generation.UNSPECIFIED ? generation : callerGeneration;
         }
 
-        /** Returns false for an offset of another generation, which only the leader can judge. */
-        public boolean isPastEnd(long offset, long callerGeneration) {
-            return offset > endOffset && resolveGeneration(callerGeneration) == generation;
+        /**
+         * Returns the refusal of an {@code offset} past the end, or null, also for an offset of another generation. The
+         * leader checks it too, but a delayed attempt could pass that check after its call was refused.
+         */
+        public @Nullable Failure findOffsetRefusal(String field, long offset, long callerGeneration) {
+            return offset > endOffset && resolveGeneration(callerGeneration) == generation
+                    ? Failure.ofOffsetPastEnd(field, offset, endOffset)
+                    : null;
+        }
+
+        /** Returns the lowest of the checkpoints and {@code endOffset}. No attempt of a trim that read this passes it. */
+        public long getTrimLimit() {
+            return checkpoints.values().stream().reduce(endOffset, Math::min);
         }
 
         public ShardDescription toDescription(int shard) {

@@ -27,13 +27,7 @@ class CheckpointScenarioTest extends Scenario {
 
     @Test
     void leaderThatLoadedASnapshotRefusesADuplicateDeletion() {
-        assertDuplicateDeletionIsRefused(() -> {
-            events.runFor(500);
-            ALL_NODE_IDS.forEach(nodeId -> getReplica(nodeId).saveSnapshot());
-            events.runFor(3000);
-            crashNodes(ALL_NODE_IDS);
-            startNodes(ALL_NODE_IDS);
-        });
+        assertDuplicateDeletionIsRefused(this::restartFromSnapshots);
     }
 
     @Test
@@ -64,6 +58,30 @@ class CheckpointScenarioTest extends Scenario {
         assertFenced(sendCall(2, save));
 
         assertThat(describeShard().checkpoints()).containsEntry(CONSUMER, 0L);
+    }
+
+    @Test
+    void duplicateSaveKeepsALoweredCheckpointAlsoAfterASnapshot() {
+        commitPayments(5);
+        Command save = new Command.SetCheckpoint("rewound", 6, Command.SetCheckpoint.NO_READ, 0);
+        callWithRetries(save, SHARD);
+        callWithRetries(new Command.SetCheckpoint("rewound", 3, describeShard().readIndex(), 0), SHARD);
+        restartFromSnapshots();
+        commitPayments(1);
+
+        assertFenced(sendCall(2, save));
+
+        callWithRetries(new Command.SetCheckpoint(CONSUMER, 6, Command.SetCheckpoint.NO_READ, 0), SHARD);
+        callWithRetries(new Command.Trim(6), SHARD);
+        assertThat(describeShard().trimOffset()).isEqualTo(3);
+    }
+
+    private void restartFromSnapshots() {
+        events.runFor(500);
+        ALL_NODE_IDS.forEach(nodeId -> getReplica(nodeId).saveSnapshot());
+        events.runFor(3000);
+        crashNodes(ALL_NODE_IDS);
+        startNodes(ALL_NODE_IDS);
     }
 
     private void assertDuplicateDeletionIsRefused(Runnable fault) {

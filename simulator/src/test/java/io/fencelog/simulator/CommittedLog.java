@@ -158,6 +158,14 @@ final class CommittedLog {
         if (state.getFormatVersion() == ReplicatedFormat.V1) {
             Release.checkV1Entry(shard, entry);
         }
+        CommandCursor commands = new CommandCursor(entry);
+        if (commands.next() && commands.getTimestampMillis() != state.getTimestampMillis()) {
+            throw new Violation(
+                    "timestamp-agreement",
+                    "reads of shard=%d show timestampMillis=%d at index=%d, but apply saw %d"
+                            .formatted(
+                                    shard, commands.getTimestampMillis(), entry.index(), state.getTimestampMillis()));
+        }
         if (entry.kind() == LogEntry.Kind.MEMBERSHIP) {
             membership = Membership.decode(entry.data());
         }

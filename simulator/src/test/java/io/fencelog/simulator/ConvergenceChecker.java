@@ -9,6 +9,8 @@ import java.util.Set;
 
 /** Checks that a cluster without faults or load reaches one state on all replicas. */
 final class ConvergenceChecker {
+    private static final long MAX_TIMESTAMP_ERROR_MILLIS = 2000;
+
     private final Simulation simulation;
     private final SimulatedCluster cluster;
 
@@ -22,6 +24,7 @@ final class ConvergenceChecker {
         simulation.pollUntil("replicas-converge", this::haveAllShardsConverged);
         List<RecordScan> scans = new ArrayList<>();
         for (int shard = 0; shard < cluster.getMetadata().shardCount(); shard++) {
+            checkTimestamp(shard);
             for (int nodeId : cluster.getMetadata().getPlacement(shard)) {
                 SimulatedNode node = cluster.getNode(nodeId);
                 byte[] totals = node.findReplica(shard).orElseThrow().getState().query(LedgerQuery.encodeTotals());
@@ -32,6 +35,17 @@ final class ConvergenceChecker {
         scans.forEach(RecordScan::readNextRecords);
         simulation.pollUntil(
                 "retained-records-on-every-replica", () -> scans.stream().allMatch(scan -> scan.finished));
+    }
+
+    /** One wrong clock must not have moved a shard's time, which never decreases, into the future. */
+    private void checkTimestamp(int shard) {
+        long errorMillis = cluster.getLog(shard).getState().getTimestampMillis()
+                - SimulatedClock.getTrueWallMillis(simulation.context.events());
+        if (errorMillis > MAX_TIMESTAMP_ERROR_MILLIS
+                && cluster.countShiftedClocks()
+                        <= Math.min(1, simulation.context.profile().getToleratedFailures())) {
+            throw new Violation("timestamp-true", "the time of shard=" + shard + " is " + errorMillis + " ms ahead");
+        }
     }
 
     private boolean haveAllShardsConverged() {

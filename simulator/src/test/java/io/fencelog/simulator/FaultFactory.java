@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Starts one fault of a given kind, with random parameters. */
 final class FaultFactory {
@@ -22,11 +23,14 @@ final class FaultFactory {
     private final Workload workload;
     private final Operator operator;
     private final DataLossFaults dataLoss;
+    private final DivergenceFault divergence;
+    private @Nullable SimulatedClock wrongClock;
     private long lastReplayMillis;
 
     FaultFactory(Simulation simulation, Workload workload, DataLossFaults dataLoss) {
         this.workload = workload;
         this.dataLoss = dataLoss;
+        divergence = new DivergenceFault(simulation);
         context = simulation.context;
         cluster = simulation.cluster;
         operator = simulation.operator;
@@ -43,6 +47,8 @@ final class FaultFactory {
             case GRACEFUL_STOP -> stopGracefully(node, durationMillis);
             case PAUSE -> node.getProcess().pause();
             case CLOCK_JUMP -> runOnce(() -> shiftClocks(node.clock));
+            case CLOCK_ERROR -> falsifyClock(node);
+            case DIVERGENCE -> divergence.divergeReplica(node);
             case ISOLATE_NODE ->
                 random.nextBoolean()
                         ? network.partitionNodes(List.of(node.id))
@@ -87,6 +93,10 @@ final class FaultFactory {
                 runOnce(() -> context.drawElement(workload.getEngines())
                         .restart(random.nextBoolean() ? 0 : durationMillis, random.nextBoolean()));
         };
+    }
+
+    DivergenceFault getDivergence() {
+        return divergence;
     }
 
     /** Returns when the last copy of a packet arrives. A replay fault lasts until then. */
@@ -140,6 +150,13 @@ final class FaultFactory {
         node.getProcess().submit(Node::beginShutdown);
         context.events().scheduleMillis(durationMillis / 4, () -> node.crash(CrashMode.KILL));
         return node::start;
+    }
+
+    private ActiveFault falsifyClock(SimulatedNode node) {
+        wrongClock = wrongClock == null ? node.clock : wrongClock;
+        long errorMillis = random.nextLong(-SimulatedClock.YEAR_MILLIS, SimulatedClock.YEAR_MILLIS);
+        wrongClock.shiftWallClock(errorMillis);
+        return () -> wrongClock.shiftWallClock(-errorMillis);
     }
 
     private void shiftClocks(SimulatedClock clock) {

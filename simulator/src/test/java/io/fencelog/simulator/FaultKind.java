@@ -9,6 +9,10 @@ enum FaultKind {
     GRACEFUL_STOP,
     PAUSE,
     CLOCK_JUMP,
+    /** The wall clock of one node, the same throughout a run, is wrong by up to a year. */
+    CLOCK_ERROR,
+    /** The state of one replica differs from the others'. */
+    DIVERGENCE,
     ISOLATE_NODE,
     PARTITION,
     ONE_WAY_PARTITION,

@@ -12,7 +12,11 @@ class IdleScenarioTest extends Scenario {
         events.runFor(40_000);
         commitPayments(1);
 
-        assertThat(countEntriesDuring(60_000)).isEqualTo(2);
+        long writeIndex = cluster.getLog(SHARD).getLastIndex();
+        events.runFor(1100);
+
+        assertThat(getReplica(1).getState().getHashCheck().getIndex()).isEqualTo(writeIndex + 1);
+        assertThat(countEntriesDuring(60_000)).isZero();
     }
 
     @Test

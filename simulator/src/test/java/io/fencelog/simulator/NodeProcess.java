@@ -68,7 +68,7 @@ final class NodeProcess {
                 admission,
                 machine.clock,
                 context.random().split(),
-                LedgerStateMachine::new,
+                () -> DivergentMachine.wrap(new LedgerStateMachine()),
                 context.coverage(),
                 metadata -> {
                     sockets.addAddresses(metadata);

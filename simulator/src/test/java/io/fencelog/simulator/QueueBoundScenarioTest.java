@@ -2,13 +2,17 @@ package io.fencelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.RaftMessage;
+import io.fencelog.protocol.Reply;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Input that arrives faster than a replica can process it. */
@@ -59,5 +63,26 @@ class QueueBoundScenarioTest extends Scenario {
         assertThat(getReplica(5).getAppliedIndex()).isEqualTo(lastIndex);
         loss.heal();
         noSnapshot.heal();
+    }
+
+    @Test
+    void shardThatHoldsAllUncommittedBytesDoesNotStarveAnother() {
+        startCluster(Profile.createFixed(10, 4096, 100_000, 0));
+        int leaderId = cluster.findLeader(SHARD).orElseThrow().id;
+        int otherShard = IntStream.range(1, 10)
+                .filter(shard -> cluster.findLeader(shard).orElseThrow().id == leaderId)
+                .findFirst()
+                .orElseThrow();
+        network.dropPackets(
+                packet -> packet.message() instanceof RaftMessage.AppendReply reply && reply.shard() == SHARD);
+        CompletableFuture<Reply> refusal = sendAppend(leaderId, 1);
+        for (int sequence = 2; !events.runUntil(refusal::isDone, 5); sequence++) {
+            refusal = sendAppend(leaderId, sequence);
+        }
+        assertThat(((Reply.Failure) refusal.join()).code()).isEqualTo(ErrorCode.OVERLOADED);
+
+        engine.submitPayment(createPayment(otherShard));
+
+        assertThat(events.runUntil(engine::isSettled, 100)).isTrue();
     }
 }

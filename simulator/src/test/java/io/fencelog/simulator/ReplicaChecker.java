@@ -122,6 +122,9 @@ final class ReplicaChecker {
 
     private void checkReplica(int nodeId, Progress progress) {
         Replica replica = progress.replica;
+        if (replica.getHaltReason() != null && DivergentMachine.hasDiverged(replica)) {
+            return;
+        }
         if (replica.getHaltReason() != null) {
             throw new Violation("no-halted-replica", "node=" + nodeId + ": " + replica.getHaltReason());
         }
@@ -154,7 +157,8 @@ final class ReplicaChecker {
             committed.recordCommittedEntry(nodeId, log.getEntry(index), log.getMembership());
         }
         progress.appliedIndex = replica.getAppliedIndex();
-        if (replica.getState().getStateHash() != committed.getStateHash(progress.appliedIndex)) {
+        if (!DivergentMachine.hasDiverged(replica)
+                && replica.getState().getStateHash() != committed.getStateHash(progress.appliedIndex)) {
             throw new Violation(
                     "state-agreement",
                     "node=%d has a wrong state hash in shard=%d at index=%d"

@@ -134,6 +134,7 @@ abstract class Scenario {
                                 sent.machineVersion(),
                                 sent.canLead(),
                                 StateGrowth.GROWING_RECORD.getMask(),
+                                sent.wallMillis(),
                                 sent.leaders()));
         events.runFor(60);
         return interception;

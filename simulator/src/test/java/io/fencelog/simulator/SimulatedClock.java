@@ -4,11 +4,14 @@ import io.fencelog.protocol.TimeSource;
 
 /** The clocks of one machine: simulated time plus the jumps injected so far. */
 final class SimulatedClock implements TimeSource {
+    static final long YEAR_MILLIS = 365 * 86_400_000L;
+
     private static final long START_WALL_MILLIS = 1_700_000_000_000L;
 
     private final EventQueue events;
     private long monotonicOffsetMicros;
     private long wallOffsetMillis;
+    private boolean shifted;
 
     SimulatedClock(EventQueue events) {
         this.events = events;
@@ -20,6 +23,16 @@ final class SimulatedClock implements TimeSource {
 
     void shiftWallClock(long millis) {
         wallOffsetMillis += millis;
+        shifted = true;
+    }
+
+    /** Returns whether the wall clock was ever wrong. */
+    boolean wasShifted() {
+        return shifted;
+    }
+
+    static long getTrueWallMillis(EventQueue events) {
+        return START_WALL_MILLIS + events.getNowMillis();
     }
 
     @Override
@@ -29,6 +42,6 @@ final class SimulatedClock implements TimeSource {
 
     @Override
     public long getWallMillis() {
-        return START_WALL_MILLIS + events.getNowMillis() + wallOffsetMillis;
+        return getTrueWallMillis(events) + wallOffsetMillis;
     }
 }

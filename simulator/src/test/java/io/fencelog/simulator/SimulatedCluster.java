@@ -75,6 +75,11 @@ final class SimulatedCluster {
         return nodes.stream().filter(node -> !node.isDecommissioned()).toList();
     }
 
+    /** Returns the number of machines, decommissioned ones included, whose wall clock was ever wrong. */
+    long countShiftedClocks() {
+        return nodes.stream().filter(node -> node.clock.wasShifted()).count();
+    }
+
     CommittedLog getLog(int shard) {
         return logs.get(shard - ClusterMetadata.METADATA_SHARD);
     }

@@ -186,6 +186,11 @@ public final class ClientEpoch {
         }
     }
 
+    /** Makes {@link #allocateRequestId} continue after {@code lastSequence}, unless it has passed that. */
+    void skipSequences(int shard, long lastSequence) {
+        lastSequences.accumulateAndGet(shard, lastSequence, Math::max);
+    }
+
     void onOutcomeReported() {
         if (--unreportedCount == 0 && state == State.DRAINING) {
             context.scheduler().runAtFlush(this::closeSessionsIfDrained);

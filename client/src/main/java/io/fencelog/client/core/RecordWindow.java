@@ -3,6 +3,8 @@ package io.fencelog.client.core;
 import io.fencelog.api.RequestId;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Reply;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The unsettled sequences of one session, in a ring buffer that starts at the first of them. */
@@ -64,6 +66,20 @@ final class RecordWindow {
             }
         }
         return previous instanceof PendingRecord record ? record : null;
+    }
+
+    /** Settles every sequence through {@code lastSequence}, however far ahead, and returns the records that were waiting. */
+    List<PendingRecord> settleThrough(long lastSequence) {
+        List<PendingRecord> records = new ArrayList<>();
+        while (!isEmpty() && firstSequence <= lastSequence) {
+            PendingRecord record = settle(firstSequence);
+            if (record != null) {
+                records.add(record);
+            }
+        }
+        firstSequence = Math.max(firstSequence, lastSequence + 1);
+        endSequence = Math.max(endSequence, firstSequence);
+        return records;
     }
 
     /** Returns the first record at or after {@code fromSequence} that waits for a verdict. */

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Delivers the outcomes of one session's records. The window changes first, because a listener may send or close. */
 final class SessionOutcomes {
     private final ClientEpoch epoch;
+    private final int shard;
     private final RecordWindow window;
 
     /** Every pending record through this sequence has been reported as unknown. */
@@ -23,8 +24,9 @@ final class SessionOutcomes {
     /** The refusal of the latest append if it was {@code DISK_FULL}. It is the cause of the never verdicts that follow. */
     private Reply.@Nullable Failure diskRefusal;
 
-    SessionOutcomes(ClientEpoch epoch, RecordWindow window) {
+    SessionOutcomes(ClientEpoch epoch, int shard, RecordWindow window) {
         this.epoch = epoch;
+        this.shard = shard;
         this.window = window;
     }
 
@@ -74,23 +76,48 @@ final class SessionOutcomes {
         }
     }
 
-    void reportVerdicts(long firstSequence, List<RecordVerdict> verdicts) {
+    void reportVerdicts(long firstSequence, Reply.Verdicts reply) {
+        // An earlier sequence without a verdict keeps the window from moving. A later reply then names the range again.
+        if (!window.isEmpty()
+                && window.getFirstSequence() >= firstSequence
+                && window.getFirstSequence() <= reply.neverThrough()) {
+            skipNeverRange(firstSequence, reply);
+            return;
+        }
         long sequence = firstSequence;
-        for (RecordVerdict verdict : verdicts) {
+        for (RecordVerdict verdict : reply.verdicts()) {
             PendingRecord record = settle(sequence++);
-            if (record == null) {
-                continue;
+            if (record != null) {
+                reportVerdict(record, verdict);
             }
-            if (verdict.status() == RecordVerdict.Status.PAYLOAD_MISMATCH) {
-                String message = "requestId=" + record.id() + " was committed with a different key or payload";
-                record.listener().onFailure(new Reply.Failure(ErrorCode.PAYLOAD_MISMATCH, message));
-            } else if (verdict.status() == RecordVerdict.Status.NEVER && record.refusal() != null) {
-                record.listener().onFailure(record.refusal());
-            } else if (verdict.status() == RecordVerdict.Status.NEVER && diskRefusal != null && !epoch.isFenced()) {
-                record.listener().onFailure(diskRefusal);
-            } else {
-                record.listener().onOutcome(Replies.toVerdict(record.id(), verdict));
-            }
+        }
+    }
+
+    /** Continues the session after sequences that another process has resolved before they were used. */
+    private void skipNeverRange(long firstSequence, Reply.Verdicts reply) {
+        List<PendingRecord> records = window.settleThrough(reply.neverThrough());
+        epoch.skipSequences(shard, reply.neverThrough());
+        for (PendingRecord record : records) {
+            long index = record.id().sequence() - firstSequence;
+            countOutcome(record.id().sequence());
+            reportVerdict(
+                    record,
+                    index < reply.verdicts().size()
+                            ? reply.verdicts().get((int) index)
+                            : RecordVerdict.of(RecordVerdict.Status.NEVER));
+        }
+    }
+
+    private void reportVerdict(PendingRecord record, RecordVerdict verdict) {
+        if (verdict.status() == RecordVerdict.Status.PAYLOAD_MISMATCH) {
+            String message = "requestId=" + record.id() + " was committed with a different key or payload";
+            record.listener().onFailure(new Reply.Failure(ErrorCode.PAYLOAD_MISMATCH, message));
+        } else if (verdict.status() == RecordVerdict.Status.NEVER && record.refusal() != null) {
+            record.listener().onFailure(record.refusal());
+        } else if (verdict.status() == RecordVerdict.Status.NEVER && diskRefusal != null && !epoch.isFenced()) {
+            record.listener().onFailure(diskRefusal);
+        } else {
+            record.listener().onOutcome(Replies.toVerdict(record.id(), verdict));
         }
     }
 

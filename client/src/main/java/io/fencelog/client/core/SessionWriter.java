@@ -55,7 +55,7 @@ final class SessionWriter extends RoutedTask {
         super(context, shard);
         this.epoch = epoch;
         window = new RecordWindow(firstSequence);
-        outcomes = new SessionOutcomes(epoch, window);
+        outcomes = new SessionOutcomes(epoch, shard, window);
     }
 
     SessionOutcomes getOutcomes() {
@@ -226,7 +226,7 @@ final class SessionWriter extends RoutedTask {
             if (verdicts.sessionClosed()) {
                 epoch.onFenced();
             }
-            outcomes.reportVerdicts(batch.firstSequence, verdicts.verdicts());
+            outcomes.reportVerdicts(batch.firstSequence, verdicts);
         } else {
             outcomes.reportApplied(batch.firstSequence, batch.count, (Reply.Applied) reply);
         }

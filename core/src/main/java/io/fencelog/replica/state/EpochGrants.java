@@ -2,8 +2,10 @@ package io.fencelog.replica.state;
 
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.StateMachine;
+import io.fencelog.api.table.Hashing;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Generation;
+import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.protocol.Reply;
 import java.io.DataInput;
 import java.io.IOException;
@@ -24,6 +26,10 @@ final class EpochGrants {
 
     private final RowTable grants = new RowTable(2);
     private final RowKey key = new RowKey();
+    private final ClientIdCounts clientIdCounts = new ClientIdCounts();
+
+    /** The sum of {@link #hashGrant}, which covers no address. */
+    private long contentHash;
 
     /** Grants the next epoch if the expected one is current. A retry of the latest grant succeeds without a change. */
     Reply grantEpoch(Command.GrantEpoch command, long generation) {
@@ -42,9 +48,13 @@ final class EpochGrants {
         }
         if (row == RowTable.NONE) {
             row = grants.addRow(key);
+            clientIdCounts.addClientId(command.clientId());
+        } else {
+            contentHash -= hashGrant(row);
         }
         grants.set(row + EPOCH, nextEpoch);
         storeNonce(row, nonce);
+        contentHash += hashGrant(row);
         return new Reply.Epoch(true, nextEpoch);
     }
 
@@ -53,11 +63,15 @@ final class EpochGrants {
     }
 
     long getHeapBytes() {
-        return grants.getHeapBytes();
+        return grants.getHeapBytes() + clientIdCounts.getHeapBytes();
     }
 
-    long getContentHash() {
-        return grants.getContentHash();
+    ClientIdCounts getClientIdCounts() {
+        return clientIdCounts;
+    }
+
+    long getHash(int formatVersion) {
+        return formatVersion == ReplicatedFormat.V1 ? grants.getLayoutHash() : contentHash;
     }
 
     StateMachine.Snapshot snapshot() {
@@ -65,7 +79,24 @@ final class EpochGrants {
     }
 
     void restore(DataInput input) throws IOException {
-        grants.restore(input);
+        grants.restore(input, row -> {
+            contentHash += hashGrant(row);
+            clientIdCounts.addClientId(grants.readKey(row).decodeName());
+        });
+    }
+
+    private long hashGrant(long row) {
+        long hash = Hashing.combine(grants.readKey(row).computeHash(), getEpoch(row));
+        long address = grants.get(row + NONCE) + 1;
+        int wordCount = countNonceWords((int) (grants.get(address) >>> (Long.SIZE - Short.SIZE)));
+        for (int index = 0; index < wordCount; index++) {
+            hash = Hashing.combine(hash, grants.get(address + index));
+        }
+        return Hashing.mix(hash);
+    }
+
+    private static int countNonceWords(int byteCount) {
+        return (Short.BYTES + byteCount + Long.BYTES - 1) / Long.BYTES;
     }
 
     private long getEpoch(long row) {
@@ -97,7 +128,7 @@ final class EpochGrants {
     /** Returns an int16 length and UTF-8 bytes. Nonces of different lengths therefore differ in their first word. */
     private static long[] packNonce(String nonce) {
         byte[] bytes = nonce.getBytes(StandardCharsets.UTF_8);
-        long[] words = new long[(Short.BYTES + bytes.length + Long.BYTES - 1) / Long.BYTES];
+        long[] words = new long[countNonceWords(bytes.length)];
         ByteBuffer.allocate(words.length * Long.BYTES)
                 .putShort((short) bytes.length)
                 .put(bytes)

@@ -2,38 +2,44 @@ package io.fencelog.replica.state;
 
 import io.fencelog.api.StateMachine;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.LogEntry;
+import io.fencelog.protocol.StateDigest;
 import java.io.DataInput;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Detects replicas that diverge. A leader cannot know its hash at an entry before it has applied that entry, so every
- * replica records its hash at each check, and the next check carries the leader's.
- */
-final class HashCheck {
-    private long index;
-    private long stateHash;
+/** The state hash at the latest {@link Command.CheckHash}, which nodes compare outside the log. */
+public final class HashCheck {
+    private StateDigest digest = new StateDigest(0, 0, 0);
+    private boolean differsFromLoggedHash;
 
-    Command.CheckHash createCommand() {
-        return new Command.CheckHash(index, stateHash);
+    HashCheck() {}
+
+    /** Returns null until this object has applied a check. The hash in a snapshot is no evidence about the restored state. */
+    public @Nullable StateDigest findDigest() {
+        return digest.term() == 0 ? null : digest;
     }
 
-    /** Compares the previous check, unless another was applied since {@code command} was created, and records this one. */
-    void apply(Command.CheckHash command, long currentIndex, long currentHash) {
-        if (command.index() == index && command.stateHash() != stateHash) {
-            throw new IllegalStateException(
-                    "stateHash=%016x at index=%d differs from the leader's %016x; check that the state machine is deterministic"
-                            .formatted(stateHash, index, command.stateHash()));
-        }
-        index = currentIndex;
-        stateHash = currentHash;
+    /** Returns the index of the latest check, or 0. */
+    public long getIndex() {
+        return digest.index();
+    }
+
+    /** Returns whether a leader of release 0.3.0 logged another hash in the latest check. That leader may be the wrong one. */
+    public boolean differsFromLoggedHash() {
+        return differsFromLoggedHash;
+    }
+
+    void apply(Command.CheckHash command, LogEntry entry, long stateHash) {
+        differsFromLoggedHash = command.index() == digest.index() && command.stateHash() != digest.stateHash();
+        digest = new StateDigest(entry.index(), entry.term(), stateHash);
     }
 
     StateMachine.Snapshot snapshot() {
-        return StateMachine.Snapshot.ofLongs(index, stateHash);
+        return StateMachine.Snapshot.ofLongs(digest.index(), digest.stateHash());
     }
 
     void restore(DataInput input) throws IOException {
-        index = input.readLong();
-        stateHash = input.readLong();
+        digest = new StateDigest(input.readLong(), 0, input.readLong());
     }
 }

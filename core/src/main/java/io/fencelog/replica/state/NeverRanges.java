@@ -1,5 +1,7 @@
 package io.fencelog.replica.state;
 
+import io.fencelog.api.table.Hashing;
+
 /**
  * The fenced sequences of sessions. Each session has a list of chunks, newest first, and each chunk holds ascending
  * ranges. Chunk capacities double up to a limit, so adding a range copies nothing and a lookup visits few chunks.
@@ -43,20 +45,46 @@ final class NeverRanges {
     }
 
     boolean contains(long head, long sequence) {
+        return sequence <= findFloorRangeEnd(head, sequence);
+    }
+
+    /** Returns the end of the last range that starts at or before {@code sequence}, or -1. */
+    long findFloorRangeEnd(long head, long sequence) {
         long chunk = findChunk(head, sequence);
         if (chunk == RowTable.NONE) {
-            return false;
+            return -1;
         }
         int rangeIndex = FloorSearch.findIndex(
                 getRangeCount(memory.get(chunk)), index -> memory.get(getRangeAddress(chunk, index)), sequence);
-        return sequence <= memory.get(getRangeAddress(chunk, rangeIndex) + 1);
+        return memory.get(getRangeAddress(chunk, rangeIndex) + 1);
+    }
+
+    /** Returns a hash such that those of two adjacent ranges add up to that of their union. */
+    static long hashRange(long sessionHash, long first, long last) {
+        return Hashing.mix(Hashing.combine(sessionHash, last)) - Hashing.mix(Hashing.combine(sessionHash, first - 1));
+    }
+
+    /** Returns the sum of {@link #hashRange} over the list {@code head}. */
+    long hashRanges(long sessionHash, long head) {
+        long hash = 0;
+        for (long chunk = head; chunk != RowTable.NONE; chunk = getPreviousChunk(chunk)) {
+            for (int index = getRangeCount(memory.get(chunk)) - 1; index >= 0; index--) {
+                long range = getRangeAddress(chunk, index);
+                hash += hashRange(sessionHash, memory.get(range), memory.get(range + 1));
+            }
+        }
+        return hash;
+    }
+
+    private long getPreviousChunk(long chunk) {
+        return memory.get(chunk) >>> (2 * FIELD_BITS);
     }
 
     /** Returns the newest chunk that starts at or before {@code sequence}, or {@link RowTable#NONE}. */
     private long findChunk(long head, long sequence) {
         long chunk = head;
         while (chunk != RowTable.NONE && memory.get(getRangeAddress(chunk, 0)) > sequence) {
-            chunk = memory.get(chunk) >>> (2 * FIELD_BITS);
+            chunk = getPreviousChunk(chunk);
         }
         return chunk;
     }

@@ -21,6 +21,7 @@ final class RecentRecords {
     private final RecordBatch batch = new RecordBatch();
     private final Consumer<RecordRun> runAdder = this::addRun;
     private long endOffset;
+    private long resultBytes;
 
     // The runs of one batch share a client, which is looked up once.
     private int currentBatchIndex;
@@ -36,16 +37,26 @@ final class RecentRecords {
         }
         if (entry.firstOffset() != endOffset) {
             blocks.clear();
+            resultBytes = 0;
         }
+        resultBytes += entry.results().length;
         endOffset = entry.getEndOffset();
         currentBatchIndex = -1;
         RecordRun.splitEntry(entry, runAdder);
     }
 
     void evictThrough(long index) {
-        while (!blocks.isEmpty() && blocks.get(0).evictThrough(index)) {
+        while (!blocks.isEmpty()) {
+            resultBytes -= blocks.get(0).evictThrough(index);
+            if (!blocks.get(0).isFullyEvicted()) {
+                return;
+            }
             blocks.remove(0);
         }
+    }
+
+    long getResultBytes() {
+        return resultBytes;
     }
 
     /** Passes the entries from the one that holds {@code offset} on, if that is cached, until {@code visitor} returns false. */

@@ -46,6 +46,11 @@ public final class RecordReader {
         recent.add(entry);
     }
 
+    /** Returns the size of the cached entries' results. Their data belongs to the log. */
+    public long getCachedResultBytes() {
+        return recent.getResultBytes();
+    }
+
     /** Releases the cached entries through log index {@code index}. */
     public void evictThrough(long index) {
         recent.evictThrough(index);

@@ -7,11 +7,17 @@ import java.util.Arrays;
 
 /** A reusable buffer in the layout of {@link AppliedEntry#results}. */
 final class ResultBuffer {
+    /** Every shard has a buffer, so one that a large entry has grown is not kept. */
+    private static final int MAX_RETAINED_BYTES = 256 << 10;
+
     private byte[] bytes = new byte[256];
     private int length;
 
     void clear() {
         length = 0;
+        if (bytes.length > MAX_RETAINED_BYTES) {
+            bytes = new byte[MAX_RETAINED_BYTES];
+        }
     }
 
     byte[] getArray() {

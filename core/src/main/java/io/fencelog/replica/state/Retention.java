@@ -6,6 +6,7 @@ import io.fencelog.api.StateMachine;
 import io.fencelog.api.table.Hashing;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.FailureDetails;
+import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.protocol.Reply;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -26,7 +27,10 @@ import java.util.TreeMap;
 final class Retention {
     static final int MAX_CONSUMERS = 1024;
 
-    private final CheckpointChanges changes = new CheckpointChanges();
+    private CheckpointChanges changes = new CheckpointChanges(0);
+
+    /** From format 2 on, checkpoints can be lowered, and snapshots hold {@link #changes}. */
+    private boolean hasFormat2;
 
     /** The index of the latest entry, or 0 if none was applied to this object. */
     private long appliedIndex;
@@ -54,14 +58,30 @@ final class Retention {
 
     /** Precedes the commands of each entry. The first one reveals which entries a restored snapshot covers. */
     void beginEntry(long index) {
-        if (appliedIndex == 0) {
-            changes.forgetThrough(index - 1);
+        if (appliedIndex == 0 && !hasFormat2) {
+            changes = new CheckpointChanges(index - 1);
         }
         appliedIndex = index;
     }
 
     boolean isStale(Command.SetCheckpoint change) {
-        return changes.isStale(change);
+        boolean raisesWithoutRead =
+                hasFormat2 && change.readIndex() == Command.SetCheckpoint.NO_READ && !isReset(change);
+        return changes.isStale(
+                change, isReset(change), raisesWithoutRead ? changes.getStartIndex() : change.readIndex());
+    }
+
+    /** Starts from the same bounds on every replica, whichever snapshots they have loaded. */
+    void raiseFormat(int formatVersion) {
+        if (!hasFormat2 && formatVersion >= ReplicatedFormat.V2) {
+            hasFormat2 = true;
+            changes = new CheckpointChanges(appliedIndex);
+        }
+    }
+
+    /** Returns whether {@code change} deletes or lowers a checkpoint. */
+    private boolean isReset(Command.SetCheckpoint change) {
+        return change.offset() < checkpoints.getOrDefault(change.consumer(), 0L);
     }
 
     /** Sets the generation that descriptions report. */
@@ -91,7 +111,7 @@ final class Retention {
         return describe(endOffset);
     }
 
-    /** Never lowers a checkpoint, because the command may be a delayed duplicate. */
+    /** The leader has refused a delayed duplicate; see {@link #isStale}. */
     Reply setCheckpoint(Command.SetCheckpoint change, long endOffset) {
         String consumer = change.consumer();
         long offset = change.offset();
@@ -102,16 +122,21 @@ final class Retention {
             return createTrimmedFailure(offset, trimOffset);
         } else if (offset > endOffset) {
             return Reply.Failure.ofOffsetPastEnd("offset", offset, endOffset);
+        } else if (isReset(change) && !hasFormat2) {
+            return new Reply.Failure(
+                    ErrorCode.UNAVAILABLE,
+                    "offset=%d is below the checkpoint %d of consumer=%s, which cannot be lowered until all replicas of the shard are upgraded"
+                            .formatted(offset, checkpoints.get(consumer), consumer));
         } else {
-            changed.put(consumer, Math.max(offset, changed.getOrDefault(consumer, 0L)));
+            changed.put(consumer, offset);
         }
         if (changed.size() > MAX_CONSUMERS) {
             return new Reply.Failure(
                     ErrorCode.INVALID_REQUEST,
                     "consumer=" + consumer + " exceeds the limit of " + MAX_CONSUMERS + " consumers per shard");
         }
+        changes.recordChange(change, isReset(change), appliedIndex);
         checkpoints = changed;
-        changes.recordChange(change, appliedIndex);
         return describe(endOffset);
     }
 
@@ -128,6 +153,7 @@ final class Retention {
     StateMachine.Snapshot snapshot() {
         long frozenTrimOffset = trimOffset;
         SortedMap<String, Long> frozenCheckpoints = checkpoints;
+        StateMachine.Snapshot frozenChanges = hasFormat2 ? changes.snapshot() : StateMachine.Snapshot.ofLongs();
         return stream -> {
             DataOutput output = new DataOutputStream(stream);
             output.writeLong(frozenTrimOffset);
@@ -136,14 +162,19 @@ final class Retention {
                 output.writeUTF(checkpoint.getKey());
                 output.writeLong(checkpoint.getValue());
             }
+            frozenChanges.writeTo(stream);
         };
     }
 
-    void restore(DataInput input) throws IOException {
+    void restore(DataInput input, int formatVersion) throws IOException {
         trimOffset = input.readLong();
         checkpoints = new TreeMap<>();
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
             checkpoints.put(input.readUTF(), input.readLong());
+        }
+        hasFormat2 = formatVersion >= ReplicatedFormat.V2;
+        if (hasFormat2) {
+            changes = CheckpointChanges.restore(input);
         }
     }
 }

@@ -2,6 +2,8 @@ package io.fencelog.replica.state;
 
 import io.fencelog.api.Limits;
 import io.fencelog.api.table.Hashing;
+import io.fencelog.api.table.LongArena;
+import java.nio.charset.StandardCharsets;
 
 /**
  * A reusable key of a {@link RowTable}: 63-bit words, of which only the last has its sign bit set. No key is a prefix
@@ -50,12 +52,26 @@ final class RowKey {
     }
 
     /** Sets this key to the one that is stored at {@code address}. */
-    RowKey readWords(SparseArena arena, long address) {
+    RowKey readWords(LongArena arena, long address) {
         wordCount = 0;
         do {
             words[wordCount] = arena.get(address + wordCount);
         } while (words[wordCount++] >= 0);
         return this;
+    }
+
+    /** Reverses {@link #setName}. */
+    String decodeName() {
+        int length = 0;
+        for (int index = 0; index < wordCount; index++) {
+            for (int shift = (WORD_CHARACTERS - 1) * CHARACTER_BITS; shift >= 0; shift -= CHARACTER_BITS) {
+                byte character = (byte) ((words[index] >>> shift) & (NOT_ASCII - 1));
+                if (character != 0) {
+                    characters[length++] = character;
+                }
+            }
+        }
+        return new String(characters, 0, length, StandardCharsets.US_ASCII);
     }
 
     int getWordCount() {

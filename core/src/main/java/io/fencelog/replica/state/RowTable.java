@@ -11,6 +11,7 @@ import java.util.BitSet;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
@@ -18,8 +19,7 @@ import java.util.stream.IntStream;
  * Rows of {@code long} columns under exact keys. A row is stored in an arena as its columns followed by its key, and is
  * never moved or removed. The index maps a key's hash to the row; a key whose hash is taken uses the next free value.
  *
- * <p>The content hash and the snapshot are those of a {@link LongTable} from hash to row and a {@link LongArena}.
- * Replicas of different releases compare the one and exchange the other, so neither may change.
+ * <p>The snapshot is that of a {@link LongTable} from hash to row, followed by that of the {@link LongArena}.
  */
 final class RowTable {
     /** The address of no row and no allocation. */
@@ -33,7 +33,7 @@ final class RowTable {
     /** The rows whose own hash was taken, by the value that they use instead. {@link #index} has all others. */
     private final SortedMap<Long, Long> displacedRows = new TreeMap<>();
 
-    private SparseArena arena = new SparseArena();
+    private LongArena arena = new LongArena();
     private RowIndex index;
     private long indexHash;
 
@@ -86,7 +86,13 @@ final class RowTable {
         arena.set(address, value);
     }
 
-    long getContentHash() {
+    /** Returns the key of {@code row}, which is valid until the next call of this table. */
+    RowKey readKey(long row) {
+        return storedKey.readWords(arena, row + columnCount);
+    }
+
+    /** Returns the hash of format 1, which depends on the addresses of rows. */
+    long getLayoutHash() {
         return Hashing.combine(indexHash, arena.getContentHash());
     }
 
@@ -95,8 +101,8 @@ final class RowTable {
     }
 
     StateMachine.Snapshot snapshot() {
-        SparseArena frozenArena = arena.freeze();
-        IntStream rows = index.freezeRows(arena.getSize());
+        LongArena frozenArena = arena.copy();
+        IntStream rows = index.freezeRows(arena.size());
         SortedMap<Long, Long> frozenDisplacedRows = new TreeMap<>(displacedRows);
         long rowCount = index.getRowCount() + displacedRows.size();
         return stream -> {
@@ -113,25 +119,26 @@ final class RowTable {
                 output.writeLong(displaced.getKey());
                 output.writeLong(displaced.getValue());
             }
-            frozenArena.writeTo(output);
+            frozenArena.snapshot().writeTo(output);
         };
     }
 
-    /** Loads a snapshot into this empty table. */
-    void restore(DataInput input) throws IOException {
+    /** Loads a snapshot into this empty table, and passes each row to {@code rowVisitor}, which may read any address. */
+    void restore(DataInput input, LongConsumer rowVisitor) throws IOException {
         // The index precedes the keys. A row and the low half of its hash are enough to recognize a displaced row
         // later.
         long[] entries = new long[Math.toIntExact(input.readLong())];
         for (int position = 0; position < entries.length; position++) {
             entries[position] = (input.readLong() << Integer.SIZE) | Math.toIntExact(input.readLong());
         }
-        arena = SparseArena.restore(input);
+        arena = LongArena.restore(input);
         index = createIndex(entries.length);
         for (long entry : entries) {
             int row = (int) entry;
             long ownHash = hashRow(arena, row, storedKey);
             int displacement = (int) (entry >>> Integer.SIZE) - (int) ownHash;
             indexRow(row, ownHash, ownHash + displacement);
+            rowVisitor.accept(row);
         }
     }
 
@@ -153,7 +160,7 @@ final class RowTable {
         return row == NONE ? displacedRows.getOrDefault(hash, NONE) : row;
     }
 
-    private long hashRow(SparseArena rows, long row, RowKey scratchKey) {
+    private long hashRow(LongArena rows, long row, RowKey scratchKey) {
         return hashFunction.applyAsLong(scratchKey.readWords(rows, row + columnCount));
     }
 

@@ -54,11 +54,18 @@ final class RunBlock {
         bucketHeads[bucket] = (char) ++endPosition;
     }
 
-    /** Releases the entries through {@code index}; returns whether this block is full of evicted runs. */
-    boolean evictThrough(long index) {
+    /** Releases the entries through {@code index}, and returns the result bytes of those whose first run is in this block. */
+    long evictThrough(long index) {
+        long resultBytes = 0;
         while (startPosition < endPosition && getEntry(startPosition).entry().index() <= index) {
+            AppliedEntry entry = getEntry(startPosition);
+            resultBytes += getFirstOffset(startPosition) == entry.firstOffset() ? entry.results().length : 0;
             entries[startPosition++] = null;
         }
+        return resultBytes;
+    }
+
+    boolean isFullyEvicted() {
         return startPosition == CAPACITY;
     }
 

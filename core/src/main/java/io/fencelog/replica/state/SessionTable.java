@@ -4,6 +4,7 @@ import io.fencelog.api.RequestId;
 import io.fencelog.api.StateMachine;
 import io.fencelog.api.table.Hashing;
 import io.fencelog.protocol.RecordBatch;
+import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.protocol.SessionId;
 import java.io.DataInput;
 import java.io.IOException;
@@ -48,6 +49,9 @@ final class SessionTable {
 
     private long frozenThroughEpoch;
 
+    /** A sum over each client's epoch and each session's {@code settledThrough} and never ranges. It covers no address. */
+    private long contentHash;
+
     // The last lookup in latest, which one call repeats up to three times. It stays valid, because rows never move.
     private String foundClientId = "";
     private long foundRow = RowTable.NONE;
@@ -68,7 +72,7 @@ final class SessionTable {
                 superseded.set(tombstone + SETTLED_THROUGH, latest.get(row + SETTLED_THROUGH));
                 superseded.set(tombstone + NEVER_HEAD, latest.get(row + NEVER_HEAD));
             }
-            latest.set(row + EPOCH, session.epoch());
+            setEpoch(row, session.epoch());
             latest.set(row + SETTLED_THROUGH, 0);
             latest.set(row + NEVER_HEAD, RowTable.NONE);
         }
@@ -79,7 +83,7 @@ final class SessionTable {
     void close(SessionId session) {
         long row = findLatestRow(session);
         if (isOpen(row, session.epoch())) {
-            latest.set(row + EPOCH, -session.epoch());
+            setEpoch(row, -session.epoch());
         }
     }
 
@@ -90,6 +94,9 @@ final class SessionTable {
             long first = latest.get(row + SETTLED_THROUGH) + 1;
             latest.set(row + NEVER_HEAD, neverRanges.addRange(latest.get(row + NEVER_HEAD), first, sequence));
             latest.set(row + SETTLED_THROUGH, sequence);
+            long sessionHash = hashSession(latest.readKey(row), session.epoch());
+            contentHash += Hashing.hashChange(sessionHash, first - 1, sequence)
+                    + NeverRanges.hashRange(sessionHash, first, sequence);
         }
     }
 
@@ -110,6 +117,7 @@ final class SessionTable {
             return 0;
         }
         latest.set(row + SETTLED_THROUGH, lastSequence);
+        contentHash += Hashing.hashChange(hashSession(key, batch.getEpoch()), settledThrough, lastSequence);
         return (int) (lastSequence - settledThrough);
     }
 
@@ -120,6 +128,15 @@ final class SessionTable {
             return UNSEEN;
         }
         return latest.get(row + EPOCH) == session.epoch() ? latest.get(row + SETTLED_THROUGH) : CLOSED;
+    }
+
+    /** Returns the end of the never range that continues after {@code sequence} in an open {@code session}, or 0. */
+    long findNeverThrough(SessionId session, long sequence) {
+        long row = findLatestRow(session);
+        long rangeEnd = isOpen(row, session.epoch())
+                ? neverRanges.findFloorRangeEnd(latest.get(row + NEVER_HEAD), sequence)
+                : 0;
+        return rangeEnd > sequence ? rangeEnd : 0;
     }
 
     /** Ends the sessions through {@code epoch} without settling anything, because lost entries may have settled it. */
@@ -166,8 +183,10 @@ final class SessionTable {
         return latest.getHeapBytes() + superseded.getHeapBytes();
     }
 
-    long getContentHash() {
-        return Hashing.combine(latest.getContentHash(), superseded.getContentHash());
+    long getHash(int formatVersion) {
+        return formatVersion == ReplicatedFormat.V1
+                ? Hashing.combine(latest.getLayoutHash(), superseded.getLayoutHash())
+                : contentHash;
     }
 
     StateMachine.Snapshot snapshot() {
@@ -176,8 +195,15 @@ final class SessionTable {
 
     /** Loads a snapshot into this empty table. */
     void restore(DataInput input) throws IOException {
-        latest.restore(input);
-        superseded.restore(input);
+        latest.restore(input, row -> {
+            contentHash += Hashing.hashChange(latest.readKey(row).computeHash(), 0, latest.get(row + EPOCH));
+            contentHash += hashVerdicts(latest, row, hashSession(latest.readKey(row), getEpoch(row)));
+        });
+        superseded.restore(input, row -> {
+            RowKey pair = superseded.readKey(row);
+            long epoch = pair.getWord(1) & Long.MAX_VALUE;
+            contentHash += hashVerdicts(superseded, row, hashSession(latest.readKey(pair.getWord(0)), epoch));
+        });
     }
 
     /** Returns the row of the batch's client ID, which identifies that ID for the life of this table. */
@@ -193,10 +219,25 @@ final class SessionTable {
         return foundRow;
     }
 
+    private void setEpoch(long row, long value) {
+        contentHash += Hashing.hashChange(latest.readKey(row).computeHash(), latest.get(row + EPOCH), value);
+        latest.set(row + EPOCH, value);
+    }
+
+    private long hashVerdicts(RowTable table, long row, long sessionHash) {
+        return Hashing.hashChange(sessionHash, 0, table.get(row + SETTLED_THROUGH))
+                + neverRanges.hashRanges(sessionHash, table.get(row + NEVER_HEAD));
+    }
+
+    private static long hashSession(RowKey clientId, long epoch) {
+        return Hashing.combine(clientId.computeHash(), epoch);
+    }
+
     private void recordFrozenEpoch(long row) {
         Long bound = lossBounds.ceiling(getEpoch(row));
         if (bound != null && getEpoch(row) > 0) {
             superseded.set(superseded.addRow(key.setPair(row, bound)) + SETTLED_THROUGH, latest.get(row + EPOCH));
+            contentHash += Hashing.hashChange(hashSession(latest.readKey(row), bound), 0, latest.get(row + EPOCH));
         }
     }
 

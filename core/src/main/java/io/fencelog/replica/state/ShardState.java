@@ -48,7 +48,7 @@ public final class ShardState {
     private final HashCheck hashCheck = new HashCheck();
     private long endOffset;
 
-    /** The highest timestamp so far. A new leader's clock may be behind its predecessor's. */
+    /** The highest timestamp so far. Only leaders before release 0.4.0 log a lower one. */
     private long timestampMillis;
 
     /** Covers every result so far, so that replicas detect divergence in a machine without a hash of its own. */
@@ -82,7 +82,7 @@ public final class ShardState {
         state.timestampMillis = input.readLong();
         state.resultsHash = input.readLong();
         state.hashCheck.restore(input);
-        state.retention.restore(input);
+        state.retention.restore(input, state.getFormatVersion());
         state.sessions.restore(input);
         state.grants.restore(input);
         if (state.hasMessages()) {
@@ -122,7 +122,6 @@ public final class ShardState {
      */
     public AppliedEntry apply(LogEntry entry, @Nullable List<@Nullable Reply> replies) {
         long firstOffset = endOffset;
-        results.clear();
         retention.beginEntry(entry.index());
         view.setOutbox(messages.getOutbox());
         CommandCursor commands = new CommandCursor(entry);
@@ -136,7 +135,7 @@ public final class ShardState {
             } else {
                 Command command = CommandType.ofId(commands.getType())
                         .decodeBody(entry.data(), commands.getBodyIndex(), commands.getBodyLength());
-                Reply reply = applyControl(command, entry.index());
+                Reply reply = applyControl(command, entry);
                 if (replies != null) {
                     replies.add(reply);
                 }
@@ -146,6 +145,7 @@ public final class ShardState {
         view.setOutbox(null);
         AppliedEntry applied =
                 new AppliedEntry(entry, firstOffset, (int) (endOffset - firstOffset), results.copyFrom(0));
+        results.clear();
         return messages.getOutbox().spillInto(applied, timestampMillis);
     }
 
@@ -182,6 +182,10 @@ public final class ShardState {
     /** Returns the last epoch that this shard granted to {@code clientId}, or 0. */
     public long getGrantedEpoch(String clientId) {
         return grants.getGrantedEpoch(clientId);
+    }
+
+    public ClientIdCounts getClientIdCounts() {
+        return grants.getClientIdCounts();
     }
 
     /** Returns the heap size of the sessions and grants. */
@@ -270,8 +274,8 @@ public final class ShardState {
     /** Returns a hash of the results, sessions, grants, checkpoints and machine. It scans no table. */
     public long getStateHash() {
         long hash = Hashing.combine(resultsHash, endOffset);
-        hash = Hashing.combine(hash, sessions.getContentHash());
-        hash = Hashing.combine(hash, grants.getContentHash());
+        hash = Hashing.combine(hash, sessions.getHash(getFormatVersion()));
+        hash = Hashing.combine(hash, grants.getHash(getFormatVersion()));
         if (getGeneration() > 0) {
             hash = Hashing.combine(hash, generations.getContentHash());
         }
@@ -282,9 +286,12 @@ public final class ShardState {
         return Hashing.combine(hash, machine.getStateHash());
     }
 
-    /** Returns the command with which a leader makes every replica compare its state with this one. */
-    public Command.CheckHash createHashCheck() {
-        return hashCheck.createCommand();
+    public HashCheck getHashCheck() {
+        return hashCheck;
+    }
+
+    public long getTimestampMillis() {
+        return timestampMillis;
     }
 
     /** Returns whether the shard's replicated format has commands of {@code type}. */
@@ -359,7 +366,7 @@ public final class ShardState {
         }
     }
 
-    private @Nullable Reply applyControl(Command command, long index) {
+    private @Nullable Reply applyControl(Command command, LogEntry entry) {
         if (!supports(command.getType())) {
             return createUnsupportedFailure(command.getType());
         }
@@ -386,7 +393,7 @@ public final class ShardState {
                         : retention.setCheckpoint((Command.SetCheckpoint) command, endOffset);
             case CHANGE_MACHINE -> changeMachine(((Command.ChangeMachine) command).change());
             case ADMINISTER -> applyChange(((Command.Administer) command).change(), machine::apply);
-            case CHECK_HASH -> recordHash((Command.CheckHash) command, index);
+            case CHECK_HASH -> recordHash((Command.CheckHash) command, entry);
             case MARK_UNCOMMITTED ->
                 generations.limitSurvivingOffset(
                         Math.max(getTrimOffset(), endOffset - ((Command.MarkUncommitted) command).recordCount()));
@@ -401,14 +408,15 @@ public final class ShardState {
         return null;
     }
 
-    private Reply recordHash(Command.CheckHash check, long index) {
-        hashCheck.apply(check, index, getStateHash());
+    private Reply recordHash(Command.CheckHash check, LogEntry entry) {
+        hashCheck.apply(check, entry, getStateHash());
         return new Reply.Done();
     }
 
     private Reply raiseVersions(Command.RaiseVersion raise) {
         int previousFormatVersion = getFormatVersion();
         versions.raise(raise.formatVersion(), raise.machineVersion());
+        retention.raiseFormat(getFormatVersion());
         if (previousFormatVersion == ReplicatedFormat.V1 && getFormatVersion() > ReplicatedFormat.V1) {
             retention.removeConsumers(machine.getRetiredConsumers());
             messages.initialize();

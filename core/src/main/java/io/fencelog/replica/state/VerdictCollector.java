@@ -26,6 +26,7 @@ final class VerdictCollector {
     private final @Nullable RecordBatch attempt;
     private final long appliedFromOffset;
     private final boolean sessionClosed;
+    private final long neverThrough;
     private final RecordVerdict[] verdicts;
 
     /** The committed sequences whose records are not found yet; bit 0 stands for {@code firstSequence}. */
@@ -54,6 +55,8 @@ final class VerdictCollector {
         this.appliedFromOffset = appliedFromOffset;
         sessionClosed = settledThrough == SessionTable.CLOSED;
         missing = state.findCommitted(session, firstSequence, count);
+        neverThrough =
+                missing.get(count - 1) ? 0 : state.getSessions().findNeverThrough(session, firstSequence + count - 1);
         verdicts = new RecordVerdict[count];
         for (int index = 0; index < count; index++) {
             verdicts[index] = missing.get(index) ? TRIMMED : NEVER;
@@ -96,7 +99,7 @@ final class VerdictCollector {
 
     /** Returns the verdicts, in which a record that is still missing counts as trimmed. */
     Reply.Verdicts createReply() {
-        return new Reply.Verdicts(sessionClosed, List.of(verdicts));
+        return new Reply.Verdicts(sessionClosed, List.of(verdicts), neverThrough);
     }
 
     private RecordVerdict createVerdict(RecordRun run, int position, byte[] result) {

@@ -1,12 +1,16 @@
 package io.fencelog.replica.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.fencelog.api.Limits;
 import io.fencelog.api.StateMachine;
 import io.fencelog.api.table.Hashing;
 import io.fencelog.api.table.LongArena;
 import io.fencelog.api.table.LongTable;
+import io.fencelog.protocol.Command;
+import io.fencelog.protocol.RecordBatch;
+import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.protocol.SessionId;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -23,8 +27,14 @@ import java.util.function.ToLongFunction;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.openjdk.jol.info.GraphLayout;
 
 class SessionStorageTest {
+    static {
+        // Lets JOL read the fields of lambdas.
+        System.setProperty("jol.magicFieldOffset", "true");
+    }
+
     @Test
     void distinguishesNamesWhenAllHashesCollide() {
         RowTable table = new RowTable(1, key -> 7);
@@ -72,7 +82,7 @@ class SessionStorageTest {
             expectedArena.set(address, value);
         }
         long expectedHash = Hashing.combine(expectedIndex.getContentHash(), expectedArena.getContentHash());
-        assertThat(table.getContentHash()).isEqualTo(expectedHash);
+        assertThat(table.getLayoutHash()).isEqualTo(expectedHash);
 
         StateMachine.Snapshot snapshot = table.snapshot();
         for (long row : rows) {
@@ -87,8 +97,9 @@ class SessionStorageTest {
 
         RowTable restored = new RowTable(2, collidingHash);
         restored.restore(
-                writeSnapshot(StateMachine.Snapshot.concat(expectedIndex.snapshot(), expectedArena.snapshot())));
-        assertThat(restored.getContentHash()).isEqualTo(expectedHash);
+                writeSnapshot(StateMachine.Snapshot.concat(expectedIndex.snapshot(), expectedArena.snapshot())),
+                row -> {});
+        assertThat(restored.getLayoutHash()).isEqualTo(expectedHash);
         for (int number = 0; number < rows.length; number++) {
             assertThat(restored.findRow(key.setPair(number, 1))).isEqualTo(rows[number]);
             assertThat(restored.get(rows[number])).isEqualTo(expectedArena.get(rows[number]));
@@ -98,14 +109,70 @@ class SessionStorageTest {
     @Test
     void unusedSessionTakesUnder30Bytes() {
         SessionTable sessions = new SessionTable();
-        int sessionCount = 10_000;
+        int sessionCount = 100_000;
         for (int number = 0; number < sessionCount; number++) {
             SessionId session = new SessionId("client-%010d".formatted(number), 1);
             sessions.open(session);
             sessions.close(session);
         }
 
-        assertThat(sessions.getHeapBytes() / sessionCount).isBetween(16L, 29L);
+        long measuredBytes = GraphLayout.parseInstance(sessions).totalSize();
+
+        assertThat(measuredBytes / sessionCount).isBetween(16L, 29L);
+        assertThat(sessions.getHeapBytes()).isCloseTo(measuredBytes, withinPercentage(10));
+    }
+
+    @Test
+    void hashOfFormat2DependsOnVerdictsButNotOnAddresses() throws IOException {
+        SessionTable sessions = createSessions(List.of("a", "a-much-longer-name"), 2);
+        SessionTable reordered = createSessions(List.of("a-much-longer-name", "a"), 2);
+        SessionTable restored = new SessionTable();
+        restored.restore(writeSnapshot(reordered.snapshot()));
+
+        assertThat(sessions.getHash(ReplicatedFormat.V1)).isNotEqualTo(reordered.getHash(ReplicatedFormat.V1));
+        assertThat(sessions.getHash(ReplicatedFormat.V2))
+                .isEqualTo(reordered.getHash(ReplicatedFormat.V2))
+                .isEqualTo(restored.getHash(ReplicatedFormat.V2))
+                .isNotEqualTo(
+                        createSessions(List.of("a", "a-much-longer-name"), 3).getHash(ReplicatedFormat.V2));
+    }
+
+    @Test
+    void restoredGrantsHaveTheSameHashAndCountsPerIdentity() throws IOException {
+        EpochGrants grants = new EpochGrants();
+        for (String clientId : List.of("a-long-identity.1", "a-long-identity.2", "payment-7", "0f3a")) {
+            grants.grantEpoch(new Command.GrantEpoch(clientId, 0, "a nonce of three words"), 0);
+            grants.grantEpoch(new Command.GrantEpoch(clientId, 1, "short"), 0);
+        }
+        EpochGrants restored = new EpochGrants();
+        restored.restore(writeSnapshot(grants.snapshot()));
+
+        assertThat(restored.getHash(ReplicatedFormat.V2))
+                .isEqualTo(grants.getHash(ReplicatedFormat.V2))
+                .isNotZero();
+        assertThat(List.of("a-long-identity", "payment", "", "a"))
+                .map(restored.getClientIdCounts()::getCount)
+                .containsExactly(2L, 1L, 1L, 0L);
+    }
+
+    /** Gives each client two epochs that are settled through sequence 5, in which only {@code committedSequence} committed. */
+    private static SessionTable createSessions(List<String> clientIds, long committedSequence) {
+        SessionTable sessions = new SessionTable();
+        for (String clientId : clientIds) {
+            for (int epoch = 1; epoch <= 2; epoch++) {
+                SessionId session = new SessionId(clientId, epoch);
+                sessions.open(session);
+                sessions.fence(session, committedSequence - 1);
+                sessions.commitBatch(new RecordBatch()
+                        .wrap(
+                                TestShard.createAppend(session, committedSequence, "x")
+                                        .batch(),
+                                0));
+                sessions.fence(session, 4);
+                sessions.fence(session, 5);
+            }
+        }
+        return sessions;
     }
 
     private static DataInput writeSnapshot(StateMachine.Snapshot snapshot) throws IOException {

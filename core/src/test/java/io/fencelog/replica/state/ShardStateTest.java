@@ -12,6 +12,7 @@ import io.fencelog.protocol.Command;
 import io.fencelog.protocol.FailureDetails;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.SessionId;
+import io.fencelog.protocol.StateDigest;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -135,18 +136,20 @@ class ShardStateTest {
     }
 
     @Test
-    void hashCheckHaltsOnlyTheDivergedReplica() {
+    void hashCheckRecordsADifferentResultWithoutHalting() {
         TestShard equal = new TestShard();
         TestShard diverged = new TestShard(RecordView::copyKey);
-        Command firstCheck = shard.state.createHashCheck();
         for (TestShard replica : List.of(shard, equal, diverged)) {
-            replica.apply(new Command.Open(FIRST), createAppend(FIRST, 1, "x"), firstCheck);
+            replica.apply(new Command.Open(FIRST), createAppend(FIRST, 1, "x"), Command.CheckHash.WITHOUT_HASH);
         }
-        Command secondCheck = shard.state.createHashCheck();
+        StateDigest wrongDigest = diverged.state.getHashCheck().findDigest();
+        assertThat(shard.state.getHashCheck().findDigest())
+                .isEqualTo(equal.state.getHashCheck().findDigest())
+                .isNotEqualTo(wrongDigest);
 
-        assertThat(equal.apply(secondCheck)).containsExactly(new Reply.Done());
-        assertThatThrownBy(() -> diverged.apply(secondCheck))
-                .hasMessageContaining("at index=1 differs from the leader's");
+        assertThat(shard.apply(new Command.CheckHash(wrongDigest.index(), wrongDigest.stateHash())))
+                .containsExactly(new Reply.Done());
+        assertThat(shard.state.getHashCheck().differsFromLoggedHash()).isTrue();
     }
 
     @Test
@@ -179,13 +182,13 @@ class ShardStateTest {
         shard.apply(
                 new Command.SetCheckpoint("sql", 1),
                 new Command.Trim(1),
-                new Command.RaiseVersion(1, 2),
-                shard.state.createHashCheck());
+                new Command.RaiseVersion(2, 2),
+                Command.CheckHash.WITHOUT_HASH);
         List<Object> expected = describeState();
         StateMachine.Snapshot snapshot = shard.state.snapshot();
         shard.apply(
                 new Command.GrantEpoch("engine-7", 1, "b"), new Command.Resolve(FIRST, 4, 1), new Command.Open(SECOND));
-        shard.apply(new Command.SetCheckpoint("sql", 2), new Command.Trim(2), shard.state.createHashCheck());
+        shard.apply(new Command.SetCheckpoint("sql", 2), new Command.Trim(2), Command.CheckHash.WITHOUT_HASH);
 
         shard.restore(snapshot);
 
@@ -199,7 +202,7 @@ class ShardStateTest {
         return List.of(
                 state.describe().toDescription(0),
                 state.getStateHash(),
-                state.createHashCheck(),
+                state.getHashCheck().getIndex(),
                 state.getMachineVersion(),
                 state.getSettledThrough(FIRST));
     }

@@ -25,6 +25,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Fills a ledger until its nodes refuse further state. */
 @Timeout(120)
@@ -64,15 +66,31 @@ class StateLimitTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"shop.payment-%d", "payment-%d", "%032x"})
+    void quotaStopsOnlyTheIdentityThatUsesAClientIdPerPayment(String clientIdFormat) throws IOException {
+        try (EmbeddedCluster cluster = startCluster();
+                FencelogTransport transport =
+                        FencelogClient.builder().servers(cluster.getServers()).connectTransport()) {
+            fillUntilRefused("idempotency keys", number -> transport.connectClient(clientIdFormat.formatted(number)));
+
+            for (String clientId : List.of("engine-1", clientIdFormat.formatted(0))) {
+                LedgerClient ledger =
+                        new LedgerClient(transport.connectClient(clientId).join());
+                assertThat(ledger.deposit(7, 1).join()).isInstanceOf(LedgerOutcome.Posted.class);
+            }
+        }
+    }
+
     @Test
     void refusesNewClientIdsBeforeNewEpochsAndAccounts() throws IOException {
         try (EmbeddedCluster cluster = startCluster();
                 FencelogTransport transport =
                         FencelogClient.builder().servers(cluster.getServers()).connectTransport()) {
-            fillUntilRefused("new client IDs", number -> transport.connectClient("client-" + number));
+            fillUntilRefused("new client IDs", number -> transport.connectClient("client" + number + ".a"));
 
             LedgerClient ledger =
-                    new LedgerClient(transport.connectClient("client-0").join());
+                    new LedgerClient(transport.connectClient("client0.a").join());
             assertThat(ledger.deposit(7, 1).join()).isInstanceOf(LedgerOutcome.Posted.class);
             Polling.waitUntil(
                     Duration.ofSeconds(60),

@@ -18,6 +18,7 @@ import io.fencelog.protocol.codec.sbe.CallEncoder;
 import io.fencelog.protocol.codec.sbe.CallReplyDecoder;
 import io.fencelog.protocol.codec.sbe.CallReplyEncoder;
 import io.fencelog.protocol.codec.sbe.DeliveriesDecoder;
+import io.fencelog.protocol.codec.sbe.HashReportDecoder;
 import io.fencelog.protocol.codec.sbe.HeartbeatDecoder;
 import io.fencelog.protocol.codec.sbe.HeartbeatEncoder;
 import io.fencelog.protocol.codec.sbe.HelloDecoder;
@@ -90,6 +91,8 @@ public final class MessageCodec {
             MetadataCodec.encode(topology.metadata(), output);
         } else if (message instanceof PeerMessage.TopologyPoll poll) {
             output.begin(topologyPollEncoder).knownVersion(poll.knownVersion());
+        } else if (message instanceof PeerMessage.HashReport report) {
+            HashReportCodec.encode(report, output);
         } else if (message instanceof Message.Hello hello) {
             encodeHello(hello);
         } else {
@@ -133,6 +136,7 @@ public final class MessageCodec {
             case DeliveriesDecoder.TEMPLATE_ID -> deliveryCodec.decodeDeliveries(input);
             case ReceiptsDecoder.TEMPLATE_ID -> deliveryCodec.decodeReceipts(input);
             case HeartbeatDecoder.TEMPLATE_ID -> decodeHeartbeat();
+            case HashReportDecoder.TEMPLATE_ID -> HashReportCodec.decode(input);
             case PingDecoder.TEMPLATE_ID -> {
                 input.begin(pingDecoder);
                 yield new Message.Ping();
@@ -187,14 +191,15 @@ public final class MessageCodec {
                 .formatVersion(heartbeat.formatVersion())
                 .machineVersion(heartbeat.machineVersion())
                 .canLead(toFlag(heartbeat.canLead()))
-                .refusedGrowthMask(heartbeat.refusedGrowthMask());
+                .refusedGrowthMask(heartbeat.refusedGrowthMask())
+                .wallMillis(heartbeat.wallMillis());
         encodeLeaders(heartbeat.leaders());
     }
 
     private Message decodeHeartbeat() {
         HeartbeatDecoder fields = input.begin(
                 heartbeatDecoder,
-                HeartbeatDecoder.refusedGrowthMaskSinceVersion(),
+                HeartbeatDecoder.wallMillisSinceVersion(),
                 HeartbeatDecoder.refusedGrowthMaskEncodingOffset());
         return new PeerMessage.Heartbeat(
                 fields.diskPosition(),
@@ -204,6 +209,7 @@ public final class MessageCodec {
                 fields.machineVersion(),
                 fields.canLead() != 0,
                 fields.refusedGrowthMask(),
+                fields.wallMillis(),
                 decodeLeaders());
     }
 

@@ -103,6 +103,7 @@ final class ReplyCodec {
     private void encodeVerdicts(Reply.Verdicts reply, MessageOutput output) {
         VerdictsEncoder.RecordsEncoder group = output.begin(verdictsEncoder)
                 .sessionClosed(toFlag(reply.sessionClosed()))
+                .neverThrough(reply.neverThrough())
                 .recordsCount(reply.verdicts().size());
         for (RecordVerdict verdict : reply.verdicts()) {
             group.next()
@@ -113,14 +114,18 @@ final class ReplyCodec {
     }
 
     private Reply decodeVerdicts(MessageInput input) {
-        VerdictsDecoder.RecordsDecoder group = input.begin(verdictsDecoder).records();
+        VerdictsDecoder.RecordsDecoder group = input.begin(
+                        verdictsDecoder,
+                        VerdictsDecoder.neverThroughSinceVersion(),
+                        VerdictsDecoder.neverThroughEncodingOffset())
+                .records();
         checkBlockLength(group.actingBlockLength(), VerdictsDecoder.RecordsDecoder.sbeBlockLength());
         List<RecordVerdict> verdicts = new ArrayList<>();
         while (group.hasNext()) {
             group.next();
             verdicts.add(new RecordVerdict(VERDICT_STATUSES[group.status()], group.recordOffset(), input.readBytes()));
         }
-        return new Reply.Verdicts(verdictsDecoder.sessionClosed() != 0, verdicts);
+        return new Reply.Verdicts(verdictsDecoder.sessionClosed() != 0, verdicts, verdictsDecoder.neverThrough());
     }
 
     private void encodeEntries(Reply.Entries reply, MessageOutput output) {

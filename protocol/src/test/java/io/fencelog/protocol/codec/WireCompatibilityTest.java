@@ -62,7 +62,7 @@ class WireCompatibilityTest {
         assertThat(List.of(codec.decode(frame), codec.decode(frame)))
                 .containsExactly(
                         new Message.CallReply(7, new Reply.Failure(ErrorCode.INVALID_REQUEST, "x")),
-                        new PeerMessage.Heartbeat(0, 0, 0, 1, 1, true, 0, List.of()));
+                        new PeerMessage.Heartbeat(0, 0, 0, 1, 1, true, 0, PeerMessage.Heartbeat.NO_CLOCK, List.of()));
     }
 
     @Test

@@ -129,7 +129,7 @@ final class AdminRoutes {
     private static CompletableFuture<Response> transferLeader(Exchange exchange) {
         int shard = exchange.getShard();
         int nodeId = exchange.body().getInt("node", 1, Integer.MAX_VALUE);
-        return changeMetadata(exchange, version -> new MetadataChange.PreferLeader(version, shard, nodeId))
+        return submitChange(exchange, version -> new MetadataChange.PreferLeader(version, shard, nodeId))
                 .thenCompose(
                         unused -> exchange.gateway().call(shard, new Request.TransferLeader(nodeId), Reply.Done.class))
                 .thenApply(done -> Response.ofJson(
@@ -189,7 +189,17 @@ final class AdminRoutes {
         return createMetadataCalls(exchange).readMetadata();
     }
 
+    /** Requires {@code expectedVersion}, because a delayed copy of the change would undo a later one. */
     private static CompletableFuture<Response> changeMetadata(
+            Exchange exchange, LongFunction<MetadataChange> changeForVersion) {
+        return exchange.parameters().containsKey("expectedVersion")
+                ? submitChange(exchange, changeForVersion)
+                : readMetadata(exchange).thenApply(metadata -> {
+                    throw ApiException.ofMissingCondition("expectedVersion", metadata.version());
+                });
+    }
+
+    private static CompletableFuture<Response> submitChange(
             Exchange exchange, LongFunction<MetadataChange> changeForVersion) {
         MetadataCalls calls = createMetadataCalls(exchange);
         long expectedVersion = exchange.getOptionalLong("expectedVersion", 1, Long.MAX_VALUE, 0);

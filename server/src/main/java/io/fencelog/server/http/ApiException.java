@@ -37,6 +37,18 @@ final class ApiException extends RuntimeException {
         return exception;
     }
 
+    /** Refuses a change without the query parameter {@code name}, and supplies it for the current state. */
+    static ApiException ofMissingCondition(String name, long currentValue) {
+        String condition = name + "=" + currentValue;
+        ApiException exception = new ApiException(
+                HttpResponseStatus.PRECONDITION_REQUIRED,
+                "CONDITION_REQUIRED",
+                "a delayed copy of this request could undo later changes; add ?" + condition
+                        + " to the path, and keep that value in every attempt");
+        exception.body.put("condition", condition);
+        return exception;
+    }
+
     /** Truncates a caller's text for use in a message. */
     static String abbreviate(String text) {
         return text.length() <= MAX_QUOTED_LENGTH ? text : text.substring(0, MAX_QUOTED_LENGTH) + "...";
@@ -45,6 +57,10 @@ final class ApiException extends RuntimeException {
     ApiException addField(String name, long value) {
         body.put(name, value);
         return this;
+    }
+
+    boolean hasCode(ErrorCode code) {
+        return body.required("error").asString().equals(code.name());
     }
 
     boolean isRetriable() {

@@ -28,6 +28,14 @@ record Exchange(Gateway gateway, Map<String, String> parameters, JsonBody body) 
         return parameters.containsKey(name) ? getLong(name, minimum, maximum) : defaultValue;
     }
 
+    /** Returns the query parameter that a change is conditional on. Without it, the refusal names {@code currentValue}. */
+    long getCondition(String name, long minimum, long currentValue) {
+        if (!parameters.containsKey(name)) {
+            throw ApiException.ofMissingCondition(name, currentValue);
+        }
+        return getLong(name, minimum, Long.MAX_VALUE);
+    }
+
     /** Returns the data shard in the path. */
     int getShard() {
         return (int) getLong("shard", 0, gateway.getShardCount() - 1);

@@ -35,14 +35,12 @@ final class Gateway {
     private final RetryQueue retryQueue;
     private final ReplyQueue replyQueue;
     private final Caller caller;
-    private final DuplexChannel channel;
     private final EventLoop eventLoop;
 
     Gateway(NodeService service, RetryQueue retryQueue, ReplyQueue replyQueue, DuplexChannel channel) {
         this.service = service;
         this.retryQueue = retryQueue;
         this.replyQueue = replyQueue;
-        this.channel = channel;
         caller = Caller.of(channel);
         eventLoop = channel.eventLoop();
     }
@@ -59,12 +57,7 @@ final class Gateway {
     /** Sends {@code request} to the leader of {@code shard}, which answers it with {@code replyType}. */
     <R extends Reply> CompletableFuture<R> call(int shard, Request request, Class<R> replyType) {
         PendingCall call = new PendingCall(shard, request);
-        if (request instanceof Command.SetCheckpoint || request instanceof Command.Administer) {
-            // Unlike a submitted task, a scheduled one follows the next socket poll, which finds the end of the input.
-            Future<?> unused = eventLoop.schedule(call::sendIfCallerConnected, 0, TimeUnit.MILLISECONDS);
-        } else {
-            call.sendAttempt();
-        }
+        call.sendAttempt();
         return call.result.thenApply(replyType::cast);
     }
 
@@ -86,19 +79,6 @@ final class Gateway {
                             "shard " + shard + " did not answer within " + timeoutMillis + " ms")),
                     timeoutMillis,
                     TimeUnit.MILLISECONDS);
-        }
-
-        /**
-         * A request that waited in the socket of a paused node until its caller timed out would undo the changes that the
-         * caller made since.
-         */
-        void sendIfCallerConnected() {
-            if (channel.isInputShutdown()) {
-                onReply(new Reply.Failure(
-                        ErrorCode.INVALID_REQUEST, "keep the connection open until a change is answered"));
-            } else {
-                sendAttempt();
-            }
         }
 
         void sendAttempt() {

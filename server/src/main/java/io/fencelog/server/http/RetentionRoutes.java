@@ -1,5 +1,7 @@
 package io.fencelog.server.http;
 
+import io.fencelog.api.ErrorCode;
+import io.fencelog.api.internal.Futures;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.Reply;
@@ -12,7 +14,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class RetentionRoutes {
     static final List<Route> ROUTES = List.of(
             Route.of("GET /v1/shards/{shard}", exchange -> callForDescription(exchange, new Request.Describe())),
-            Route.of("POST /v1/shards/{shard}/trim", RetentionRoutes::trimShard, "beforeOffset"),
+            Route.of("POST /v1/shards/{shard}/trim?trimLimit", RetentionRoutes::trimShard, "beforeOffset"),
             Route.of("GET /v1/shards/{shard}/consumers/{consumer}", RetentionRoutes::getCheckpoint),
             Route.of(
                     "PUT /v1/shards/{shard}/consumers/{consumer}?readIndex&generation",
@@ -27,7 +29,10 @@ final class RetentionRoutes {
     private static CompletableFuture<Response> trimShard(Exchange exchange) {
         long beforeOffset = exchange.body().getLong("beforeOffset", 0);
         return readAndCheckOffset(exchange, "beforeOffset", beforeOffset, Generation.UNSPECIFIED)
-                .thenCompose(info -> callForDescription(exchange, new Command.Trim(beforeOffset)));
+                .thenCompose(info -> {
+                    long trimLimit = exchange.getCondition("trimLimit", 0, info.getTrimLimit());
+                    return callForDescription(exchange, new Command.Trim(Math.min(beforeOffset, trimLimit)));
+                });
     }
 
     private static CompletableFuture<Response> getCheckpoint(Exchange exchange) {
@@ -39,27 +44,34 @@ final class RetentionRoutes {
         });
     }
 
-    /** Without the caller's {@code readIndex}, the change is conditional on the state in which this node finds the shard. */
+    /** Only a change that raises a checkpoint which was never deleted or lowered needs no {@code readIndex}. */
     private static CompletableFuture<Response> changeCheckpoint(Exchange exchange, long offset) {
         String consumer = exchange.getName("consumer");
-        long readIndex = exchange.getOptionalLong("readIndex", 0, Long.MAX_VALUE, Long.MAX_VALUE);
+        long readIndex = exchange.getOptionalLong("readIndex", 0, Long.MAX_VALUE, Command.SetCheckpoint.NO_READ);
         long generation = exchange.getOptionalLong("generation", 0, Generation.MAX, Generation.UNSPECIFIED);
-        return readAndCheckOffset(exchange, "offset", offset, generation)
-                .thenCompose(info -> callForDescription(
-                        exchange,
-                        new Command.SetCheckpoint(
-                                consumer,
-                                offset,
-                                Math.min(readIndex, info.readIndex()),
-                                info.resolveGeneration(generation))));
+        boolean lacksCondition = readIndex == Command.SetCheckpoint.NO_READ;
+        return readAndCheckOffset(exchange, "offset", offset, generation).thenCompose(info -> {
+            Command.SetCheckpoint change = new Command.SetCheckpoint(
+                    consumer, offset, Math.min(readIndex, info.readIndex()), info.resolveGeneration(generation));
+            if (lacksCondition && change.isDeletion()) {
+                throw ApiException.ofMissingCondition("readIndex", info.readIndex());
+            }
+            return callForDescription(exchange, change)
+                    .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                            lacksCondition
+                                            && Futures.unwrapFailure(failure) instanceof ApiException refusal
+                                            && refusal.hasCode(ErrorCode.FENCED)
+                                    ? ApiException.ofMissingCondition("readIndex", info.readIndex())
+                                    : failure));
+        });
     }
 
-    /** The leader checks {@code offset} too, but a delayed attempt could pass that check after the call was refused. */
     private static CompletableFuture<Reply.ShardInfo> readAndCheckOffset(
             Exchange exchange, String field, long offset, long generation) {
         return callShard(exchange, new Request.Describe()).thenApply(info -> {
-            if (info.isPastEnd(offset, generation)) {
-                throw ApiException.of(Reply.Failure.ofOffsetPastEnd(field, offset, info.endOffset()));
+            Reply.Failure refusal = info.findOffsetRefusal(field, offset, generation);
+            if (refusal != null) {
+                throw ApiException.of(refusal);
             }
             return info;
         });

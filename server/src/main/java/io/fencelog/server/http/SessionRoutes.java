@@ -10,7 +10,6 @@ import io.fencelog.protocol.Request;
 import io.fencelog.protocol.SessionId;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
@@ -23,7 +22,10 @@ final class SessionRoutes {
             Route.of("POST /v1/sessions", SessionRoutes::createSession, "clientId", "nonce", "expectedEpoch"),
             Route.of("POST /v1/sessions/close", SessionRoutes::closeSession, "clientId", "epoch"),
             Route.of("GET /v1/clients/{clientId}", SessionRoutes::describeClient),
-            Route.of("POST /v1/clients/{clientId}/fence", SessionRoutes::fenceClient));
+            Route.of("POST /v1/clients/{clientId}/fence?expectedEpoch", SessionRoutes::fenceClient));
+
+    /** All fences share it, so that a repeated one succeeds and reaches the pending shards. */
+    private static final String FENCE_NONCE = "fence:6f1c9a52-d7b3-4e08";
 
     private SessionRoutes() {}
 
@@ -61,7 +63,7 @@ final class SessionRoutes {
                     return openNextEpoch(
                             exchange.gateway(),
                             new Command.GrantEpoch(
-                                    clientId, current.epoch(), UUID.randomUUID().toString()));
+                                    clientId, exchange.getCondition("expectedEpoch", 1, current.epoch()), FENCE_NONCE));
                 });
     }
 

@@ -20,8 +20,9 @@ import tools.jackson.databind.node.ObjectNode;
  * The verdict of one request.
  *
  * @param sessionClosed whether no later sequence of the session can commit
+ * @param neverThrough see {@link Reply.Verdicts}
  */
-record Settlement(RequestId requestId, RecordVerdict verdict, boolean sessionClosed) {
+record Settlement(RequestId requestId, RecordVerdict verdict, boolean sessionClosed, long neverThrough) {
     private record SingleRecord(byte[] key, byte[] payload) implements RecordBatch.KeyedPayload {}
 
     /** Makes one attempt of a request. */
@@ -74,6 +75,8 @@ record Settlement(RequestId requestId, RecordVerdict verdict, boolean sessionClo
             case NEVER -> {
                 if (sessionClosed) {
                     json.put("sessionClosed", true);
+                } else if (neverThrough != 0) {
+                    json.put("nextSequence", neverThrough + 1);
                 }
             }
         }
@@ -91,10 +94,12 @@ record Settlement(RequestId requestId, RecordVerdict verdict, boolean sessionClo
                 return new Settlement(
                         requestId,
                         new RecordVerdict(RecordVerdict.Status.APPLIED, applied.firstOffset(), result),
-                        false);
+                        false,
+                        0);
             }
             Reply.Verdicts verdicts = (Reply.Verdicts) reply;
-            return new Settlement(requestId, verdicts.verdicts().get(0), verdicts.sessionClosed());
+            return new Settlement(
+                    requestId, verdicts.verdicts().get(0), verdicts.sessionClosed(), verdicts.neverThrough());
         });
     }
 }

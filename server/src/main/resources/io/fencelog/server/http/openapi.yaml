@@ -85,6 +85,7 @@ paths:
       summary: Ends the current epoch by opening one that no process holds
       parameters:
         - $ref: '#/components/parameters/clientId'
+        - $ref: '#/components/parameters/expectedEpoch'
       responses:
         '200':
           description: Success
@@ -218,6 +219,7 @@ paths:
       summary: Deletes the records below beforeOffset and below every checkpoint
       parameters:
         - $ref: '#/components/parameters/shard'
+        - $ref: '#/components/parameters/trimLimit'
       requestBody:
         required: true
         content:
@@ -863,17 +865,27 @@ components:
     readIndex:
       name: readIndex
       in: query
-      description: From getCheckpoint. 409 refuses a deletion if the checkpoint was saved since, and a save if it was deleted since
+      description: From getCheckpoint. 409 refuses a change that would undo a later one. Without it, 428 refuses all but raising a checkpoint that was never deleted or lowered
       schema: {type: integer, format: int64, minimum: 0}
     trimBeforeOffset:
       name: trimBeforeOffset
       in: query
       description: Also trims the shard, and abandons the undelivered messages stored before this offset
       schema: {type: integer, format: int64, minimum: 0}
+    trimLimit:
+      name: trimLimit
+      in: query
+      description: The lowest of the shard's endOffset and checkpoints, read before the first attempt. No attempt trims past it. Without it, 428
+      schema: {type: integer, format: int64, minimum: 0}
+    expectedEpoch:
+      name: expectedEpoch
+      in: query
+      description: The epoch to end. If a process has opened a later one, 409. Without it, 428
+      schema: {type: integer, format: int64, minimum: 1}
     expectedVersion:
       name: expectedVersion
       in: query
-      description: The version from /v1/cluster. The change applies at most once, and only to that version; otherwise 409
+      description: The version from /v1/cluster. The change applies at most once, and only to that version; otherwise 409. Without it, 428, except for a leader transfer
       schema: {type: integer, format: int64, minimum: 1}
     settle:
       name: settle
@@ -911,6 +923,7 @@ components:
             properties:
               error: {type: string}
               message: {type: string}
+              condition: {type: string, description: 'With CONDITION_REQUIRED, the query parameter and its current value'}
               currentEpoch: {type: integer, format: int64, minimum: 0, description: 'With EPOCH_MISMATCH'}
               trimOffset: {type: integer, format: int64, minimum: 0, description: 'With OFFSET_TRIMMED'}
               survivingOffset: {type: integer, format: int64, minimum: 0, description: 'With HISTORY_LOST of a read or checkpoint: the first lost offset'}
@@ -954,6 +967,7 @@ components:
         duplicate: {type: boolean, description: 'An earlier attempt committed the request'}
         detailsTrimmed: {type: boolean, description: 'Replaces offset and result after a trim'}
         sessionClosed: {type: boolean, description: 'With never, if no later sequence can commit'}
+        nextSequence: {type: integer, format: int64, minimum: 1, description: 'With never, if the sequences before this one are never too'}
     LedgerVerdict:
       type: object
       required: [outcome]
@@ -967,6 +981,7 @@ components:
         duplicate: {type: boolean, description: 'An earlier attempt committed the request'}
         detailsTrimmed: {type: boolean, description: 'Replaces offset and result after a trim'}
         sessionClosed: {type: boolean, description: 'With never, if no later sequence can commit'}
+        nextSequence: {type: integer, format: int64, minimum: 1, description: 'With never, if the sequences before this one are never too'}
     Record:
       type: object
       required: [offset, requestId, payload, result, timestampMillis]

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fencelog.api.ErrorCode;
-import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Reply;
 import io.fencelog.server.config.Limit;
 import io.fencelog.server.http.RawHttpConnection.RawResponse;
@@ -15,7 +14,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -44,43 +42,6 @@ class HttpConnectionTest {
             }
             assertThat(connection.readResponse().status()).isEqualTo(404);
             assertThat(connection.input.read()).isEqualTo(-1);
-        }
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"Connection: keep-alive", "Connection: close"})
-    void refusesADeletionWhoseCallerHasClosedTheConnection(String header) throws Exception {
-        try (StubNodeService node = new StubNodeService(Map.of());
-                RawHttpConnection connection = node.openConnection()) {
-            sendAppend(connection, 1, "");
-            sendAppend(connection, 2, "");
-            connection.sendRequest("DELETE /v1/shards/0/consumers/audit", "", header);
-            connection.socket.shutdownOutput();
-            List<Call> appends = List.of(node.takeCall(), node.takeCall());
-            Call read = node.takeCall();
-            // Between these two responses the connection's thread polls the socket, and finds the end of its input.
-            for (Call append : appends) {
-                append.commitAppend();
-                connection.readResponse();
-            }
-
-            read.callback().accept(new Reply.ShardInfo(0, 0, new TreeMap<>(), 1));
-
-            assertThat(connection.readResponse().body()).contains("keep the connection open");
-            assertThat(node.calls).isEmpty();
-        }
-    }
-
-    @Test
-    void makesADeletionConditionalOnThePrecedingRead() throws Exception {
-        try (StubNodeService node = new StubNodeService(Map.of());
-                RawHttpConnection connection = node.openConnection()) {
-            connection.sendRequest("DELETE /v1/shards/0/consumers/audit", "");
-
-            node.takeCall().callback().accept(new Reply.ShardInfo(0, 0, new TreeMap<>(), 7));
-
-            assertThat(node.takeCall().request())
-                    .isEqualTo(new Command.SetCheckpoint("audit", Command.SetCheckpoint.DELETE, 7, 0));
         }
     }
 

@@ -7,7 +7,6 @@ import io.fencelog.protocol.Request;
 import io.fencelog.server.http.StubNodeService.Call;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -27,17 +26,13 @@ class RetentionRoutesTest {
     }
 
     @Test
-    void closedConnectionIsNoticedIfTheReadEndsBeforeTheNextSocketPoll() throws Exception {
+    void deletionWithoutAConditionIsNeverSent() throws Exception {
         try (StubNodeService node = new StubNodeService(Map.of());
                 RawHttpConnection connection = node.openConnection()) {
-            node.callGate = new CompletableFuture<>();
             connection.sendRequest("DELETE /v1/shards/0/consumers/audit", "");
-            Call read = node.takeCall();
-            connection.socket.shutdownOutput();
-            answerDescribe(read);
-            node.callGate.complete(null);
+            answerDescribe(node.takeCall());
 
-            assertThat(connection.readResponse().body()).contains("keep the connection open");
+            assertThat(connection.readResponse().body()).contains("CONDITION_REQUIRED", "readIndex=1");
             assertThat(node.calls).isEmpty();
         }
     }

@@ -138,7 +138,7 @@ class ClusterIdentityTest {
 
             Endpoints address = ports.getEndpoints();
             JsonClient.of(cluster, 1)
-                    .call(
+                    .callWithCondition(
                             "POST /v1/nodes/3/move",
                             "{'host':'%s','clientPort':%d,'httpPort':%d,'peerPort':%d}"
                                     .formatted(

@@ -92,7 +92,8 @@ class FaultyStateMachineTest {
                         .clientId("a")
                         .connect()) {
             JsonClient node = JsonClient.of(cluster, 1);
-            node.call("PUT /v1/config/snapshotIntervalBytes", "{'value':1024}").assertSuccess();
+            node.callWithCondition("PUT /v1/config/snapshotIntervalBytes", "{'value':1024}")
+                    .assertSuccess();
             assertThat(appendToShards(client)).hasSize(4);
 
             node.callUntil(

@@ -35,13 +35,14 @@ public final class FormatFixtureWriter {
         try (EmbeddedCluster cluster = startCluster()) {
             JsonClient node = JsonClient.of(cluster, 1);
             Path directory = cluster.getConfig().getNode(1).dataDirectory();
-            node.call("PUT /v1/config/snapshotIntervalBytes", "{'value':1024}").assertSuccess();
+            node.callWithCondition("PUT /v1/config/snapshotIntervalBytes", "{'value':1024}")
+                    .assertSuccess();
             writeSnapshottedHistory(node);
             Polling.waitUntil(
                     Duration.ofSeconds(30),
                     () -> "a snapshot of both shards",
                     () -> hasSnapshot(directory, 1) && hasSnapshot(directory, -1));
-            node.call("PUT /v1/config/snapshotIntervalBytes", "{'value':1073741824}")
+            node.callWithCondition("PUT /v1/config/snapshotIntervalBytes", "{'value':1073741824}")
                     .assertSuccess();
             writeWalTail(node);
             // The node is idle but running, so the archive holds what SIGKILL would leave.
@@ -67,11 +68,11 @@ public final class FormatFixtureWriter {
         postDeposit(node, "closed:1:1:1", 5, 0);
         node.call("POST /v1/sessions/close", "{'clientId':'closed','epoch':1}").assertSuccess();
         node.call("PUT /v1/shards/1/consumers/reports", "{'offset':2}").assertSuccess();
-        node.call("POST /v1/shards/1/trim", "{'beforeOffset':1}").assertSuccess();
+        node.callWithCondition("POST /v1/shards/1/trim", "{'beforeOffset':1}").assertSuccess();
         for (int sequence = 1; sequence <= BULK_DEPOSIT_COUNT; sequence++) {
             postDeposit(node, "bulk:1:1:" + sequence, 1, ARCHIVED_MEMO_BYTES);
             // Grows the log of the metadata shard beyond its snapshot interval.
-            node.call("PUT /v1/config/snapshotIntervalBytes", "{'value':%d}".formatted(1024 + sequence))
+            node.callWithCondition("PUT /v1/config/snapshotIntervalBytes", "{'value':%d}".formatted(1024 + sequence))
                     .assertSuccess();
         }
     }

@@ -30,9 +30,9 @@ class HttpAdminTest {
                 .assertSuccess()
                 .get("metadataVersion")
                 .asLong();
-        node.call("PUT /v1/config/retentionBytes", "{'value':1000000}")
+        node.callWithCondition("PUT /v1/config/retentionBytes", "{'value':1000000}")
                 .assertBody("{'metadataVersion':%d}".formatted(version + 1));
-        node.call("PUT /v1/config/retentionBytes", "{'value':-1}").assertError(409, "REFUSED");
+        node.callWithCondition("PUT /v1/config/retentionBytes", "{'value':-1}").assertError(409, "REFUSED");
         assertThat(node.call("GET /v1/config")
                         .assertSuccess()
                         .get("retentionBytes")
@@ -54,15 +54,15 @@ class HttpAdminTest {
         node.call("GET /v1/nodes/2/safe-to-stop").assertError(409, "REFUSED");
         node.call("DELETE /v1/nodes/3").assertError(409, "REFUSED");
 
-        node.call("POST /v1/nodes/3/replace", startNewNode()).assertSuccess();
+        node.callWithCondition("POST /v1/nodes/3/replace", startNewNode()).assertSuccess();
         removeThirdNode();
     }
 
     @Test
     void addsNodeAndDrainsAnother() throws Exception {
-        node.call("POST /v1/nodes/3/drain").assertError(409, "REFUSED");
-        node.call("POST /v1/nodes", startNewNode()).assertSuccess();
-        node.call("POST /v1/nodes/3/drain").assertSuccess();
+        node.callWithCondition("POST /v1/nodes/3/drain").assertError(409, "REFUSED");
+        node.callWithCondition("POST /v1/nodes", startNewNode()).assertSuccess();
+        node.callWithCondition("POST /v1/nodes/3/drain").assertSuccess();
         removeThirdNode();
     }
 
@@ -73,7 +73,8 @@ class HttpAdminTest {
     }
 
     private void removeThirdNode() throws InterruptedException {
-        node.callUntil("DELETE /v1/nodes/3", "", response -> response.status() == 200);
+        node.callUntil("DELETE /v1/nodes/3", "", response -> response.status() == 428);
+        node.callWithCondition("DELETE /v1/nodes/3").assertSuccess();
         assertThat(node.call("GET /v1/cluster").assertSuccess().get("nodes").findValuesAsString("id"))
                 .containsExactly("1", "2", "4");
     }

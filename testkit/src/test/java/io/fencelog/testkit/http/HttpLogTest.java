@@ -66,7 +66,7 @@ class HttpLogTest {
 
         node.call("POST /v1/sessions", "{'clientId':'a','nonce':'other','expectedEpoch':1}")
                 .assertBody(session.formatted(2));
-        node.call("POST /v1/clients/a/fence").assertBody(session.formatted(3));
+        node.callWithCondition("POST /v1/clients/a/fence").assertBody(session.formatted(3));
         node.call("POST /v1/append", "{'requestId':'a:0:2:1','key':'','payload':''}")
                 .assertBody(closed);
         node.call("GET /v1/clients/a").assertBody("{'clientId':'a','epoch':3}");
@@ -107,9 +107,9 @@ class HttpLogTest {
                         .formatted(page.body().at("/records/0/timestampMillis")));
 
         node.call("PUT /v1/shards/0/consumers/audit", "{'offset':1}").assertSuccess();
-        node.call("POST /v1/shards/0/trim", "{'beforeOffset':3}")
+        node.callWithCondition("POST /v1/shards/0/trim", "{'beforeOffset':3}")
                 .assertBody("{'shard':0,'trimOffset':1,'generation':0,'endOffset':3,'checkpoints':{'audit':1}}");
-        node.call("DELETE /v1/shards/0/consumers/audit").assertSuccess();
+        node.callWithCondition("DELETE /v1/shards/0/consumers/audit").assertSuccess();
         node.call("GET /v1/shards/0")
                 .assertBody("{'shard':0,'trimOffset':1,'generation':0,'endOffset':3,'checkpoints':{}}");
         assertThat(node.call("GET /v1/shards/0/records?from=0")
@@ -129,7 +129,7 @@ class HttpLogTest {
                 + node.call("GET" + path).assertSuccess().required("readIndex");
         node.call(deletion).assertSuccess();
         assertThat(node.call("GET" + path).assertSuccess().has("offset")).isFalse();
-        node.call("PUT" + path, "{'offset':0}").assertSuccess();
+        node.callWithCondition("PUT" + path, "{'offset':0}").assertSuccess();
 
         node.call(deletion).assertError(409, "FENCED");
 
@@ -142,7 +142,7 @@ class HttpLogTest {
         String change = "PUT /v1/config/retentionBytes?expectedVersion="
                 + node.call("GET /v1/cluster").assertSuccess().required("version");
         node.call(change, "{'value':1073741824}").assertSuccess();
-        node.call("PUT /v1/config/retentionBytes", "{'value':0}").assertSuccess();
+        node.callWithCondition("PUT /v1/config/retentionBytes", "{'value':0}").assertSuccess();
 
         node.call(change, "{'value':1073741824}").assertSuccess();
 

@@ -70,7 +70,7 @@ class HttpTlsTest {
                 .assertError(403, "FORBIDDEN");
         other.call("POST /v1/sessions/close", "{'clientId':'engine.1','epoch':1}")
                 .assertError(403, "FORBIDDEN");
-        other.call("POST /v1/clients/engine.1/fence").assertError(403, "FORBIDDEN");
+        other.callWithCondition("POST /v1/clients/engine.1/fence").assertError(403, "FORBIDDEN");
 
         JsonNode verdict = engine.call("POST /v1/append", "{'requestId':'engine.1:0:1:1','key':'','payload':''}")
                 .assertSuccess();
@@ -87,10 +87,10 @@ class HttpTlsTest {
                 "",
                 response -> response.body().findValues("healthy").size() == 3);
         createClient("writer", CallerRole.CLIENT)
-                .call("PUT /v1/config/leaderBalancing", "{'value':0}")
+                .callWithCondition("PUT /v1/config/leaderBalancing", "{'value':0}")
                 .assertError(403, "FORBIDDEN");
         createClient("operator", CallerRole.ADMIN)
-                .call("PUT /v1/config/leaderBalancing", "{'value':0}")
+                .callWithCondition("PUT /v1/config/leaderBalancing", "{'value':0}")
                 .assertSuccess();
     }
 

@@ -76,6 +76,20 @@ record JsonClient(HttpClient client, URI baseUri) {
         return call(methodAndPath, "");
     }
 
+    /** Returns {@code methodAndPath} with the condition that the node requires for it in the current state. */
+    String addCondition(String methodAndPath, String body) throws InterruptedException {
+        JsonNode refusal = call(methodAndPath, body).assertError(428, "CONDITION_REQUIRED");
+        return methodAndPath + "?" + refusal.required("condition").asString();
+    }
+
+    JsonResponse callWithCondition(String methodAndPath, String body) throws InterruptedException {
+        return call(addCondition(methodAndPath, body), body);
+    }
+
+    JsonResponse callWithCondition(String methodAndPath) throws InterruptedException {
+        return callWithCondition(methodAndPath, "");
+    }
+
     void openFirstSession(String clientId) throws InterruptedException {
         call("POST /v1/sessions", "{'clientId':'%s','nonce':'first'}".formatted(clientId))
                 .assertSuccess();

@@ -35,7 +35,7 @@ class MonitoringTest {
         cluster = EmbeddedCluster.builder().shards(2).stateMachine("ledger").start();
         // A leader transfer between the reports of two nodes would show two leaders, or none.
         JsonClient.of(cluster, 1)
-                .call("PUT /v1/config/leaderBalancing", "{'value':0}")
+                .callWithCondition("PUT /v1/config/leaderBalancing", "{'value':0}")
                 .assertSuccess();
         cluster.crashNode(3);
         cluster.awaitReady();

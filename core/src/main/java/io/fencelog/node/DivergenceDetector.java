@@ -1,0 +1,144 @@
+package io.fencelog.node;
+
+import io.fencelog.protocol.Membership;
+import io.fencelog.protocol.PeerMessage;
+import io.fencelog.protocol.StateDigest;
+import io.fencelog.protocol.TrafficClass;
+import io.fencelog.replica.PeerNetwork;
+import io.fencelog.replica.Replica;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Exchanges each replica's latest state hash with its peers, and halts a replica of this node once a majority of its
+ * shard's voters has reported other hashes for the same entry. So a minority of wrong replicas halts no correct one,
+ * whichever of them leads. Reports repeat, so a lost one needs no retry.
+ */
+final class DivergenceDetector {
+    private static final Logger LOG = LoggerFactory.getLogger(DivergenceDetector.class);
+
+    /** A fraction of the time between two hash checks, so that every check is reported and compared. */
+    private static final int REPORT_INTERVAL_MILLIS = 250;
+
+    /** Lets a replica that applies entries four seconds after its peers compare with them. */
+    private static final int RETAINED_REPORTS = 16;
+
+    private final int ownId;
+    private final ReplicaSet replicas;
+    private final PeerNetwork network;
+    private final Interval reportInterval = new Interval(REPORT_INTERVAL_MILLIS);
+
+    /** Newest first. */
+    private final Map<Integer, Deque<PeerMessage.HashReport>> reportsByPeer = new HashMap<>();
+
+    private final Map<Integer, StateDigest> confirmedDigestsByShard = new HashMap<>();
+    private final List<String> problems = new ArrayList<>();
+
+    DivergenceDetector(int ownId, ReplicaSet replicas, PeerNetwork network) {
+        this.ownId = ownId;
+        this.replicas = replicas;
+        this.network = network;
+    }
+
+    void onReport(int senderId, PeerMessage.HashReport report) {
+        Deque<PeerMessage.HashReport> reports = reportsByPeer.computeIfAbsent(senderId, unused -> new ArrayDeque<>());
+        reports.addFirst(report);
+        if (reports.size() > RETAINED_REPORTS) {
+            reports.removeLast();
+        }
+    }
+
+    /** A restart may give the peer other states, so its earlier reports no longer count. */
+    void onPeerDisconnected(int nodeId) {
+        reportsByPeer.remove(nodeId);
+    }
+
+    void tick(long nowMillis, Set<Integer> peerIds) {
+        if (!reportInterval.tryRestart(nowMillis)) {
+            return;
+        }
+        problems.clear();
+        SortedMap<Integer, StateDigest> digestsByShard = new TreeMap<>();
+        for (Replica replica : replicas.getAll()) {
+            StateDigest digest = replica.getState().getHashCheck().findDigest();
+            if (digest != null) {
+                digestsByShard.put(replica.getShard(), digest);
+                compareWithVoters(replica, digest);
+            }
+        }
+        PeerMessage.HashReport report = new PeerMessage.HashReport(digestsByShard);
+        peerIds.forEach(peerId -> network.send(peerId, TrafficClass.CONTROL, report));
+    }
+
+    /** Returns whether a member's latest report has no hash for the shard of {@code replica}, as after a snapshot was loaded. */
+    boolean isDigestMissing(Replica replica) {
+        return replica.getMembership().getMembers().stream()
+                .map(reportsByPeer::get)
+                .anyMatch(reports ->
+                        reports != null && !reports.getFirst().digestsByShard().containsKey(replica.getShard()));
+    }
+
+    /** Describes the differences that no majority has decided. */
+    List<String> getProblems() {
+        return problems;
+    }
+
+    private void compareWithVoters(Replica replica, StateDigest digest) {
+        int shard = replica.getShard();
+        if (replica.getHaltReason() != null || digest.equals(confirmedDigestsByShard.get(shard))) {
+            return;
+        }
+        Membership membership = replica.getMembership();
+        SortedMap<Integer, String> otherHashesByNode = new TreeMap<>();
+        int equalCount = 0;
+        for (int voterId : membership.voters()) {
+            StateDigest reported = voterId == ownId ? digest : findReportedDigest(voterId, shard, digest);
+            if (digest.equals(reported)) {
+                equalCount++;
+            } else if (reported != null) {
+                otherHashesByNode.put(voterId, "%016x".formatted(reported.stateHash()));
+            }
+        }
+        if (otherHashesByNode.size() >= membership.getMajority()) {
+            String reason = "shard=%d halted: %s differs from the majority's, which are by node %s;"
+                            .formatted(shard, describeDigest(digest), otherHashesByNode)
+                    + " check that the state machine is deterministic, then restart this node on an empty directory";
+            LOG.error("{}", reason);
+            replica.halt(reason);
+        } else if (equalCount >= membership.getMajority()) {
+            confirmedDigestsByShard.put(shard, digest);
+        } else if (!otherHashesByNode.isEmpty()
+                || replica.getState().getHashCheck().differsFromLoggedHash()) {
+            problems.add("the replicas of shard=%d have different states, and no majority has confirmed this node's %s"
+                    .formatted(shard, describeDigest(digest)));
+        }
+    }
+
+    private @Nullable StateDigest findReportedDigest(int peerId, int shard, StateDigest ownDigest) {
+        Deque<PeerMessage.HashReport> reports = reportsByPeer.get(peerId);
+        if (reports == null) {
+            return null;
+        }
+        for (PeerMessage.HashReport report : reports) {
+            StateDigest digest = report.digestsByShard().get(shard);
+            if (digest != null && digest.isOfSameEntry(ownDigest)) {
+                return digest;
+            }
+        }
+        return null;
+    }
+
+    private static String describeDigest(StateDigest digest) {
+        return "stateHash=%016x at index=%d".formatted(digest.stateHash(), digest.index());
+    }
+}

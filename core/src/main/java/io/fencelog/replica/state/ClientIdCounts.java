@@ -1,0 +1,41 @@
+package io.fencelog.replica.state;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The number of client IDs per identity on their home shard. It derives from the grants, so no snapshot or hash has it. */
+public final class ClientIdCounts {
+    /** The text before the first dot, or else the leading letters unless all of them are hexadecimal digits. */
+    private static final Pattern IDENTITY = Pattern.compile("[^.]*+(?=\\.)|(?i:[a-f]*+[g-z][a-z]*+)");
+
+    private final RowTable countsByIdentity = new RowTable(1);
+    private final RowKey key = new RowKey();
+
+    ClientIdCounts() {}
+
+    /**
+     * Returns whose quota {@code clientId} counts against. Under TLS an identity owns its name followed by a dot. Without
+     * TLS any ID is allowed, so {@code payment-17} counts for {@code payment}, and numbers and UUIDs for the empty name.
+     */
+    public static String getIdentity(String clientId) {
+        Matcher matcher = IDENTITY.matcher(clientId);
+        return matcher.lookingAt() ? matcher.group() : "";
+    }
+
+    public long getCount(String identity) {
+        long row = countsByIdentity.findRow(key.setName(identity));
+        return row == RowTable.NONE ? 0 : countsByIdentity.get(row);
+    }
+
+    void addClientId(String clientId) {
+        long row = countsByIdentity.findRow(key.setName(getIdentity(clientId)));
+        if (row == RowTable.NONE) {
+            row = countsByIdentity.addRow(key);
+        }
+        countsByIdentity.set(row, countsByIdentity.get(row) + 1);
+    }
+
+    long getHeapBytes() {
+        return countsByIdentity.getHeapBytes();
+    }
+}

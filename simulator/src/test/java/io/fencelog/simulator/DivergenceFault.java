@@ -1,0 +1,54 @@
+package io.fencelog.simulator;
+
+import io.fencelog.replica.Replica;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Makes one replica at a time diverge, requires that it halts, and then restarts its node. */
+final class DivergenceFault {
+    private final Simulation simulation;
+    private @Nullable SimulatedNode divergedNode;
+
+    DivergenceFault(Simulation simulation) {
+        this.simulation = simulation;
+    }
+
+    ActiveFault divergeReplica(SimulatedNode node) {
+        Profile profile = simulation.context.profile();
+        Optional<Replica> replica = node.findReplica(simulation.context.random().nextInt(profile.shardCount()));
+        // Nodes of the previous release report no hashes.
+        boolean upgraded =
+                simulation.cluster.getNodes().stream().allMatch(peer -> peer.getRelease() == Release.CURRENT);
+        if (divergedNode == null && upgraded && profile.getToleratedFailures() > 0 && replica.isPresent()) {
+            divergedNode = node;
+            DivergentMachine.injectError(replica.get(), 1);
+        }
+        return ActiveFault.NONE;
+    }
+
+    /** Requires that all other faults are healed. */
+    void awaitHaltAndRestart() {
+        if (findDivergedReplica().isPresent()) {
+            // Only a shard that changes is compared at once.
+            simulation.checkWritesResume();
+            simulation.pollUntil(
+                    "diverged-replica-halts",
+                    () -> findDivergedReplica()
+                            .filter(replica -> replica.getHaltReason() == null)
+                            .isEmpty());
+        }
+        if (findDivergedReplica().isPresent()) {
+            simulation.context.coverage().count(RareState.DIVERGED_REPLICA_HALTED);
+            divergedNode.crash(SimulatedNode.CrashMode.KILL);
+            divergedNode.start();
+        }
+        divergedNode = null;
+    }
+
+    private Optional<Replica> findDivergedReplica() {
+        return Optional.ofNullable(divergedNode).stream()
+                .flatMap(node -> node.getReplicas().stream())
+                .filter(DivergentMachine::hasDiverged)
+                .findFirst();
+    }
+}

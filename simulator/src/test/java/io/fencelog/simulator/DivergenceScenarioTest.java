@@ -1,0 +1,115 @@
+package io.fencelog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencelog.protocol.Command;
+import io.fencelog.protocol.PeerMessage;
+import io.fencelog.protocol.StateDigest;
+import io.fencelog.storage.disk.MemoryDisk;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Replicas whose states differ. */
+class DivergenceScenarioTest extends Scenario {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void onlyTheDivergedReplicaHaltsWhetherItLeadsOrFollows(int nodeId) {
+        DivergentMachine.injectError(getReplica(nodeId), 1);
+        writeAndCompareHashes();
+
+        assertThat(findHaltedNodeIds()).containsExactly(nodeId);
+        assertThat(getReplica(nodeId).getStatus().problem()).contains("differs from the majority's");
+
+        commitPayments(3);
+        cluster.getNode(nodeId).replaceDirectory(new MemoryDisk());
+    }
+
+    @Test
+    void leaderAndFollowerWithTheSameErrorAreOutvoted() {
+        List.of(1, 2).forEach(nodeId -> DivergentMachine.injectError(getReplica(nodeId), 1));
+        writeAndCompareHashes();
+
+        assertThat(findHaltedNodeIds()).containsExactly(1, 2);
+        commitPayments(1);
+        crashNodes(List.of(1, 2));
+    }
+
+    @Test
+    void differenceIsReportedUntilAMajorityDecides() {
+        ActiveFault partition = network.partitionNodes(List.of(4, 5));
+        DivergentMachine.injectError(getReplica(1), 1);
+        writeAndCompareHashes();
+
+        assertThat(findHaltedNodeIds()).isEmpty();
+        assertThat(getStatus(2).problems()).anyMatch(problem -> problem.contains("have different states"));
+
+        partition.heal();
+        events.runFor(3000);
+        assertThat(findHaltedNodeIds()).containsExactly(1);
+        assertThat(getStatus(2).problems()).isEmpty();
+        crashNodes(List.of(1));
+    }
+
+    @Test
+    void shardStopsIfNoTwoReplicasAgree() {
+        ALL_NODE_IDS.forEach(nodeId -> DivergentMachine.injectError(getReplica(nodeId), nodeId));
+        commitPayments(1);
+        events.runFor(2000);
+
+        assertThat(findHaltedNodeIds()).isEqualTo(ALL_NODE_IDS);
+        crashNodes(ALL_NODE_IDS);
+    }
+
+    @Test
+    void wrongHashInTheLogHaltsNoReplicaAlsoOnReplay() {
+        writeAndCompareHashes();
+        StateDigest digest = getReplica(1).getState().getHashCheck().findDigest();
+        Command wrongCheck = new Command.CheckHash(digest.index(), digest.stateHash() + 1);
+        cluster.getNode(1).getProcess().submit(node -> getReplica(1).propose(wrongCheck));
+        events.runFor(2000);
+        crashNodes(ALL_NODE_IDS);
+        startNodes(ALL_NODE_IDS);
+        writeAndCompareHashes();
+
+        assertThat(findHaltedNodeIds()).isEmpty();
+        ALL_NODE_IDS.forEach(nodeId -> assertThat(getStatus(nodeId).problems()).isEmpty());
+    }
+
+    @Test
+    void restoredReplicaIsJudgedByItsStateAndNotByTheHashInItsSnapshot() {
+        ActiveFault silence = network.dropPackets(packet -> packet.message() instanceof PeerMessage.HashReport);
+        DivergentMachine.injectError(getReplica(3), 1);
+        writeAndCompareHashes();
+        getReplica(3).saveSnapshot();
+        events.runFor(3000);
+        crashNodes(List.of(3));
+        silence.heal();
+        startNodes(List.of(3));
+        events.runFor(7000);
+        assertThat(findHaltedNodeIds()).isEmpty();
+
+        getReplica(3).saveSnapshot();
+        events.runFor(3000);
+        crashNodes(List.of(3));
+        startNodes(List.of(3));
+        DivergentMachine.injectError(getReplica(3), 1);
+        events.runFor(7000);
+        assertThat(findHaltedNodeIds()).containsExactly(3);
+        crashNodes(List.of(3));
+    }
+
+    private void writeAndCompareHashes() {
+        for (int round = 0; round < 2; round++) {
+            commitPayments(1);
+            events.runFor(2000);
+        }
+    }
+
+    private List<Integer> findHaltedNodeIds() {
+        return ALL_NODE_IDS.stream()
+                .filter(nodeId -> getReplica(nodeId).getHaltReason() != null)
+                .toList();
+    }
+}
