@@ -67,13 +67,58 @@ class RestoredNodeTest {
         assertThat(appendRecord()).isEqualTo(1);
     }
 
-    /** Returns the record's offset. */
-    private long appendRecord() {
-        try (FencelogClient client = FencelogClient.builder()
+    @Test
+    void segmentsLeftByTarDisplaceNoWriteAfterTheCopyIsConfirmed() throws Exception {
+        appendRecord();
+        restartAllAfterTar("-cf");
+        while (!hasFile("segment_0_")) {
+            appendRecord(new byte[1_000_000]);
+        }
+        restartAllAfterTar("-xf");
+        assertThat(hasFile("leftover_segment_0_")).isTrue();
+
+        cluster.confirmCopy();
+        byte[] payload = new byte[100_000];
+        payload[0] = 7;
+        assertThat(appendRecord(payload)).isEqualTo(1);
+        restartAllAfterTar("-tf");
+
+        try (FencelogClient client = connectClient()) {
+            assertThat(client.read(0, 1, 100).join().records())
+                    .singleElement()
+                    .satisfies(record -> assertThat(record.payload()).isEqualTo(payload));
+        }
+    }
+
+    private void restartAllAfterTar(String mode) throws Exception {
+        for (int nodeId = 1; nodeId <= 3; nodeId++) {
+            cluster.crashNode(nodeId);
+            runInDirectory(nodeId, "tar", mode, backup + "/" + nodeId + ".tar", ".");
+        }
+        for (int nodeId = 1; nodeId <= 3; nodeId++) {
+            cluster.startNode(nodeId);
+        }
+    }
+
+    private boolean hasFile(String prefix) throws IOException {
+        return new LocalDisk(getDirectory(1)).listFiles().stream().anyMatch(name -> name.startsWith(prefix));
+    }
+
+    private FencelogClient connectClient() {
+        return FencelogClient.builder()
                 .servers(cluster.getServers())
                 .clientId("test")
-                .connect()) {
-            return ((Committed) client.append(new byte[1], new byte[1]).join()).offset();
+                .connect();
+    }
+
+    private long appendRecord() {
+        return appendRecord(new byte[1]);
+    }
+
+    /** Returns the record's offset. */
+    private long appendRecord(byte[] payload) {
+        try (FencelogClient client = connectClient()) {
+            return ((Committed) client.append(new byte[1], payload).join()).offset();
         }
     }
 
