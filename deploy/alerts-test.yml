@@ -267,6 +267,28 @@ tests:
             exp_annotations:
               summary: The heap of n1 is filling
               runbook: docs/monitoring.md#fencelogheapfilling
+  - name: FencelogHistoryLost does not fire
+    interval: 1m
+    input_series:
+      - series: 'fencelog_lost_history_files{job="fencelog",instance="n1"}'
+        values: 0x5
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: FencelogHistoryLost
+        exp_alerts: []
+  - name: FencelogHistoryLost fires
+    interval: 1m
+    input_series:
+      - series: 'fencelog_lost_history_files{job="fencelog",instance="n1"}'
+        values: 1x5
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: FencelogHistoryLost
+        exp_alerts:
+          - exp_labels: {severity: critical, job: fencelog, instance: n1}
+            exp_annotations:
+              summary: n1 holds committed entries that a shard has lost
+              runbook: docs/monitoring.md#fenceloghistorylost
   - name: FencelogStateNearLimit does not fire
     interval: 1m
     input_series:

@@ -76,6 +76,12 @@ groups:
         annotations:
           summary: 'The heap of {{ $labels.instance }} is filling'
           runbook: docs/monitoring.md#fencelogheapfilling
+      - alert: FencelogHistoryLost
+        expr: fencelog_lost_history_files > 0
+        labels: {severity: critical}
+        annotations:
+          summary: '{{ $labels.instance }} holds committed entries that a shard has lost'
+          runbook: docs/monitoring.md#fenceloghistorylost
       - alert: FencelogStateNearLimit
         expr: fencelog_state_bytes > 0.8 * fencelog_state_limit_bytes
         labels: {severity: critical}

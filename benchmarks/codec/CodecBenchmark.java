@@ -37,7 +37,7 @@ public final class CodecBenchmark {
 
     private static Message createAppendEntries(int dataBytes) {
         LogEntry entry = new LogEntry(4, 2, LogEntry.Kind.COMMANDS, new byte[dataBytes]);
-        return new RaftMessage.AppendEntries(1, 2, 3, 2, 3, 0, true, List.of(entry));
+        return new RaftMessage.AppendEntries(1, 2, 3, 2, 0, 3, 0, true, List.of(entry));
     }
 
     private static void timeFirstUse(String name, Supplier<Message> message) {

@@ -31,6 +31,7 @@
     <type name="optionalVersion" primitiveType="int32" presence="optional" nullValue="1"/>
     <type name="optionalId" primitiveType="int64" presence="optional" nullValue="0"/>
     <type name="optionalSize" primitiveType="int32" presence="optional" nullValue="0"/>
+    <type name="optionalChecksum" primitiveType="int32" presence="optional" nullValue="0"/>
     <type name="mask" primitiveType="int32" presence="optional" nullValue="0"/>
   </types>
 
@@ -272,6 +273,7 @@
     <field name="commitIndex" id="5" type="int64"/>
     <field name="readRound" id="6" type="int64"/>
     <field name="replyRequired" id="7" type="flag"/>
+    <field name="previousChecksum" id="30" type="optionalChecksum" sinceVersion="3"/>
   </sbe:message>
   <sbe:message name="AppendReply" id="301">
     <field name="shard" id="1" type="int32"/>
@@ -345,6 +347,7 @@
     <field name="previousIndex" id="4" type="int64"/>
     <field name="previousTerm" id="5" type="int64"/>
     <field name="snapshotRequired" id="6" type="flag"/>
+    <field name="previousChecksum" id="30" type="optionalChecksum" sinceVersion="3"/>
   </sbe:message>
   <sbe:message name="LogEntries" id="311">
     <group name="entries" id="1">
@@ -369,6 +372,21 @@
     <field name="snapshotIndex" id="4" type="int64"/>
     <field name="totalBytes" id="5" type="int64"/>
     <data name="bytes" id="6" type="bytes"/>
+  </sbe:message>
+  <sbe:message name="DigestFetch" id="410">
+    <field name="shard" id="1" type="int32"/>
+    <field name="nonce" id="2" type="int64"/>
+    <field name="term" id="3" type="int64"/>
+    <field name="index" id="4" type="int64"/>
+    <field name="confirmationRequired" id="5" type="flag"/>
+  </sbe:message>
+  <sbe:message name="DigestReply" id="411">
+    <field name="shard" id="1" type="int32"/>
+    <field name="nonce" id="2" type="int64"/>
+    <field name="lastTerm" id="3" type="int64"/>
+    <field name="authoritative" id="4" type="flag"/>
+    <field name="entryTerm" id="5" type="int64"/>
+    <field name="entryChecksum" id="6" type="int32"/>
   </sbe:message>
   <sbe:message name="HistoryFetch" id="402">
     <field name="shard" id="1" type="int32"/>

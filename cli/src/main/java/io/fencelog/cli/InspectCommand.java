@@ -2,34 +2,47 @@ package io.fencelog.cli;
 
 import io.fencelog.storage.DirectoryInspector;
 import io.fencelog.storage.DirectoryReport;
+import io.fencelog.storage.LostHistoryFile;
 import io.fencelog.storage.disk.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
         name = "inspect",
         description =
-                "Verifies every checksum in a stopped node's data directory and lists its replicas. Changes nothing; exits 1 on damage.",
+                "Verifies every checksum in a stopped node's data directory and lists its replicas, or prints a lost-history file. Changes nothing; exits 1 if the directory has damage or lost history.",
         footer = "%nExample: fencelog inspect fencelog-data/node-1/data")
 final class InspectCommand implements Callable<Integer> {
     private static final String ROW_FORMAT = "%5s %-6s %6s %12s %12s %8s %14s  %s";
 
-    @Parameters(paramLabel = "DATA_DIR", description = "The data directory of one node.")
-    Path dataDirectory;
+    @Parameters(paramLabel = "PATH", description = "The data directory of one node, or a lost-history file.")
+    Path path;
+
+    @Option(names = "--ledger", description = "Decode lost records as those of the ledger state machine.")
+    boolean ledger;
 
     @Mixin
     Output output = new Output();
 
     @Override
     public Integer call() throws IOException {
-        DirectoryReport report = DirectoryInspector.inspectDirectory(new LocalDisk(dataDirectory));
+        LostHistoryPrinter printer = new LostHistoryPrinter(output, new RecordFormat(ledger));
+        Optional<LostHistoryFile> lostFile = LostHistoryFile.parseName(String.valueOf(path.getFileName()));
+        if (lostFile.isPresent()) {
+            printer.printFile(new LocalDisk(path.resolveSibling(".")), lostFile.orElseThrow());
+            return ExitCodes.SUCCESS;
+        }
+        LocalDisk disk = new LocalDisk(path);
+        DirectoryReport report = DirectoryInspector.inspectDirectory(disk);
         List<String> lines = new ArrayList<>();
         lines.add("cluster %s, node %d, format version %d, %d WAL bytes"
                 .formatted(report.clusterId(), report.nodeId(), report.formatVersion(), report.walBytes()));
@@ -41,7 +54,13 @@ final class InspectCommand implements Callable<Integer> {
             lines.add("No damage found.");
         }
         output.printResult(report, String.join("\n", lines));
-        return ExitCodes.of(report.damage().isEmpty());
+        if (!output.json) {
+            for (LostHistoryFile file : report.lostHistory()) {
+                System.out.println("lost history in " + file.getName() + ":");
+                printer.printFile(disk, file);
+            }
+        }
+        return ExitCodes.of(report.damage().isEmpty() && report.lostHistory().isEmpty());
     }
 
     private static String formatShard(DirectoryReport.Shard shard) {

@@ -31,7 +31,11 @@ final class RecordFormat {
     private final boolean ledger;
 
     RecordFormat(LogOperations log) {
-        ledger = log.getMetadata().stateMachine().equals(LedgerStateMachine.NAME);
+        this(log.getMetadata().stateMachine().equals(LedgerStateMachine.NAME));
+    }
+
+    RecordFormat(boolean ledger) {
+        this.ledger = ledger;
     }
 
     /** Prints {@code outcome} and returns its exit code. */

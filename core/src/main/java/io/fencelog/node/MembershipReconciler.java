@@ -75,10 +75,14 @@ final class MembershipReconciler {
                 && Generation.of(answer.lastTerm()) >= Generation.of(replica.getTerm())
                 && answer.commitIndex() >= Math.max(1, replica.getMembershipIndex())) {
             LOG.info("shard={}: deleting the replica, which was removed from the shard", replica.getShard());
-            node.replicas.remove(replica);
-            replica.halt("the replica was removed from this node");
-            node.environment.storage().deleteShard(replica.getShard());
+            deleteReplica(replica, "the replica was removed from this node");
         }
+    }
+
+    void deleteReplica(Replica replica, String reason) {
+        node.replicas.remove(replica);
+        replica.halt(reason);
+        node.environment.storage().deleteShard(replica.getShard());
     }
 
     /** Such a replica would halt, so the change waits until its node is upgraded. */

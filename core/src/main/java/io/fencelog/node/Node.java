@@ -32,6 +32,7 @@ import io.fencelog.replica.Tuning;
 import io.fencelog.storage.Storage;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -63,6 +64,7 @@ public final class Node {
     private final ConsensusIntake consensus;
     private final ShardMaintenance maintenance;
     private final SnapshotScheduler snapshots;
+    private final CommitMarks commitMarks;
     private final Set<ClientConnection> clients = new LinkedHashSet<>();
     private final Interval heartbeatInterval;
     private final Interval placementInterval = new Interval(100);
@@ -118,6 +120,8 @@ public final class Node {
                 new CatchUpPacer());
         ReplicaLoader.loadAll(replicaContext, environment.storage(), recoveryExecutor)
                 .forEach(replicas::add);
+        commitMarks = new CommitMarks(environment.storage(), replicas);
+        commitMarks.restoreCommitIndexes();
         applyMetadata();
     }
 
@@ -272,6 +276,7 @@ public final class Node {
         snapshots.tick();
         replicas.evictLogs(state.tuning.logCacheBytes());
         state.positions.tick(nowMillis, this::isDiskVerified);
+        commitMarks.tick(nowMillis, state.isStopping());
         state.environment.storage().tick();
     }
 
@@ -297,6 +302,7 @@ public final class Node {
     /** Starts to transfer every shard that this node leads, ahead of a graceful stop. */
     public void beginShutdown() {
         state.beginShutdown();
+        commitMarks.saveIfChanged();
     }
 
     public boolean isLeadingAnyShard() {
@@ -411,6 +417,25 @@ public final class Node {
         @Override
         public long getClientIdQuota() {
             return state.stateLimit.getClientIdQuota();
+        }
+
+        @Override
+        public void saveLostHistory(int shard, long fromIndex, long toIndex, Consumer<Boolean> callback) {
+            Storage storage = state.environment.storage();
+            storage.getLostHistory()
+                    .saveEntries(
+                            shard,
+                            Objects.requireNonNull(storage.getShards().get(shard)),
+                            fromIndex,
+                            toIndex,
+                            callback);
+        }
+
+        @Override
+        public void resetReplica(Replica replica) {
+            reconciler.deleteReplica(replica, "the replica held history that its shard has lost");
+            commitMarks.saveIfChanged();
+            applyMetadata();
         }
 
         @Override

@@ -9,6 +9,7 @@ import java.util.List;
  * An immutable view of one node.
  *
  * @param stateBytes the heap that the sessions and state machines of all replicas need
+ * @param lostHistoryFileCount the files of committed entries that a shard has lost, which no operator has removed yet
  * @param problems why the node is unhealthy, apart from the problems of its replicas
  * @param replicas the hosted replicas in shard order, including one of the metadata shard
  */
@@ -19,6 +20,7 @@ public record NodeStatus(
         long diskLagMillis,
         long stateBytes,
         long maxStateBytes,
+        int lostHistoryFileCount,
         List<Integer> unreachablePeers,
         List<String> problems,
         List<ReplicaStatus> replicas,

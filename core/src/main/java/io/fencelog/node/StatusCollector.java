@@ -2,6 +2,7 @@ package io.fencelog.node;
 
 import io.fencelog.node.delivery.DeliveryStatus;
 import io.fencelog.replica.Replica;
+import io.fencelog.storage.LostHistoryFile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -24,6 +25,13 @@ final class StatusCollector {
         if (node.getMetadata().version() == 0) {
             problems.add("the data directory is empty and no peer has answered; a new cluster needs `fencelog init`");
         }
+        List<LostHistoryFile> lostFiles =
+                node.environment.storage().getLostHistory().getFiles();
+        for (LostHistoryFile file : lostFiles) {
+            problems.add(
+                    "shard %d has lost committed history, which %s holds; print it with `fencelog inspect`, then move it out of the data directory"
+                            .formatted(file.shard(), file.getName()));
+        }
         return new NodeStatus(
                 node.nodeId,
                 node.getMetadata(),
@@ -31,6 +39,7 @@ final class StatusCollector {
                 node.environment.storage().getLagMillis(),
                 node.stateLimit.getStateBytes(),
                 node.tuning.maxStateBytes(),
+                lostFiles.size(),
                 peerIds.stream().filter(peerId -> !node.peers.isAlive(peerId)).toList(),
                 List.copyOf(problems),
                 node.replicas.getAll().stream().map(Replica::getStatus).toList(),

@@ -1,5 +1,6 @@
 package io.fencelog.raft;
 
+import io.fencelog.protocol.EntryDigest;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.RaftMessage;
 import org.slf4j.Logger;
@@ -47,7 +48,9 @@ final class Follower implements Role {
     void onAppendEntries(RaftMessage.AppendEntries append) {
         replyDue |= append.replyRequired() || append.readRound() > readRound;
         readRound = Math.max(readRound, append.readRound());
-        if (verifyPrefix(append.previousIndex(), append.previousTerm())) {
+        if (log.hasCommittedConflict(append.entries())) {
+            context.conflicts().add(leaderId, context.getTerm());
+        } else if (verifyPrefix(append.previousIndex(), append.previousTerm(), append.previousChecksum())) {
             long truncatedCount = log.merge(append.entries());
             if (truncatedCount > 0) {
                 context.owner().onTruncated(truncatedCount);
@@ -60,7 +63,9 @@ final class Follower implements Role {
 
     void onSnapshotRequired(RaftMessage.SnapshotRequired required) {
         replyDue = true;
-        if (!verifyPrefix(required.baseIndex(), required.baseTerm())) {
+        if (!verifyPrefix(required.baseIndex(), required.baseTerm(), EntryDigest.NO_CHECKSUM)
+                && required.baseIndex() > log.getCommitIndex()
+                && !isInConflict()) {
             context.owner().fetchSnapshot(leaderId);
         }
     }
@@ -128,18 +133,42 @@ final class Follower implements Role {
     }
 
     /** Returns whether the log contains the given entry. If not, sends a hint that skips all conflicting terms. */
-    private boolean verifyPrefix(long index, long term) {
-        if (log.contains(index, term)) {
-            verifiedIndex = Math.max(verifiedIndex, Math.max(index, log.getCommitIndex()));
+    private boolean verifyPrefix(long index, long term, int checksum) {
+        if (isInConflict()) {
+            return false;
+        }
+        if (log.contains(index, term, checksum)) {
+            // The first match must not rest on evicted entries, whose checksums are only in storage.
+            if (verifiedIndex == 0
+                    && index <= log.getBaseIndex()
+                    && !context.owner().verifyDonor(leaderId)) {
+                replyDue = false;
+                return false;
+            }
+            verifiedIndex = Math.max(verifiedIndex, Math.max(index, log.getBaseIndex()));
             return true;
         }
-        long hintIndex = Math.max(log.getCommitIndex(), log.findLastIndexWithTermAtMost(index - 1, term));
+        if (index <= log.getCommitIndex()) {
+            context.conflicts().add(leaderId, context.getTerm());
+            return false;
+        }
+        // If only the checksum differs, another leader wrote all of this log's entries of that term.
+        long maxTerm = log.contains(index, term) ? term - 1 : term;
+        long hintIndex = Math.max(log.getCommitIndex(), log.findLastIndexWithTermAtMost(index - 1, maxTerm));
         sendReply(false, hintIndex, log.getTerm(hintIndex));
         return false;
     }
 
+    /** Returns whether the leader lacks committed entries of this replica, which then neither accepts nor replies. */
+    private boolean isInConflict() {
+        return context.conflicts().contains(leaderId, context.getTerm());
+    }
+
     private void sendReply(boolean accepted, long index, long indexTerm) {
         replyDue = false;
+        if (isInConflict()) {
+            return;
+        }
         context.send(
                 leaderId,
                 new RaftMessage.AppendReply(

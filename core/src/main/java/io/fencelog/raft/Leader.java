@@ -1,5 +1,6 @@
 package io.fencelog.raft;
 
+import io.fencelog.protocol.LittleEndian;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.Membership;
 import io.fencelog.protocol.RaftMessage;
@@ -163,8 +164,13 @@ public final class Leader implements Role, Leadership {
         }
     }
 
+    /** The boot ID gives the entry another checksum than that of a leader whose term the shard has lost. */
     long appendBarrier() {
-        return append(LogEntry.Kind.BARRIER, new byte[0]);
+        return append(
+                LogEntry.Kind.BARRIER,
+                LittleEndian.wrap(new byte[Long.BYTES])
+                        .putLong(context.bootId())
+                        .array());
     }
 
     @Override

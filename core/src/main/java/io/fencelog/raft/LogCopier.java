@@ -4,6 +4,7 @@ import io.fencelog.protocol.RaftMessage;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
+import org.agrona.collections.Hashing;
 import org.jspecify.annotations.Nullable;
 
 /** Copies entries into a recovering replica's log, from the peers whose answers to its probes are ahead of that log. */
@@ -49,7 +50,7 @@ final class LogCopier {
         }
     }
 
-    /** Ends a fetch whose donor has failed, or is much slower than another. */
+    /** Ends a fetch that a snapshot has made obsolete, or whose donor has failed, conflicts or is much slower than another. */
     void checkDonor() {
         if (pending == null) {
             return;
@@ -58,7 +59,11 @@ final class LogCopier {
         long answerAgeMillis = probes.getAnswerAgeMillis(pending.donorId());
         if (waitedMillis - answerAgeMillis >= CHUNK_TIMEOUT_MILLIS) {
             abandonDonor(pending.donorId());
-        } else if (answerAgeMillis >= DONOR_TIMEOUT_MILLIS || isDonorSuperseded(pending, waitedMillis)) {
+        } else if (answerAgeMillis >= DONOR_TIMEOUT_MILLIS
+                || pending.fetch().previousIndex() < log.getCommitIndex()
+                || context.conflicts()
+                        .contains(pending.donorId(), pending.fetch().lastTerm())
+                || isDonorSuperseded(pending, waitedMillis)) {
             pending = null;
         }
     }
@@ -75,6 +80,10 @@ final class LogCopier {
             abandonDonor(donorId);
             return;
         }
+        if (answer.lastIndex() <= log.getCommitIndex()) {
+            context.conflicts().add(donorId, answer.lastTerm());
+            return;
+        }
         // After a crash, logs usually differ in their last few entries only.
         long guessIndex = Math.min(log.getLastIndex(), answer.lastIndex() - 1);
         fetchAfter(donorId, Math.max(log.getCommitIndex(), guessIndex), answer.lastIndex(), answer.lastTerm());
@@ -89,9 +98,12 @@ final class LogCopier {
         pending = null;
         if (chunk.snapshotRequired()) {
             context.owner().fetchSnapshot(donorId);
+            // The fetch stays pending and is repeated with the next probes, because another donor would restart the
+            // transfer.
+            pending = new PendingFetch(donorId, fetch, context.getNowMillis() + PeerProbes.INTERVAL_MILLIS);
         } else if (chunk.entries().isEmpty() || chunk.previousIndex() < log.getCommitIndex()) {
             abandonDonor(donorId);
-        } else if (log.contains(chunk.previousIndex(), chunk.previousTerm())) {
+        } else if (log.contains(chunk.previousIndex(), chunk.previousTerm(), chunk.previousChecksum())) {
             context.owner().onTruncated(log.merge(chunk.entries()));
             long copiedIndex = chunk.previousIndex() + chunk.entries().size();
             if (copiedIndex < fetch.lastIndex()) {
@@ -100,23 +112,27 @@ final class LogCopier {
         } else if (chunk.previousIndex() > log.getCommitIndex()) {
             fetchAfter(donorId, log.getCommitIndex(), fetch.lastIndex(), fetch.lastTerm());
         } else {
-            abandonDonor(donorId);
+            // No entry of the donor after the conflict can commit, however up to date its log looks.
+            context.conflicts().add(donorId, fetch.lastTerm());
         }
     }
 
     /**
      * Returns the fastest peer whose log is ahead of this one. The copy ends only when there is none, so a slow peer
-     * supplies just the entries that no faster one holds.
+     * supplies just the entries that no faster one holds. The shards of a node spread over equal donors.
      */
     private Optional<Map.Entry<Integer, RaftMessage.ProbeReply>> findDonor() {
         return probes.getAnswers().entrySet().stream()
                 .filter(answer -> log.compareEnd(
                                 answer.getValue().lastIndex(), answer.getValue().lastTerm())
                         < 0)
+                .filter(answer -> !context.conflicts()
+                        .contains(answer.getKey(), answer.getValue().lastTerm()))
                 .max(Map.Entry.<Integer, RaftMessage.ProbeReply>comparingByKey(
                                 Comparator.comparingLong(this::getLatencyRank).reversed())
                         .thenComparing(Map.Entry.comparingByValue(LOG_END_ORDER))
-                        .thenComparingLong(answer -> -probes.getAnswerAgeMillis(answer.getKey())));
+                        .thenComparingInt(
+                                answer -> Hashing.hash(Hashing.compoundKey(context.shard(), answer.getKey()))));
     }
 
     private long getLatencyRank(int peerId) {

@@ -18,6 +18,9 @@ public final class PeerProbes {
     /** A longer gap between two signals of a peer interrupts the contact with it. */
     private static final long MAX_CONTACT_GAP_MILLIS = 5 * INTERVAL_MILLIS;
 
+    /** A peer sends nothing from the end of its load until its first, cold iterations have ended. */
+    private static final long MAX_LOAD_END_GAP_MILLIS = 2000;
+
     private static final long NEVER = Long.MIN_VALUE / 2;
 
     private final int shard;
@@ -81,7 +84,8 @@ public final class PeerProbes {
         peer.probeMillis = probeMillis;
         peer.roundTripMillis = getElapsedMillis() - probeMillis;
         peer.loading = false;
-        recordContact(peer);
+        recordContact(
+                peer, peer.contactMillis == peer.loadingMillis ? MAX_LOAD_END_GAP_MILLIS : MAX_CONTACT_GAP_MILLIS);
     }
 
     /** Notes that {@code peerId} runs, but cannot answer until it has loaded its replicas. */
@@ -89,7 +93,7 @@ public final class PeerProbes {
         Peer peer = getPeer(peerId);
         peer.loading = true;
         peer.loadingMillis = getElapsedMillis();
-        recordContact(peer);
+        recordContact(peer, MAX_CONTACT_GAP_MILLIS);
     }
 
     /** Starts the next round at once if {@code peerId} was loading until now. */
@@ -168,8 +172,8 @@ public final class PeerProbes {
         return peerCount == 0 ? nowMillis : nowMillis - startMillis[peerCount - 1];
     }
 
-    private void recordContact(Peer peer) {
-        if (getElapsedMillis() - peer.contactMillis > MAX_CONTACT_GAP_MILLIS) {
+    private void recordContact(Peer peer, long maxGapMillis) {
+        if (getElapsedMillis() - peer.contactMillis > maxGapMillis) {
             peer.contactStartMillis = getElapsedMillis();
         }
         peer.contactMillis = getElapsedMillis();

@@ -1,5 +1,6 @@
 package io.fencelog.raft;
 
+import io.fencelog.protocol.EntryDigest;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.RaftMessage;
 import java.util.List;
@@ -151,7 +152,8 @@ final class Progress {
                     log.getLastIndex(),
                     Math.min(remainingBytes, context.node().chunkBytes()));
             remainingBytes -= log.getBytesBetween(sentIndex, sentIndex + entries.size());
-            sendEntries(log.getTerm(sentIndex), entries, readRound);
+            int checksum = isChecksumDue() ? log.getDigest(sentIndex).checksum() : EntryDigest.NO_CHECKSUM;
+            sendEntries(log.getTerm(sentIndex), checksum, entries, readRound);
             messageDue = false;
         }
     }
@@ -176,15 +178,23 @@ final class Progress {
         if (stored.size() < 2) {
             // The entries were compacted or lie in a gap, so the follower needs a later snapshot.
             diskCatchUp = null;
-        } else if (entriesDue) {
-            sendEntries(stored.get(0).term(), stored.subList(1, stored.size()), readRound);
+            return;
+        }
+        EntryDigest previous = EntryDigest.of(stored.get(0));
+        if (entriesDue) {
+            sendEntries(previous.term(), previous.checksum(), stored.subList(1, stored.size()), readRound);
             evicted.recordSent(sentIndex);
         } else {
-            sendEntries(stored.get(0).term(), List.of(), readRound);
+            sendEntries(previous.term(), previous.checksum(), List.of(), readRound);
         }
     }
 
-    private void sendEntries(long previousTerm, List<LogEntry> entries, long readRound) {
+    /** Keeps checksums off the commit path, where the follower has already matched an entry of this leader. */
+    private boolean isChecksumDue() {
+        return replyRequired || matchIndex == 0;
+    }
+
+    private void sendEntries(long previousTerm, int previousChecksum, List<LogEntry> entries, long readRound) {
         if (matchIndex == sentIndex && confirmedReadRound == sentReadRound) {
             exchangeMillis = context.getNowMillis();
         }
@@ -195,6 +205,7 @@ final class Progress {
                 context.getTerm(),
                 sentIndex,
                 previousTerm,
+                previousChecksum,
                 sentCommitIndex,
                 readRound,
                 replyRequired,

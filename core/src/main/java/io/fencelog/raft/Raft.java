@@ -8,11 +8,15 @@ import io.fencelog.protocol.RaftMessage;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One replica's consensus: its term, its vote and its role. Inputs are messages, ticks and the durable write ID. */
 public final class Raft {
     /** The term of the membership entry that creates a shard. No leader is elected in it. */
     private static final long FOUNDING_TERM = 1;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Raft.class);
 
     private final int shard;
     private final ShardContext context;
@@ -34,7 +38,7 @@ public final class Raft {
         // Only a damaged disk holds entries of a later term than its hard state.
         long term = Math.max(stored.term(), log.getLastTerm());
         state = new DurableState(store, node.peers(), new HardState(term, stored.votedFor(), stored.trust()));
-        context = new ShardContext(shard, bootId, node, owner, log, state);
+        context = new ShardContext(shard, bootId, node, owner, log, state, new LogConflicts(log));
         roles = new RoleTransitions(context);
         recovery = roles.getRecovery();
     }
@@ -162,6 +166,10 @@ public final class Raft {
             log.commitThrough(base.index());
             return false;
         }
+        if (base.index() <= log.getCommitIndex()) {
+            // The snapshot is of another history, and the committed entries stay until the owner has saved them.
+            return false;
+        }
         if (roles.getRole() instanceof Leader) {
             throw new InvariantViolationError(
                     "installSnapshot: the leader of shard=" + shard + " lacks committed " + base);
@@ -172,6 +180,13 @@ public final class Raft {
             roles.becomeFollower();
         }
         return true;
+    }
+
+    /** Commits through an entry that an earlier boot knew to be committed, if the log still holds it. */
+    public void restoreCommitIndex(long index, long term) {
+        if (log.contains(index, term)) {
+            log.commitThrough(index);
+        }
     }
 
     /** Records evidence that the disk was rolled back. A replica that has recovered since is not affected, nor is one that an operator has just chosen. */
@@ -220,6 +235,10 @@ public final class Raft {
         return state.getTrust();
     }
 
+    public LogConflicts getConflicts() {
+        return context.conflicts();
+    }
+
     public RaftLog getLog() {
         return log;
     }
@@ -252,9 +271,16 @@ public final class Raft {
             context.send(leaderId, new RaftMessage.VoteReply(shard, getTerm(), 0, false));
             return null;
         }
-        if (roles.getRole() instanceof Leader) {
-            throw new InvariantViolationError("follow: nodes %d and %d both lead shard=%d in term=%d"
-                    .formatted(leaderId, context.getNodeId(), shard, term));
+        if (getLeaderId() != NodeInfo.NO_NODE && getLeaderId() != leaderId) {
+            // Votes were lost beyond the tolerated faults. The next leader's log decides which history survives.
+            LOG.error(
+                    "shard={} term={}: nodes {} and {} both lead; ending the term",
+                    shard,
+                    term,
+                    leaderId,
+                    getLeaderId());
+            roles.advanceTerm(term + 1);
+            return null;
         }
         if (term == withdrawnTerm && context.getNowMillis() < withdrawalEndMillis) {
             return null;
@@ -263,7 +289,9 @@ public final class Raft {
     }
 
     private boolean decideVote(int candidateId, RaftMessage.VoteRequest request) {
-        if (isRecovering() || log.compareEnd(request.lastIndex(), request.lastTerm()) > 0) {
+        if (isRecovering()
+                || log.compareEnd(request.lastIndex(), request.lastTerm()) > 0
+                || context.conflicts().contains(candidateId, request.lastTerm())) {
             return false;
         }
         if (request.preVote()) {

@@ -1,5 +1,6 @@
 package io.fencelog.raft;
 
+import io.fencelog.protocol.EntryDigest;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.Membership;
 import java.util.Arrays;
@@ -75,7 +76,7 @@ public final class RaftLog {
     long merge(List<LogEntry> newEntries) {
         long truncatedCount = 0;
         for (LogEntry entry : newEntries) {
-            if (!contains(entry.index(), entry.term())) {
+            if (!contains(entry)) {
                 if (entry.index() <= lastIndex) {
                     truncatedCount = lastIndex - entry.index() + 1;
                     truncateFrom(entry.index());
@@ -109,9 +110,41 @@ public final class RaftLog {
         }
     }
 
-    /** Returns whether the entry at {@code index} has {@code term}. Evicted entries are committed, so they match. */
+    /** Returns whether the entry at {@code index} has {@code term}. An evicted entry is committed, so any possible term matches. */
     boolean contains(long index, long term) {
-        return index < baseIndex || (index <= lastIndex && getTerm(index) == term);
+        return index < baseIndex ? term <= baseTerm : index <= lastIndex && getTerm(index) == term;
+    }
+
+    /** Also compares {@code checksum}, unless it is {@link EntryDigest#NO_CHECKSUM} or the entry is evicted. */
+    boolean contains(long index, long term, int checksum) {
+        return contains(index, term)
+                && (checksum == EntryDigest.NO_CHECKSUM
+                        || index <= baseIndex
+                        || getDigest(index).checksum() == checksum);
+    }
+
+    private boolean contains(LogEntry entry) {
+        return contains(entry.index(), entry.term())
+                && (entry.index() <= baseIndex
+                        || Arrays.equals(getEntry(entry.index()).data(), entry.data()));
+    }
+
+    /** Returns whether a {@link #merge} of {@code newEntries} would replace a committed entry. */
+    boolean hasCommittedConflict(List<LogEntry> newEntries) {
+        for (int i = 0; i < newEntries.size() && newEntries.get(i).index() <= commitIndex; i++) {
+            if (!contains(newEntries.get(i))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns as much of the digest of the entry at {@code index} as memory holds. */
+    public EntryDigest getDigest(long index) {
+        if (index > baseIndex) {
+            return index > lastIndex ? EntryDigest.ABSENT : EntryDigest.of(getEntry(index));
+        }
+        return index == baseIndex ? new EntryDigest(baseTerm, EntryDigest.NO_CHECKSUM) : EntryDigest.UNKNOWN;
     }
 
     /** Returns the last index through {@code maxIndex} with a term of at most {@code term}, or one below the base. */
@@ -194,7 +227,7 @@ public final class RaftLog {
         return lastIndex;
     }
 
-    long getLastTerm() {
+    public long getLastTerm() {
         return getTerm(lastIndex);
     }
 

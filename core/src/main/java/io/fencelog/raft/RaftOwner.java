@@ -15,6 +15,9 @@ public interface RaftOwner {
      */
     void readAppliedEntries(long previousIndex, Consumer<List<LogEntry>> callback);
 
+    /** Returns whether the log of {@code donorId} is known to continue the committed entries. Called until it is. */
+    boolean verifyDonor(int donorId);
+
     /** Returns whether the replica holds every retained record. */
     boolean isHistoryComplete();
 

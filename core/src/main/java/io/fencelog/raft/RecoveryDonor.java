@@ -1,5 +1,6 @@
 package io.fencelog.raft;
 
+import io.fencelog.protocol.EntryDigest;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.RaftMessage;
 import java.util.List;
@@ -27,11 +28,11 @@ final class RecoveryDonor {
         long previousIndex = fetch.previousIndex();
         boolean snapshotRequired = previousIndex < log.getBaseIndex();
         List<LogEntry> entries = List.of();
-        long previousTerm = 0;
+        EntryDigest previous = EntryDigest.UNKNOWN;
         if (!snapshotRequired
                 && previousIndex < fetch.lastIndex()
                 && log.contains(fetch.lastIndex(), fetch.lastTerm())) {
-            previousTerm = log.getTerm(previousIndex);
+            previous = log.getDigest(previousIndex);
             // Entries that were appended since the probe would otherwise cost another round trip.
             entries = log.getEntries(
                     previousIndex, log.getLastIndex(), context.node().chunkBytes());
@@ -41,7 +42,8 @@ final class RecoveryDonor {
                 context.getTerm(),
                 fetch.nonce(),
                 previousIndex,
-                previousTerm,
+                previous.term(),
+                previous.checksum(),
                 snapshotRequired,
                 entries);
     }

@@ -7,7 +7,14 @@ import io.fencelog.protocol.RaftMessage;
  *
  * @param bootId random per instance, not per process: a replica can be deleted and created again without a restart
  */
-record ShardContext(int shard, long bootId, RaftContext node, RaftOwner owner, RaftLog log, DurableState state) {
+record ShardContext(
+        int shard,
+        long bootId,
+        RaftContext node,
+        RaftOwner owner,
+        RaftLog log,
+        DurableState state,
+        LogConflicts conflicts) {
     int getNodeId() {
         return node.nodeId();
     }

@@ -11,6 +11,8 @@ final class CatchUp {
     private final ShardStore store;
     private final SnapshotDonor donor;
     private final HistoryTransfer history;
+    private final EntryDigests digests;
+    private final ConflictResolver conflicts;
 
     private @Nullable SnapshotReceiver receiver;
     private long storedTrimOffset;
@@ -21,6 +23,8 @@ final class CatchUp {
         this.store = store;
         donor = new SnapshotDonor(replica, context, store);
         history = new HistoryTransfer(replica, context, store);
+        digests = new EntryDigests(replica, context, store);
+        conflicts = new ConflictResolver(replica, context, digests);
     }
 
     void onMessage(int senderId, CatchUpMessage message) {
@@ -32,16 +36,25 @@ final class CatchUp {
             donor.onFetch(senderId, fetch);
         } else if (message instanceof CatchUpMessage.SnapshotChunk chunk && receiver != null) {
             receiver.onChunk(chunk);
+        } else if (message instanceof CatchUpMessage.DigestFetch fetch) {
+            digests.onFetch(senderId, fetch);
+        } else if (message instanceof CatchUpMessage.DigestReply reply) {
+            conflicts.onReply(reply);
         }
     }
 
     void fetchSnapshot(int donorId) {
-        if (receiver == null || receiver.isReplaceableBy(donorId)) {
+        if ((receiver == null || receiver.isReplaceableBy(donorId)) && conflicts.verifyDonor(donorId)) {
             receiver = new SnapshotReceiver(replica, context, store, donorId);
         }
     }
 
+    boolean verifyDonor(int donorId) {
+        return conflicts.verifyDonor(donorId);
+    }
+
     void onSnapshotInstalled() {
+        conflicts.onSnapshotInstalled();
         storeTrimOffset();
     }
 
@@ -60,6 +73,7 @@ final class CatchUp {
         }
         donor.tick();
         history.tick();
+        conflicts.tick();
     }
 
     void stopSnapshotTransfers() {

@@ -264,6 +264,15 @@ public final class Replica {
         return log.getMembershipIndex();
     }
 
+    public LogBase getCommittedPrefix() {
+        return log.getBaseAt(log.getCommitIndex());
+    }
+
+    /** See {@link Raft#restoreCommitIndex}. */
+    public void restoreCommitIndex(long index, long term) {
+        raft.restoreCommitIndex(index, term);
+    }
+
     public boolean isLogEmpty() {
         return log.getLastIndex() == 0;
     }

@@ -38,6 +38,12 @@ public interface ReplicaHost {
     /** Returns how many client IDs one identity may have in the cluster. */
     long getClientIdQuota();
 
+    /** See {@link io.fencelog.storage.LostHistory#saveEntries}. */
+    void saveLostHistory(int shard, long fromIndex, long toIndex, Consumer<Boolean> callback);
+
+    /** Replaces {@code replica} and all of its stored data with an empty, untrusted replica. */
+    void resetReplica(Replica replica);
+
     /** Schedules {@link Replica#flush} for the end of this loop iteration. */
     void requestFlush(Replica replica);
 

@@ -27,6 +27,11 @@ record ReplicaRaftOwner(Replica replica, ReplicaContext context, ShardStore stor
     }
 
     @Override
+    public boolean verifyDonor(int donorId) {
+        return replica.getCatchUp().verifyDonor(donorId);
+    }
+
+    @Override
     public boolean isHistoryComplete() {
         return replica.isHistoryComplete();
     }

@@ -82,6 +82,10 @@ final class ReplicaStatusCollector {
         if (replica.isLeading() && replica.isAwaitingGeneration()) {
             return "starting a new generation, which needs the learners and a metadata shard whose replicas are all upgraded";
         }
+        List<Integer> conflictingIds = raft.getConflicts().getPeerIds();
+        if (!conflictingIds.isEmpty()) {
+            return "committed entries of this replica conflict with the logs of nodes " + conflictingIds;
+        }
         if (raft.getLeaderId() != NodeInfo.NO_NODE) {
             return raft.isRecovering() || replica.countMissingRecords() > 0
                     ? "catching up"

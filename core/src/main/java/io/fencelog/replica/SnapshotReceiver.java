@@ -59,8 +59,9 @@ final class SnapshotReceiver {
     void tick() {
         long waitedMillis = context.getNowMillis() - stepMillis;
         if (step == Step.PACING) {
-            // Without a leader this replica may be needed for a majority, and there are no commits to protect.
-            if (replica.getLeaderId() == NodeInfo.NO_NODE
+            // Without a leader, a trusted replica may be needed for a majority, and there are no commits to protect.
+            if ((replica.getLeaderId() == NodeInfo.NO_NODE
+                            && replica.getRaft().getDiskTrust().isTrusted())
                     || waitedMillis >= MAX_PACING_MILLIS
                     || context.pacer().tryAcquire(context.tuning().chunkBytes(), true)) {
                 nonce = context.raft().random().nextLong();
@@ -68,7 +69,7 @@ final class SnapshotReceiver {
                 sendFetch();
             }
         } else if (step == Step.FETCHING) {
-            if (waitedMillis >= DONOR_TIMEOUT_MILLIS || !context.raft().peers().isAlive(donorId)) {
+            if (waitedMillis >= DONOR_TIMEOUT_MILLIS) {
                 enterStep(Step.FINISHED);
             } else if (context.getNowMillis() - sendMillis >= RESEND_MILLIS) {
                 sendFetch();

@@ -49,6 +49,7 @@ public final class DirectoryInspector {
                 identity.generation(),
                 scan.layout.liveBytes(),
                 shards,
+                LostHistoryFile.listFiles(disk),
                 damage);
     }
 

@@ -18,6 +18,7 @@ public record DirectoryReport(
         int bootCount,
         long walBytes,
         List<Shard> shards,
+        List<LostHistoryFile> lostHistory,
         List<String> damage) {
     /**
      * One replica.

@@ -46,6 +46,7 @@ public final class DiskStorage implements Storage, AutoCloseable {
     private final SpaceManager space;
     private final Checkpointer checkpointer;
     private final List<Scrubber> scrubbers;
+    private final LostHistory lostHistory;
 
     /** Stands in for all executors after {@link #openOffline}; otherwise empty. */
     private Queue<Runnable> offlineTasks = new ArrayDeque<>();
@@ -70,6 +71,7 @@ public final class DiskStorage implements Storage, AutoCloseable {
         context.disk.syncDirectory();
         nodeValues = scan.nodeValues;
         checkpointer = new Checkpointer(wal, context.options, shards.values(), this::releaseWalFilesBefore);
+        lostHistory = new LostHistory(context);
         scrubbers = Scrubber.createAll(shards, context.options);
     }
 
@@ -196,6 +198,11 @@ public final class DiskStorage implements Storage, AutoCloseable {
     }
 
     @Override
+    public LostHistory getLostHistory() {
+        return lostHistory;
+    }
+
+    @Override
     public byte[] getNodeValue(int key) {
         return nodeValues.getOrDefault(key, NO_VALUE);
     }
@@ -250,6 +257,7 @@ public final class DiskStorage implements Storage, AutoCloseable {
         for (Scrubber scrubber : scrubbers) {
             scrubber.tick(nowMillis);
         }
+        lostHistory.tick(nowMillis);
         space.tick(nowMillis);
         wal.flush();
     }

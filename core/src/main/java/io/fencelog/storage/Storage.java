@@ -19,6 +19,8 @@ public interface Storage {
     /** Deletes a replica atomically across a crash. Its pending callbacks may never run. */
     void deleteShard(int shard);
 
+    LostHistory getLostHistory();
+
     /** Returns the last value stored under {@code key}, or an empty array. */
     byte[] getNodeValue(int key);
 

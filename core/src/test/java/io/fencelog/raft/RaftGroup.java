@@ -169,6 +169,11 @@ final class RaftGroup {
         }
 
         @Override
+        public boolean verifyDonor(int donorId) {
+            return raft.getLog().getBaseIndex() == 0;
+        }
+
+        @Override
         public boolean isHistoryComplete() {
             return true;
         }

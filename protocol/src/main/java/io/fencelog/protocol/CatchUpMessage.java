@@ -1,5 +1,7 @@
 package io.fencelog.protocol;
 
+import org.jspecify.annotations.Nullable;
+
 /** Bulk transfer between two replicas of one shard. The receiver pulls, and each reply echoes {@code nonce}. */
 public sealed interface CatchUpMessage extends PeerMessage {
     int shard();
@@ -27,4 +29,27 @@ public sealed interface CatchUpMessage extends PeerMessage {
      * @param nextIndex in the last chunk of a fetch, the index after its entries; 0 in the others
      */
     record HistoryChunk(int shard, long nonce, long nextIndex, byte[] bytes) implements CatchUpMessage {}
+
+    /** Requests the digest of the entry at {@code index}, which the sender knew to be committed in {@code term}. */
+    record DigestFetch(int shard, long nonce, long term, long index, boolean confirmationRequired)
+            implements CatchUpMessage {
+        @Override
+        public @Nullable Message toWireVersion(int wireVersion) {
+            return wireVersion >= WireVersion.V2 ? this : null;
+        }
+    }
+
+    /**
+     * Answers a {@link DigestFetch}.
+     *
+     * @param lastTerm the term of the sender's last entry
+     * @param authoritative whether a majority has confirmed, as the fetch required, that the sender leads its term or a later one
+     */
+    record DigestReply(int shard, long nonce, long lastTerm, boolean authoritative, EntryDigest digest)
+            implements CatchUpMessage {
+        @Override
+        public @Nullable Message toWireVersion(int wireVersion) {
+            return wireVersion >= WireVersion.V2 ? this : null;
+        }
+    }
 }

@@ -9,12 +9,17 @@ public sealed interface RaftMessage extends PeerMessage {
     /** Returns the sender's current term. */
     long term();
 
-    /** Replicates entries. Without entries it carries only {@code commitIndex} and {@code readRound}. */
+    /**
+     * Replicates entries. Without entries it carries only {@code commitIndex} and {@code readRound}.
+     *
+     * @param previousChecksum as in {@link EntryDigest}; omitted while the follower is known to match
+     */
     record AppendEntries(
             int shard,
             long term,
             long previousIndex,
             long previousTerm,
+            int previousChecksum,
             long commitIndex,
             long readRound,
             boolean replyRequired,
@@ -88,6 +93,7 @@ public sealed interface RaftMessage extends PeerMessage {
             long nonce,
             long previousIndex,
             long previousTerm,
+            int previousChecksum,
             boolean snapshotRequired,
             List<LogEntry> entries)
             implements RaftMessage {}

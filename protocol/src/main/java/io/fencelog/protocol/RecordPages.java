@@ -34,6 +34,15 @@ public final class RecordPages {
                 entries.generation());
     }
 
+    /** Decodes all records that {@code entry} applied. */
+    public static List<LogRecord> decodeRecords(int shard, AppliedEntry entry) {
+        List<LogRecord> records = new ArrayList<>();
+        for (AppliedRecordCursor cursor = new AppliedRecordCursor(entry); cursor.next(); ) {
+            records.add(toLogRecord(shard, cursor.getBatch().decodeSession(), cursor));
+        }
+        return records;
+    }
+
     private static LogRecord toLogRecord(int shard, SessionId session, AppliedRecordCursor cursor) {
         RecordBatch batch = cursor.getBatch();
 

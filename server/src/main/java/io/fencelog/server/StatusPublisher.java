@@ -33,6 +33,7 @@ final class StatusPublisher {
                 0,
                 0,
                 0,
+                0,
                 List.of(),
                 List.of("recovering the data directory"),
                 List.of(),

@@ -6,7 +6,9 @@ import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.replica.ReplicaMetrics;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -85,18 +87,24 @@ class CatchUpScenarioTest extends Scenario {
     }
 
     @Test
-    void evictedEntriesAreSentAgainAfterPacketLoss() {
-        overflowCacheDuringTransfer().heal();
-        AtomicInteger messageCount = new AtomicInteger();
+    void evictedEntriesAreSentAgainWhenTheirFirstMessageIsLost() {
+        ActiveFault heldSnapshot = overflowCacheDuringTransfer();
+        long baseIndex = getLog(1).getBaseIndex();
+        Map<Long, Integer> sendCountsByIndex =
+                new HashMap<>(Map.of(baseIndex - 150, 0, baseIndex - 80, 0, baseIndex, 0));
         network.dropPackets(packet -> packet.receiverId() == 5
                 && packet.message() instanceof RaftMessage.AppendEntries append
                 && append.shard() == SHARD
-                && append.previousIndex() < getLog(1).getBaseIndex()
-                && messageCount.incrementAndGet() % 10 == 0);
+                && append.entries().stream()
+                        .filter(entry -> sendCountsByIndex.containsKey(entry.index()))
+                        .map(entry -> sendCountsByIndex.merge(entry.index(), 1, Integer::sum))
+                        .toList()
+                        .contains(1));
+        heldSnapshot.heal();
 
-        awaitCatchUp();
+        simulation.waitUntil("evicted-entries-arrive", () -> getLog(5).getLastIndex() >= baseIndex);
 
-        assertThat(messageCount).hasValueGreaterThan(10);
+        assertThat(sendCountsByIndex.values()).allMatch(sendCount -> sendCount >= 2);
         assertThat(getCount(ReplicaMetrics.Event.SNAPSHOTS_INSTALLED)).isOne();
     }
 

@@ -68,6 +68,14 @@ final class FaultSchedule {
         waitUntilHealed();
     }
 
+    /** Injects nothing but {@code rollbackCount} tolerated rollbacks, one after another. */
+    void injectRollbacks(int rollbackCount) {
+        for (int rollback = 0; rollback < rollbackCount; rollback++) {
+            events.runFor(context.random().nextLong(300, 600));
+            rollBackAlone(context.drawElement(cluster.getNodes()), context.drawDelay(100));
+        }
+    }
+
     /** Makes a minority fail for good, including every damaged node. The others are intact and connected. */
     void failMinority() {
         Set<Integer> failedIds = new TreeSet<>(dataLoss.findDamagedNodeIds());
@@ -110,14 +118,8 @@ final class FaultSchedule {
     /** A rollback without evidence is tolerated only while stale and unreachable nodes together are a minority. */
     private void rollBackAlone(SimulatedNode node, long durationMillis) {
         waitUntilHealed();
-        if (dataLoss.findDamagedNodeIds().isEmpty()) {
-            startFault(FaultKind.SILENT_ROLLBACK, node, durationMillis);
-            if (context.profile().getToleratedFailures() > 1) {
-                startFault(
-                        FaultKind.ISOLATE_NODE, drawTarget(), context.random().nextLong(1, MAX_FAULT_MILLIS));
-            }
-            simulation.pollUntil(
-                    "rollback-recovery", () -> dataLoss.findDamagedNodeIds().isEmpty());
+        if (node.isRunning() && dataLoss.findDamagedNodeIds().isEmpty()) {
+            new RollbackFaults(simulation, dataLoss, factory).rollBack(node, durationMillis);
         }
     }
 

@@ -57,7 +57,8 @@ class QueueBoundScenarioTest extends Scenario {
         getReplica(5)
                 .onMessage(
                         1,
-                        new RaftMessage.AppendEntries(SHARD, term, previousIndex, term, lastIndex, 0, false, entries));
+                        new RaftMessage.AppendEntries(
+                                SHARD, term, previousIndex, term, 0, lastIndex, 0, false, entries));
         cluster.getNode(5).getProcess().getNode().flush();
 
         assertThat(getReplica(5).getAppliedIndex()).isEqualTo(lastIndex);

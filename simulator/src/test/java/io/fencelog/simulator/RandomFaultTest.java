@@ -14,6 +14,7 @@ class RandomFaultTest {
     private static final int FIXED_SEED_COUNT = 2000;
 
     private static final int CHAOS_SEED_COUNT = 50;
+    private static final int ROLLBACK_SEED_COUNT = 100;
 
     @Test
     void fixedSeedsPassAndReachTheRareStates() {
@@ -30,13 +31,20 @@ class RandomFaultTest {
 
     @Test
     void writesResumeInTimeUnderLongOverlappingFaults() {
-        assertThat(LongStream.rangeClosed(1, CHAOS_SEED_COUNT)
-                        .parallel()
-                        .map(seed -> SeedRunner.runSeed(SeedRunner.Mix.CHAOS, seed)
-                                .coverage()
-                                .getCount(ReplicaMetrics.Event.PEER_RECOVERIES))
-                        .sum())
+        assertThat(countPeerRecoveries(SeedRunner.Mix.CHAOS, CHAOS_SEED_COUNT)).isPositive();
+    }
+
+    @Test
+    void rollbacksLoseNothingOrAreReported() {
+        assertThat(countPeerRecoveries(SeedRunner.Mix.ROLLBACK, ROLLBACK_SEED_COUNT))
                 .isPositive();
+    }
+
+    private static long countPeerRecoveries(SeedRunner.Mix mix, int seedCount) {
+        return LongStream.rangeClosed(1, seedCount)
+                .parallel()
+                .map(seed -> SeedRunner.runSeed(mix, seed).coverage().getCount(ReplicaMetrics.Event.PEER_RECOVERIES))
+                .sum();
     }
 
     @ParameterizedTest(name = "seed {0}")

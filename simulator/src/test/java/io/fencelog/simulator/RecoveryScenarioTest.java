@@ -2,6 +2,7 @@ package io.fencelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.RaftMessage;
@@ -10,6 +11,8 @@ import io.fencelog.raft.DiskTrust;
 import io.fencelog.replica.ReplicaMetrics;
 import io.fencelog.storage.disk.MemoryDisk;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -293,6 +296,33 @@ class RecoveryScenarioTest extends Scenario {
                 .isGreaterThanOrEqualTo(cluster.getLog(SHARD).getLastIndex());
         election.heal();
         simulation.checkWritesResume();
+    }
+
+    @Test
+    void farBehindNodeFetchesEachSnapshotOnceAndFromBothDonorsDespiteAShortStall() {
+        startCluster(Profile.createFixed(8));
+        crashNodes(List.of(5));
+        commitPayments(200);
+        events.runFor(100);
+        crashNodes(List.of(1, 2));
+        Set<Integer> donorIds = new TreeSet<>();
+        Set<Long> transferNonces = new TreeSet<>();
+        network.observePackets((packet, delivery) -> {
+            if (packet.message() instanceof CatchUpMessage.SnapshotFetch fetch
+                    && fetch.shard() >= 0
+                    && fetch.position() == 0) {
+                donorIds.add(packet.receiverId());
+                transferNonces.add(fetch.nonce());
+            }
+        });
+        startNodes(List.of(5));
+        simulation.waitUntil("transfer-starts", () -> !donorIds.isEmpty());
+        network.stallPackets(packet -> packet.receiverId() == 5, 350);
+
+        simulation.checkWritesResume();
+
+        assertThat(donorIds).containsExactly(3, 4);
+        assertThat(transferNonces).hasSize(8);
     }
 
     private boolean isRecovering(int nodeId) {

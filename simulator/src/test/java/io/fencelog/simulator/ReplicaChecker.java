@@ -17,6 +17,8 @@ final class ReplicaChecker {
     private final BitSet corruptedNodeIds = new BitSet();
     private final Int2ObjectHashMap<Int2ObjectHashMap<Progress>> progressByNode = new Int2ObjectHashMap<>();
 
+    private boolean disabled;
+
     /** What has been checked of one replica. */
     private static final class Progress {
         final Replica replica;
@@ -43,7 +45,19 @@ final class ReplicaChecker {
         this.coverage = coverage;
     }
 
+    void disable() {
+        disabled = true;
+        progressByNode.clear();
+    }
+
     void checkNode(SimulatedNode node) {
+        if (disabled) {
+            return;
+        }
+        if (node.isRunning()
+                && !node.getProcess().getStorage().getLostHistory().getFiles().isEmpty()) {
+            throw new Violation("no-false-report-of-loss", "node=" + node.id + " saved lost history");
+        }
         Int2ObjectHashMap<Progress> progressByShard = getProgressByShard(node.id);
         for (Replica replica : node.getReplicas()) {
             Progress progress = progressByShard.get(replica.getShard());

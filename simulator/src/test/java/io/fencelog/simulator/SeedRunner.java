@@ -29,7 +29,9 @@ public final class SeedRunner {
         /** Short faults of every kind on a cluster of random sizes. */
         DEFAULT,
         /** A {@link ChaosSchedule} under a {@link StallChecker}. */
-        CHAOS;
+        CHAOS,
+        /** {@link RollbackFaults} in odd seeds, and a {@link ForkedHistory} in even ones. */
+        ROLLBACK;
 
         String getName() {
             return name().toLowerCase(Locale.ROOT);
@@ -51,7 +53,7 @@ public final class SeedRunner {
                 .filter(value -> value.getName().equals(mixName))
                 .findFirst();
         if (mix.isEmpty()) {
-            System.err.println("MIX=" + mixName + " is invalid; expected default or chaos");
+            System.err.println("MIX=" + mixName + " is invalid; expected default, chaos or rollback");
             System.exit(2);
         }
         ExecutorService executor = Executors.newFixedThreadPool(Integer.parseInt(arguments[2]));
@@ -65,10 +67,15 @@ public final class SeedRunner {
     static Result runSeed(Mix mix, long seed) {
         try {
             SplittableRandom random = new SplittableRandom(seed);
-            Simulation simulation = mix == Mix.CHAOS
-                    ? simulateChaos(random)
-                    : simulateDefault(random, seed % UPGRADE_SEED_INTERVAL == 0 ? Release.PREVIOUS : Release.CURRENT);
-            simulation.checkConvergence();
+            Simulation simulation = switch (mix) {
+                case DEFAULT ->
+                    simulateDefault(random, seed % UPGRADE_SEED_INTERVAL == 0 ? Release.PREVIOUS : Release.CURRENT);
+                case CHAOS -> simulateChaos(random);
+                case ROLLBACK -> seed % 2 == 1 ? simulateRollbacks(random) : simulateFork(random);
+            };
+            if (!simulation.cluster.isHistoryLossPermitted()) {
+                simulation.checkConvergence();
+            }
             EventQueue events = simulation.context.events();
             return new Result(
                     seed,
@@ -82,6 +89,23 @@ public final class SeedRunner {
                             .formatted(seed, mix.getName(), seed, e),
                     e);
         }
+    }
+
+    private static Simulation simulateRollbacks(SplittableRandom random) {
+        Simulation simulation = new Simulation(Profile.drawForChaos(random), random);
+        Workload workload = new Workload(simulation.context, simulation.cluster, false);
+        new FaultSchedule(simulation, workload).injectRollbacks(3);
+        simulation.checkWritesResume();
+        simulation.checkPaymentsSettle(workload);
+        return simulation;
+    }
+
+    private static Simulation simulateFork(SplittableRandom random) {
+        Simulation simulation = new Simulation(Profile.createFixed(1), random);
+        ForkedHistory fork = new ForkedHistory(simulation);
+        fork.injectFaults(ForkedHistory.Plan.draw(simulation.context));
+        fork.checkLossReported();
+        return simulation;
     }
 
     private static Simulation simulateChaos(SplittableRandom random) {
@@ -160,7 +184,7 @@ public final class SeedRunner {
         }
         System.out.printf("%s%n%s%nunreached=%s%n", coverage, resumeTimes, coverage.findUnreachedStates());
         return failureCount == 0
-                && (mix == Mix.CHAOS
+                && (mix != Mix.DEFAULT
                         || seedCount < FULL_COVERAGE_SEED_COUNT
                         || coverage.findUnreachedStates().isEmpty());
     }

@@ -37,6 +37,8 @@ final class SimulatedCluster {
     /** Set under random faults, which can disconnect a client for as long as all of its known nodes are replaced. */
     boolean replacesObsoleteClientAddresses;
 
+    private boolean historyLossPermitted;
+
     /** Formats the founding nodes' directories. No node runs yet. */
     SimulatedCluster(SimulationContext context, Release foundingRelease) {
         this.foundingRelease = foundingRelease;
@@ -117,8 +119,21 @@ final class SimulatedCluster {
                         node -> node.findReplica(shard).orElseThrow().getRaft().getTerm()));
     }
 
+    /** Ends the comparison of replicas and replies with one committed history, for faults beyond the tolerated ones. */
+    void permitHistoryLoss() {
+        historyLossPermitted = true;
+        replicaChecker.disable();
+    }
+
+    boolean isHistoryLossPermitted() {
+        return historyLossPermitted;
+    }
+
     /** Returns the check for the reply to a call that arrives now. */
     Consumer<Reply> createReplyCheck(Message.Call call) {
+        if (historyLossPermitted) {
+            return reply -> {};
+        }
         ReplyChecker checker = new ReplyChecker(getLog(call.shard()), call, context.coverage());
         // The log learns of a commit at the end of the loop iteration that replies.
         return reply -> context.events().scheduleMicros(0, () -> checker.checkReply(reply));

@@ -18,6 +18,11 @@ public record FileHeader(int clusterChecksum) {
         return new FileHeader(FileBytes.computeChecksum(ByteBuffer.wrap(bytes), 0, bytes.length));
     }
 
+    /** Returns the header of the cluster that the little-endian {@code buffer} names, without checking the rest. */
+    public static FileHeader readCluster(ByteBuffer buffer) {
+        return new FileHeader(buffer.getInt(CLUSTER_FIELD));
+    }
+
     public byte[] encode() {
         byte[] bytes = new byte[BYTES];
         LittleEndian.wrap(bytes).putInt(MAGIC).putInt(FORMAT_VERSION).putInt(clusterChecksum);

@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** History in transit between peers: the file header, then entry blocks as they are stored. */
-final class HistoryChunk {
+public final class HistoryChunk {
     private final FileHeader header;
     private final List<ByteBuffer> blocks = new ArrayList<>();
     private int totalBytes = FileHeader.BYTES;
@@ -20,7 +20,7 @@ final class HistoryChunk {
         this.header = header;
     }
 
-    static List<AppliedEntry> decode(FileHeader header, int shard, byte[] chunk) throws DamagedFileException {
+    public static List<AppliedEntry> decode(FileHeader header, int shard, byte[] chunk) throws DamagedFileException {
         ByteBuffer input = LittleEndian.wrap(chunk);
         header.checkPrefixOf(input);
         input.position(FileHeader.BYTES);

@@ -249,6 +249,10 @@ public final class ShardHistory {
                 },
                 () -> {
                     quarantine.deleteRepairedFiles();
+                    if (catalog.getGaps().isEmpty()) {
+                        // The entries applied before the snapshot was installed may not be durable yet.
+                        appender.sync(0, isSynced -> {});
+                    }
                     callback.run();
                 });
     }

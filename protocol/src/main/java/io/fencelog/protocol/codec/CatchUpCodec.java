@@ -1,6 +1,13 @@
 package io.fencelog.protocol.codec;
 
+import static io.fencelog.protocol.codec.MessageOutput.toFlag;
+
 import io.fencelog.protocol.CatchUpMessage;
+import io.fencelog.protocol.EntryDigest;
+import io.fencelog.protocol.codec.sbe.DigestFetchDecoder;
+import io.fencelog.protocol.codec.sbe.DigestFetchEncoder;
+import io.fencelog.protocol.codec.sbe.DigestReplyDecoder;
+import io.fencelog.protocol.codec.sbe.DigestReplyEncoder;
 import io.fencelog.protocol.codec.sbe.HistoryChunkDecoder;
 import io.fencelog.protocol.codec.sbe.HistoryChunkEncoder;
 import io.fencelog.protocol.codec.sbe.HistoryFetchDecoder;
@@ -20,6 +27,10 @@ final class CatchUpCodec {
     private final SnapshotChunkDecoder snapshotChunkDecoder = new SnapshotChunkDecoder();
     private final HistoryFetchDecoder historyFetchDecoder = new HistoryFetchDecoder();
     private final HistoryChunkDecoder historyChunkDecoder = new HistoryChunkDecoder();
+    private final DigestFetchEncoder digestFetchEncoder = new DigestFetchEncoder();
+    private final DigestReplyEncoder digestReplyEncoder = new DigestReplyEncoder();
+    private final DigestFetchDecoder digestFetchDecoder = new DigestFetchDecoder();
+    private final DigestReplyDecoder digestReplyDecoder = new DigestReplyDecoder();
 
     void encode(CatchUpMessage message, MessageOutput output) {
         if (message instanceof CatchUpMessage.SnapshotFetch snapshotFetch) {
@@ -51,6 +62,21 @@ final class CatchUpCodec {
                     .nonce(historyChunk.nonce())
                     .nextIndex(historyChunk.nextIndex())
                     .putBytes(historyChunk.bytes(), 0, historyChunk.bytes().length);
+        } else if (message instanceof CatchUpMessage.DigestFetch digestFetch) {
+            output.begin(digestFetchEncoder)
+                    .shard(digestFetch.shard())
+                    .nonce(digestFetch.nonce())
+                    .term(digestFetch.term())
+                    .index(digestFetch.index())
+                    .confirmationRequired(toFlag(digestFetch.confirmationRequired()));
+        } else if (message instanceof CatchUpMessage.DigestReply digestReply) {
+            output.begin(digestReplyEncoder)
+                    .shard(digestReply.shard())
+                    .nonce(digestReply.nonce())
+                    .lastTerm(digestReply.lastTerm())
+                    .authoritative(toFlag(digestReply.authoritative()))
+                    .entryTerm(digestReply.digest().term())
+                    .entryChecksum(digestReply.digest().checksum());
         } else {
             throw new IllegalArgumentException("no wire format for " + message.getClass());
         }
@@ -91,6 +117,24 @@ final class CatchUpCodec {
                 HistoryChunkDecoder fields = input.begin(historyChunkDecoder);
                 yield new CatchUpMessage.HistoryChunk(
                         fields.shard(), fields.nonce(), fields.nextIndex(), input.readBytes());
+            }
+            case DigestFetchDecoder.TEMPLATE_ID -> {
+                DigestFetchDecoder fields = input.begin(digestFetchDecoder);
+                yield new CatchUpMessage.DigestFetch(
+                        fields.shard(),
+                        fields.nonce(),
+                        fields.term(),
+                        fields.index(),
+                        fields.confirmationRequired() != 0);
+            }
+            case DigestReplyDecoder.TEMPLATE_ID -> {
+                DigestReplyDecoder fields = input.begin(digestReplyDecoder);
+                yield new CatchUpMessage.DigestReply(
+                        fields.shard(),
+                        fields.nonce(),
+                        fields.lastTerm(),
+                        fields.authoritative() != 0,
+                        new EntryDigest(fields.entryTerm(), fields.entryChecksum()));
             }
             default -> throw input.createUnknownTemplateError("CatchUpMessage");
         };

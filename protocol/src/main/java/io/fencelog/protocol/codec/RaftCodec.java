@@ -75,6 +75,7 @@ final class RaftCodec {
                     .term(appendEntries.term())
                     .previousIndex(appendEntries.previousIndex())
                     .previousTerm(appendEntries.previousTerm())
+                    .previousChecksum(appendEntries.previousChecksum())
                     .commitIndex(appendEntries.commitIndex())
                     .readRound(appendEntries.readRound())
                     .replyRequired(toFlag(appendEntries.replyRequired()));
@@ -147,6 +148,7 @@ final class RaftCodec {
                     .nonce(logChunk.nonce())
                     .previousIndex(logChunk.previousIndex())
                     .previousTerm(logChunk.previousTerm())
+                    .previousChecksum(logChunk.previousChecksum())
                     .snapshotRequired(toFlag(logChunk.snapshotRequired()));
             encodeEntries(logChunk.entries(), output);
         } else {
@@ -163,6 +165,7 @@ final class RaftCodec {
                         fields.term(),
                         fields.previousIndex(),
                         fields.previousTerm(),
+                        fields.previousChecksum(),
                         fields.commitIndex(),
                         fields.readRound(),
                         fields.replyRequired() != 0,
@@ -244,6 +247,7 @@ final class RaftCodec {
                         fields.nonce(),
                         fields.previousIndex(),
                         fields.previousTerm(),
+                        fields.previousChecksum(),
                         fields.snapshotRequired() != 0,
                         decodeEntries(input));
             }

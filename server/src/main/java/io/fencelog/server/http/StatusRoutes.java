@@ -120,6 +120,7 @@ final class StatusRoutes {
                 0,
                 0,
                 0,
+                0,
                 List.of(),
                 List.of(),
                 Collections.nCopies(WARM_UP_REPLICA_COUNT, replica),

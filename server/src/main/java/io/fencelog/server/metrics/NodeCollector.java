@@ -137,6 +137,10 @@ final class NodeCollector implements MultiCollector {
                 createGauge("state_bytes", "Heap size of the sessions and state machines.", (double) node.stateBytes()),
                 createGauge("state_limit_bytes", "State size at which records that add state are refused.", (double)
                         node.maxStateBytes()),
+                createGauge(
+                        "lost_history_files",
+                        "Files of committed entries that a shard has lost.",
+                        node.lostHistoryFileCount()),
                 createGauge("disk_free_bytes", "Free space on the data volume.", diskSpace.getFreeBytes()),
                 createGauge(
                         "disk_time_until_full_seconds",

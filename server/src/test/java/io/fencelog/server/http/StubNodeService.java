@@ -74,7 +74,7 @@ final class StubNodeService implements NodeService, AutoCloseable {
         ClusterMetadata metadata = Placement.createInitial(
                 "test", 1, 1, "ledger", List.of(getNodeConfig().toNodeInfo()));
         status = new ServerStatus(
-                new NodeStatus(1, metadata, DeliveryStatus.IDLE, 0, 0, 0, List.of(), List.of(), replicas, false),
+                new NodeStatus(1, metadata, DeliveryStatus.IDLE, 0, 0, 0, 0, List.of(), List.of(), replicas, false),
                 phase,
                 loopLagMillis,
                 0);

@@ -1,0 +1,162 @@
+package io.fencelog.replica;
+
+import io.fencelog.protocol.CatchUpMessage;
+import io.fencelog.protocol.EntryDigest;
+import io.fencelog.protocol.ReplicatedFormat;
+import io.fencelog.protocol.TrafficClass;
+import io.fencelog.raft.Raft;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compares a replica's committed entries with a peer's log, after Raft has found a conflict and where eviction or a snapshot
+ * would hide one. If a serving leader lacks some, the shard has lost them: they are saved to a file, and the replica starts empty.
+ *
+ * <p>Invariant: a replica yields only to a leader that a majority has just confirmed, so a majority never yields.
+ */
+final class ConflictResolver {
+    private static final Logger LOG = LoggerFactory.getLogger(ConflictResolver.class);
+
+    private static final long RESEND_MILLIS = 200;
+    private static final long RETRY_MILLIS = 1000;
+
+    private final Replica replica;
+    private final Raft raft;
+    private final ReplicaContext context;
+    private final EntryDigests digests;
+    private @Nullable PendingFetch pending;
+    private long sendMillis;
+    private int verifiedPeerId;
+    private long verifiedIndex;
+
+    /** No comparison starts before this time. It is {@link Long#MAX_VALUE} while entries are being saved. */
+    private long resumeMillis;
+
+    /** {@code search} is null while the entry at {@code commitIndex} is compared. */
+    private record PendingFetch(
+            int peerId,
+            long commitIndex,
+            @Nullable LogComparison search,
+            CatchUpMessage.DigestFetch fetch,
+            long startMillis) {}
+
+    ConflictResolver(Replica replica, ReplicaContext context, EntryDigests digests) {
+        this.replica = replica;
+        this.context = context;
+        this.digests = digests;
+        raft = replica.getRaft();
+    }
+
+    /** Returns whether the log of {@code donorId} was found to continue the committed entries. If not, asks it for a digest. */
+    boolean verifyDonor(int donorId) {
+        // Before V2, the donor may be of a release that answers no DigestFetch.
+        if (replica.getState().getFormatVersion() < ReplicatedFormat.V2
+                || (donorId == verifiedPeerId && getCommitIndex() == verifiedIndex)) {
+            return true;
+        }
+        startComparison(donorId);
+        return false;
+    }
+
+    void onSnapshotInstalled() {
+        verifiedIndex = getCommitIndex();
+    }
+
+    void tick() {
+        if (pending != null && pending.commitIndex() != getCommitIndex()) {
+            pending = null;
+        }
+        if (raft.getConflicts().contains(raft.getLeaderId(), raft.getTerm())) {
+            startComparison(raft.getLeaderId());
+        }
+        if (pending != null && context.getNowMillis() - sendMillis >= RESEND_MILLIS) {
+            sendFetch(pending);
+        }
+    }
+
+    void onReply(CatchUpMessage.DigestReply reply) {
+        PendingFetch answered = pending;
+        if (answered != null && reply.nonce() == answered.fetch().nonce()) {
+            digests.readDigest(answered.fetch().index(), own -> {
+                if (answered.equals(pending) && isUnchangedSince(answered)) {
+                    pending = null;
+                    compareDigests(answered, own, reply);
+                }
+            });
+        }
+    }
+
+    private void startComparison(int peerId) {
+        long nowMillis = context.getNowMillis();
+        if (nowMillis >= resumeMillis
+                && (pending == null
+                        || (pending.peerId() != peerId && nowMillis - pending.startMillis() >= 2 * RESEND_MILLIS))) {
+            fetchDigest(peerId, null, getCommitIndex());
+        }
+    }
+
+    private void compareDigests(PendingFetch answered, EntryDigest own, CatchUpMessage.DigestReply reply) {
+        LogComparison search = answered.search();
+        if (search != null) {
+            search.addDigests(own, reply.digest());
+        } else if (reply.digest().isKnown()
+                ? own.matches(reply.digest())
+                : !raft.getConflicts().contains(answered.peerId(), reply.lastTerm())) {
+            raft.getConflicts().remove(answered.peerId());
+            verifiedPeerId = answered.peerId();
+            verifiedIndex = answered.commitIndex();
+            return;
+        } else {
+            raft.getConflicts().add(answered.peerId(), reply.lastTerm());
+            search = new LogComparison(answered.commitIndex());
+        }
+        if (!reply.authoritative() || replica.getAppliedIndex() < answered.commitIndex()) {
+            resumeMillis = context.getNowMillis() + RESEND_MILLIS;
+        } else if (search.isFinished()) {
+            saveAndReset(answered, search.getFirstConflictIndex());
+        } else {
+            fetchDigest(answered.peerId(), search, search.getNextIndex());
+        }
+    }
+
+    private void saveAndReset(PendingFetch answered, long fromIndex) {
+        LOG.error(
+                "shard={}: leader={} lacks the committed entries from index={} through index={}; saving them to a file",
+                replica.getShard(),
+                answered.peerId(),
+                fromIndex,
+                answered.commitIndex());
+        resumeMillis = Long.MAX_VALUE;
+        context.host().saveLostHistory(replica.getShard(), fromIndex, answered.commitIndex(), saved -> {
+            resumeMillis = context.getNowMillis() + RETRY_MILLIS;
+            if (saved && isUnchangedSince(answered)) {
+                context.host().resetReplica(replica);
+            }
+        });
+    }
+
+    private boolean isUnchangedSince(PendingFetch fetch) {
+        return replica.getHaltReason() == null && getCommitIndex() == fetch.commitIndex();
+    }
+
+    private void fetchDigest(int peerId, @Nullable LogComparison search, long index) {
+        CatchUpMessage.DigestFetch fetch = new CatchUpMessage.DigestFetch(
+                replica.getShard(),
+                context.raft().random().nextLong(),
+                raft.getTerm(),
+                index,
+                raft.getConflicts().contains(peerId, raft.getTerm()));
+        pending = new PendingFetch(peerId, getCommitIndex(), search, fetch, context.getNowMillis());
+        sendFetch(pending);
+    }
+
+    private void sendFetch(PendingFetch fetch) {
+        sendMillis = context.getNowMillis();
+        context.network().send(fetch.peerId(), TrafficClass.BULK, fetch.fetch());
+    }
+
+    private long getCommitIndex() {
+        return raft.getLog().getCommitIndex();
+    }
+}

@@ -1,0 +1,134 @@
+package io.fencelog.storage;
+
+import io.fencelog.protocol.AppliedEntry;
+import io.fencelog.protocol.CommandCursor;
+import io.fencelog.protocol.CommandType;
+import io.fencelog.protocol.LittleEndian;
+import io.fencelog.protocol.LogEntry;
+import io.fencelog.storage.disk.Disk;
+import io.fencelog.storage.disk.DiskFile;
+import io.fencelog.storage.disk.DiskFullException;
+import io.fencelog.storage.file.StorageContext;
+import io.fencelog.storage.segment.HistoryChunk;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Writes the {@link LostHistoryFile}s of a data directory, and tracks which of them are still there. Event loop only. */
+public final class LostHistory {
+    private static final int LIST_INTERVAL_MILLIS = 1000;
+
+    private final StorageContext context;
+    private List<LostHistoryFile> files;
+    private long nextListMillis;
+
+    LostHistory(StorageContext context) throws IOException {
+        this.context = context;
+        files = LostHistoryFile.listFiles(context.disk);
+    }
+
+    /** Returns the files that no operator has moved out of the directory yet. */
+    public List<LostHistoryFile> getFiles() {
+        return files;
+    }
+
+    /**
+     * Copies applied entries to a new file, unless leaders wrote all of them on their own account. {@code callback}
+     * receives true once that is durable, or false if space ran out.
+     */
+    public void saveEntries(int shard, ShardStore store, long fromIndex, long toIndex, Consumer<Boolean> callback) {
+        copyFrom(
+                new LostHistoryFile(shard, fromIndex, toIndex, context.time.getWallMillis()),
+                store,
+                fromIndex,
+                0,
+                callback);
+    }
+
+    void tick(long nowMillis) {
+        if (!files.isEmpty() && nowMillis >= nextListMillis) {
+            nextListMillis = Long.MAX_VALUE;
+            refreshFiles(() -> nextListMillis = nowMillis + LIST_INTERVAL_MILLIS);
+        }
+    }
+
+    /** {@code internalCount} is the number of entries before {@code index} that no caller requested. */
+    private void copyFrom(
+            LostHistoryFile target, ShardStore store, long index, long internalCount, Consumer<Boolean> callback) {
+        store.exportHistory(index, target.toIndex(), 0, context.options.ioBytes(), 1, exported -> {
+            List<byte[]> chunks = exported.chunks();
+            context.snapshotWriter.execute(() -> {
+                long count = internalCount + countInternalEntries(target, chunks);
+                boolean isNeeded = count <= target.toIndex() - target.fromIndex();
+                boolean isWritten = isNeeded && writeChunks(target, chunks, index == target.fromIndex());
+                if (isWritten && !chunks.isEmpty()) {
+                    context.snapshotWriter.postCompletion(
+                            () -> copyFrom(target, store, exported.nextIndex(), count, callback));
+                } else {
+                    context.disk.delete(getTemporaryName(target));
+                    refreshFiles(() -> callback.accept(isWritten || !isNeeded));
+                }
+            });
+        });
+    }
+
+    private long countInternalEntries(LostHistoryFile target, List<byte[]> chunks) throws IOException {
+        long count = 0;
+        for (byte[] chunk : chunks) {
+            count += HistoryChunk.decode(context.header, target.shard(), chunk).stream()
+                    .filter(applied -> applied.entry().index() >= target.fromIndex() && isInternal(applied))
+                    .count();
+        }
+        return count;
+    }
+
+    private static boolean isInternal(AppliedEntry applied) {
+        boolean isInternal = applied.recordCount() == 0 && applied.entry().kind() != LogEntry.Kind.MEMBERSHIP;
+        for (CommandCursor commands = new CommandCursor(applied.entry()); commands.next(); ) {
+            isInternal &= CommandType.ofId(commands.getType()).getSender() == CommandType.Sender.LEADER;
+        }
+        return isInternal;
+    }
+
+    private static String getTemporaryName(LostHistoryFile target) {
+        return "lost-history-incomplete_" + target.shard();
+    }
+
+    /** Appends to the shard's temporary file. An empty {@code chunks} completes it. The disk reserve stays free. */
+    private boolean writeChunks(LostHistoryFile target, List<byte[]> chunks, boolean isFirst) throws IOException {
+        String temporaryName = getTemporaryName(target);
+        boolean hasSpace = context.disk.getFreeBytes() > context.options.reserveBytes();
+        if (isFirst || !hasSpace) {
+            context.disk.delete(temporaryName);
+        }
+        if (!hasSpace) {
+            return false;
+        }
+        try (DiskFile file = context.disk.open(temporaryName, Disk.Mode.WRITE)) {
+            for (byte[] chunk : chunks) {
+                file.write(
+                        LittleEndian.wrap(new byte[Integer.BYTES + chunk.length])
+                                .putInt(chunk.length)
+                                .put(chunk)
+                                .flip(),
+                        file.getSize());
+            }
+            file.sync();
+            if (chunks.isEmpty()) {
+                context.disk.rename(temporaryName, target.getName());
+                context.disk.syncDirectory();
+            }
+            return true;
+        } catch (DiskFullException e) {
+            context.disk.delete(temporaryName);
+            return false;
+        }
+    }
+
+    private void refreshFiles(Runnable callback) {
+        context.snapshotWriter.submit(() -> LostHistoryFile.listFiles(context.disk), listed -> {
+            files = listed;
+            callback.run();
+        });
+    }
+}

@@ -1,0 +1,78 @@
+package io.fencelog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencelog.api.RequestId;
+import io.fencelog.simulator.ForkedHistory.Outage;
+import io.fencelog.simulator.ForkedHistory.Plan;
+import io.fencelog.storage.LostHistoryFile;
+import java.io.IOException;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Nodes 1 and 2 return with committed records that the shard lost when node 3 was rolled back. */
+class LostHistoryScenarioTest {
+    private static final Plan SHORT_HISTORIES =
+            new Plan(Scenario.ALL_NODE_IDS, Outage.POWER_LOSS, List.of(0, 0), List.of(1, 1), false);
+
+    private final Simulation simulation = new Simulation(Profile.createFixed(1), new SplittableRandom(1));
+    private final ForkedHistory fork = new ForkedHistory(simulation);
+    private final SimulatedNode holder = simulation.cluster.getNode(1);
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "lower term,             POWER_LOSS, 0, 1,   1,   false",
+        "stop after the commit,  CLEAN_STOP, 0, 1,   1,   false",
+        "same term,              POWER_LOSS, 1, 2,   5,   false",
+        "same term and idle,     POWER_LOSS, 1, 2,   0,   false",
+        "same term and restart,  POWER_LOSS, 1, 2,   5,   true",
+        "same term and paused,   PAUSE,      1, 2,   5,   false",
+        "higher term,            POWER_LOSS, 2, 2,   5,   false",
+        "higher term and restart,POWER_LOSS, 2, 2,   5,   true",
+        "no restart,             PARTITION,  0, 2,   5,   false",
+        "evicted on the holders, POWER_LOSS, 0, 300, 1,   false",
+        "evicted on the leader,  POWER_LOSS, 0, 3,   300, false"
+    })
+    void holdersKeepExactlyTheLostRecordsAndReportThem(
+            String name, Outage outage, int restartCount, int lostCount, int laterCount, boolean restartsAll) {
+        List<RequestId> lostIds = fork.injectFaults(new Plan(
+                Scenario.ALL_NODE_IDS, outage, List.of(restartCount, 0), List.of(lostCount, laterCount), restartsAll));
+
+        fork.checkLossReported();
+
+        assertThat(ForkedHistory.readLostIds(holder)).as(name).isEqualTo(lostIds);
+        assertThat(simulation.cluster.getNodes().subList(2, 5)).noneMatch(ForkedHistory::reportsLoss);
+    }
+
+    @Test
+    void reportSurvivesARestartAndEndsWhenTheFileIsRemoved() throws IOException {
+        fork.injectFaults(SHORT_HISTORIES);
+        fork.checkLossReported();
+        holder.crash(SimulatedNode.CrashMode.POWER_LOSS);
+        holder.start();
+        simulation.context.events().runFor(3000);
+        assertThat(ForkedHistory.reportsLoss(holder)).isTrue();
+
+        for (LostHistoryFile file : LostHistoryFile.listFiles(holder.disk.getFiles())) {
+            holder.disk.getFiles().delete(file.getName());
+        }
+
+        simulation.waitUntil("report-cleared", () -> !ForkedHistory.reportsLoss(holder));
+    }
+
+    @Test
+    void replicaOnAFullDiskKeepsItsLogAndReportsTheConflict() {
+        List<RequestId> lostIds = fork.injectFaults(SHORT_HISTORIES);
+        ActiveFault fullDisk = holder.disk.limitFreeBytes(
+                simulation.context.profile().storageOptions().reserveBytes());
+        simulation.context.events().runFor(3000);
+
+        assertThat(holder.findReplica(0).orElseThrow().getStatus().problem()).contains("conflict");
+        fullDisk.heal();
+        fork.checkLossReported();
+        assertThat(ForkedHistory.readLostIds(holder)).isEqualTo(lostIds);
+    }
+}
