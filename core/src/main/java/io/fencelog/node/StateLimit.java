@@ -48,6 +48,7 @@ final class StateLimit {
         long largestBytes = 0;
         for (Replica replica : replicas.getAll()) {
             long replicaBytes = replica.getState().getSessionBytes()
+                    + replica.getState().getMessages().getHeapBytes()
                     + replica.getSnapshots().estimateMachineBytes();
             sessionBytes += replica.getState().getSessionBytes();
             totalBytes += replicaBytes;

@@ -69,7 +69,8 @@ final class DestinationChecks {
     }
 
     void append(Command.Append append, Consumer<Reply> callback) {
-        if (checksBySession.isEmpty() && !host.isAnyStateFull()) {
+        if (checksBySession.isEmpty()
+                && !(host.isAnyStateFull() && replica.getState().hasMessages())) {
             appender.append(append, null, callback);
             return;
         }

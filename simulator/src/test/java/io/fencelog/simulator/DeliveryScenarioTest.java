@@ -10,6 +10,7 @@ import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.node.NodeStatus;
 import io.fencelog.node.delivery.DeliveryStatus;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.Message;
 import io.fencelog.protocol.MessageReceipt;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.RecordBatch;
@@ -130,6 +131,41 @@ class DeliveryScenarioTest extends MessageScenario {
         }
 
         assertThat(List.of(getLeaderId(SHARD), getLeaderId(1))).containsExactly(sourceId, destinationId);
+    }
+
+    @Test
+    void sourceFindsTheNewLeaderOfAShardWithWhichItSharesNoNode() {
+        startCluster(Profile.createFixed(2).withNodes(6, 3));
+        assertThat(cluster.getMetadata().getPlacement(1)).doesNotContain(getLeaderId(SHARD));
+        commitOperations(1, new LedgerOperation.Deposit(getAccount(SHARD), 10));
+        commitTransfers(1, 1);
+        awaitCredits(1, 1, 20);
+
+        crashNodes(List.of(getLeaderId(1)));
+        commitTransfers(1, 1);
+        awaitCredits(1, 2, 1000);
+
+        commitTransfers(1, 1);
+        awaitCredits(1, 3, 20);
+    }
+
+    @Test
+    void sourceFollowsASoleReplicaToAnotherNode() {
+        startCluster(Profile.createFixed(2).withNodes(3, 1));
+        commitOperations(1, new LedgerOperation.Deposit(getAccount(SHARD), 10));
+        // A forwarded call makes the source's node remember the destination's leader.
+        new SimulatedClientSocket(cluster, network.allocateClientId(), getLeaderId(SHARD), (senderId, message) -> {})
+                .sendToNode(new Message.Call(1, 1, new Request.Describe()));
+        int formerLeaderId = getLeaderId(1);
+        events.runFor(100);
+        simulation.operator.replaceNode(formerLeaderId);
+        simulation.pollUntil(
+                "shard-moves",
+                () -> cluster.getNode(formerLeaderId).findReplica(1).isEmpty());
+
+        commitTransfers(1, 1);
+
+        awaitCredits(1, 1, 5000);
     }
 
     @Test

@@ -1,6 +1,5 @@
 package io.fencelog.node.delivery;
 
-import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.MessageReceipt;
 import io.fencelog.protocol.NodeInfo;
@@ -14,8 +13,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.stream.IntStream;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Delivers the messages of the shards that this node leads, and receives theirs.
@@ -24,12 +25,13 @@ import org.jspecify.annotations.Nullable;
  * client's command. See journal/messages.md for what that saves.
  */
 public final class MessageDelivery {
+    private static final Logger LOG = LoggerFactory.getLogger(MessageDelivery.class);
     private static final long MAX_FRAME_WAIT_NANOS = 250_000;
     private static final long MAX_ENTRY_WAIT_NANOS = 1_000_000;
 
     private final DeliveryHost host;
-    private final List<Route> routes;
-    private final @Nullable LedShard[] ledShards;
+    private final List<Route> routes = new ArrayList<>();
+    private final Int2ObjectHashMap<LedShard> ledShards = new Int2ObjectHashMap<>();
     private final Queue<Route> routesToFlush = new ArrayDeque<>();
     private final Map<ReturnPath, List<MessageReceipt>> receiptsByPath = new LinkedHashMap<>();
 
@@ -45,24 +47,30 @@ public final class MessageDelivery {
 
     public MessageDelivery(DeliveryHost host) {
         this.host = host;
-        ledShards = new LedShard[host.getMetadata().shardCount()];
-        routes = IntStream.range(0, ledShards.length)
-                .mapToObj(shard -> new Route(shard, host, this))
-                .toList();
     }
 
     public void onDeliveries(int senderId, PeerMessage.Deliveries deliveries) {
+        if (!isDataShard(deliveries.shard())
+                || !(deliveries.probedShards().isEmpty()
+                        || deliveries.probedShards().stream().allMatch(this::isDataShard))
+                || !MessageCommands.isValidDelivery(
+                        deliveries.commands(), host.getMetadata().shardCount())) {
+            LOG.warn("shard={}: ignored malformed deliveries from node={}", deliveries.shard(), senderId);
+            return;
+        }
         LedShard destination = findLedShard(deliveries.shard());
         if (destination != null) {
             destination.receiver().onDeliveries(senderId, deliveries);
+            if (!deliveries.probedShards().isEmpty() && senderId != host.getNodeId()) {
+                announceLeader(senderId, destination.sender().replica);
+            }
             return;
         }
         Replica replica = host.findReplica(deliveries.shard());
         int leaderId = replica == null ? NodeInfo.NO_NODE : replica.getLeaderId();
         boolean fromOtherOrigin = senderId == deliveries.originId() && senderId != host.getNodeId();
         if (replica != null && leaderId != NodeInfo.NO_NODE && leaderId != host.getNodeId() && fromOtherOrigin) {
-            ShardLeader leader = new ShardLeader(replica.getShard(), replica.getTerm(), leaderId);
-            host.send(senderId, new Message.Leaders(List.of(leader)));
+            announceLeader(senderId, replica);
             host.send(leaderId, deliveries);
         }
     }
@@ -73,6 +81,9 @@ public final class MessageDelivery {
             return;
         }
         for (MessageReceipt receipt : receipts.receipts()) {
+            if (!isDataShard(receipt.sourceShard()) || !isDataShard(receipt.destinationShard())) {
+                continue;
+            }
             host.reportStateFull(receipt.destinationShard(), receipt.stateFull());
             LedShard source = findLedShard(receipt.sourceShard());
             if (source != null) {
@@ -86,17 +97,17 @@ public final class MessageDelivery {
 
     /** Reports that {@code shard} has a leader in a new term. */
     public void onLeaderChanged(int shard) {
-        if (shard != ClusterMetadata.METADATA_SHARD) {
+        if (isDataShard(shard)) {
             getRoute(shard).onLeaderChanged();
         }
     }
 
     public void tick() {
         long nowMillis = host.getNowMillis();
-        for (Route route : routes) {
-            route.tick(nowMillis);
+        for (int shard = 0; shard < routes.size(); shard++) {
+            getRoute(shard).tick(nowMillis);
         }
-        for (int shard = 0; shard < ledShards.length; shard++) {
+        for (int shard = 0; shard < host.getMetadata().shardCount(); shard++) {
             LedShard led = findLedShard(shard);
             if (led != null) {
                 led.sender().tick(nowMillis);
@@ -137,6 +148,10 @@ public final class MessageDelivery {
     }
 
     Route getRoute(int destinationShard) {
+        // A node that starts on an empty directory learns the shard count later.
+        while (routes.size() <= destinationShard) {
+            routes.add(new Route(routes.size(), host, this));
+        }
         return routes.get(destinationShard);
     }
 
@@ -183,19 +198,30 @@ public final class MessageDelivery {
     private @Nullable LedShard findLedShard(int shard) {
         Replica replica = host.findReplica(shard);
         boolean serving = replica != null && replica.canExchangeMessages();
-        LedShard led = ledShards[shard];
+        LedShard led = ledShards.get(shard);
         if (led != null
                 && !(serving
                         && led.sender().replica == replica
                         && led.term() == led.sender().replica.getTerm())) {
             led.sender().close();
+            ledShards.remove(shard);
             led = null;
         }
         if (led == null && replica != null && serving) {
             led = new LedShard(
                     replica.getTerm(), new ShardSender(replica, host, this), new ShardReceiver(replica, host, this));
+            ledShards.put(shard, led);
         }
-        ledShards[shard] = led;
         return led;
+    }
+
+    private boolean isDataShard(int shard) {
+        return shard >= 0 && shard < host.getMetadata().shardCount();
+    }
+
+    /** A node that shares no shard with this one has no other way to learn where its deliveries belong. */
+    private void announceLeader(int nodeId, Replica replica) {
+        ShardLeader leader = new ShardLeader(replica.getShard(), replica.getTerm(), replica.getLeaderId());
+        host.send(nodeId, new Message.Leaders(List.of(leader)));
     }
 }

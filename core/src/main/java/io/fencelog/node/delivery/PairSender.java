@@ -28,7 +28,9 @@ final class PairSender {
     boolean ready;
 
     boolean active;
-    long activeSinceMillis;
+
+    /** When this sender became active, or last had a receipt for further messages. */
+    long progressMillis;
 
     private long receivedCount;
     private long transmittedCount;
@@ -90,6 +92,9 @@ final class PairSender {
         }
         if (!resending && count <= receivedCount) {
             return;
+        }
+        if (count > receivedCount) {
+            progressMillis = source.host.getNowMillis();
         }
         if (count > receivedCount || count == pair.getSentCount()) {
             mismatchSinceMillis = NO_MISMATCH;
@@ -159,14 +164,17 @@ final class PairSender {
         return pair.getSentCount() - receivedCount;
     }
 
-    /** The send time of a dropped message is unknown, so its age counts from when this leader missed it. */
+    /** At least the time without progress, because a dropped message has no timestamp and a wall clock can be set back. */
     long getOldestAgeMillis() {
         if (getUndeliveredCount() == 0) {
             return 0;
         }
+        long stallMillis = source.host.getNowMillis() - progressMillis;
         return receivedCount < pair.getDroppedCount()
-                ? source.host.getNowMillis() - activeSinceMillis
-                : source.host.getTime().getWallMillis() - pair.getTimestampMillis(receivedCount + 1);
+                ? stallMillis
+                : Math.max(
+                        stallMillis,
+                        source.host.getTime().getWallMillis() - pair.getTimestampMillis(receivedCount + 1));
     }
 
     private void recordTransmission(long lastNumber) {

@@ -53,7 +53,7 @@ final class Route {
     void addActive(PairSender sender) {
         if (!sender.active) {
             sender.active = true;
-            sender.activeSinceMillis = host.getNowMillis();
+            sender.progressMillis = host.getNowMillis();
             activeSenders.add(sender);
         }
     }

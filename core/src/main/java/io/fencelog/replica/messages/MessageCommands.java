@@ -1,10 +1,12 @@
 package io.fencelog.replica.messages;
 
+import io.fencelog.api.Limits;
 import io.fencelog.api.MessageStream;
 import io.fencelog.protocol.CommandCursor;
 import io.fencelog.protocol.LittleEndian;
 import io.fencelog.protocol.MessageReceipt;
 import io.fencelog.protocol.RecordBatch;
+import io.fencelog.protocol.SessionId;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 
@@ -35,6 +37,22 @@ public final class MessageCommands {
         return type == CommandCursor.BATCH_TYPE
                 ? MessageStream.isStreamEpoch(getField(command, 0))
                 : type >= START_STREAM && type <= ACKNOWLEDGE;
+    }
+
+    /** Returns whether a peer's {@code commands} may enter a log, where a malformed one would halt every replica. */
+    public static boolean isValidDelivery(byte[] commands, int shardCount) {
+        try {
+            CommandCursor command = new CommandCursor(commands);
+            boolean valid = true;
+            while (valid && command.next()) {
+                valid = MessageStream.isStreamEpoch(getField(command, 0))
+                        && getStream(command).sourceShard() < shardCount
+                        && hasValidBody(command);
+            }
+            return valid;
+        } catch (IndexOutOfBoundsException | IllegalArgumentException malformed) {
+            return false;
+        }
     }
 
     /** Returns the stream of a message command other than an acknowledgement. */
@@ -95,5 +113,20 @@ public final class MessageCommands {
                     .put(buffer.flip());
         }
         buffer.put(type).putInt(bodyLength);
+    }
+
+    private static boolean hasValidBody(CommandCursor command) {
+        if (command.getType() != CommandCursor.BATCH_TYPE) {
+            return (command.getType() == START_STREAM || command.getType() == SKIP)
+                    && command.getBodyLength() == 3 * Long.BYTES;
+        }
+        RecordBatch batch = new RecordBatch().wrap(command.getData(), command.getBodyIndex());
+        Limits.checkRange("recordCount", batch.getRecordCount(), 1, RecordBatch.MAX_RECORDS);
+        while (batch.next()) {
+            Limits.checkRecord(batch.getKeyLength(), batch.getPayloadLength());
+        }
+        return batch.hasSession(SessionId.of(getStream(command)))
+                && batch.getPayloadIndex() + batch.getPayloadLength() + Long.BYTES
+                        == command.getBodyIndex() + command.getBodyLength();
     }
 }
