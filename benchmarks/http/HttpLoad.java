@@ -3,7 +3,6 @@ package io.fencelog.harness.bench;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.harness.bench.load.GeneratorAffinity;
 import io.fencelog.harness.bench.workload.AccountSampler;
-import io.fencelog.harness.bench.workload.Transfer;
 import io.fencelog.harness.bench.workload.Workload;
 import io.fencelog.ledger.Accounts;
 import io.fencelog.ledger.LedgerOperation;

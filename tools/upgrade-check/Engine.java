@@ -11,8 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /**
- * A transfer engine that runs with the client of either release: {@code Engine SERVERS CLIENT_ID FIRST_ACCOUNT
- * AWAITS_CREDITS}.
+ * A transfer engine that runs with the client of either release: {@code Engine SERVERS CLIENT_ID FIRST_ACCOUNT}.
  *
  * <p>Each thread owns its accounts, so it knows every correct answer. The engine prints the number of completed payments for
  * each byte of standard input, checks all verdicts and balances at its end, and exits with 1 on any error.
@@ -24,7 +23,6 @@ public final class Engine {
     private static final Duration TIMEOUT = Duration.ofSeconds(120);
     private static final AtomicLong PAYMENT_COUNT = new AtomicLong();
 
-    private static boolean awaitsCredits;
     private static volatile boolean stopping;
 
     private final LedgerClient ledger;
@@ -46,7 +44,6 @@ public final class Engine {
             failure.printStackTrace();
             Runtime.getRuntime().halt(1);
         });
-        awaitsCredits = Boolean.parseBoolean(arguments[3]);
         try (FencelogClient client = FencelogClient.builder()
                 .servers(arguments[0])
                 .clientId(arguments[1])
@@ -92,7 +89,7 @@ public final class Engine {
         postings.add(posted);
         payerBalance -= amount;
         sentAmounts[payeeIndex] += amount;
-        if (awaitsCredits && payeeIndex % 2 == 0) {
+        if (payeeIndex % 2 == 0) {
             ledger.postCredit(posted).join();
             creditedAmounts[payeeIndex] = sentAmounts[payeeIndex];
         }

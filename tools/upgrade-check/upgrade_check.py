@@ -79,11 +79,11 @@ class UpgradeCheck:
         arguments = ("server", "--config", self.config_file, "--node", node_id)
         self.nodes[node_id] = self.start_java(library, f"node-{node_id}", MAIN_CLASS, *arguments)
 
-    def start_engine(self, library: Path, awaits_credits: bool = True) -> None:
+    def start_engine(self, library: Path) -> None:
         number = len(self.engines) + 1
         source_file = Path(__file__).with_name("Engine.java")
         name = f"engine-{number}"
-        arguments = (self.servers, name, 1000 * number, awaits_credits)
+        arguments = (self.servers, name, 1000 * number)
         self.engines.append(self.start_java(library, name, source_file, *arguments))
 
     def fetch_status(self, node_id: int) -> dict[str, Any]:
@@ -122,11 +122,11 @@ class UpgradeCheck:
         )
 
     def has_expected_formats(self, upgraded_ids: set[int]) -> bool:
-        """Fails if a shard has raised its format while one of its voters runs the previous release."""
+        """Fails if a shard has raised its format while a voter, or for a data shard any node, runs the previous release."""
         complete = True
         for status in map(self.fetch_status, upgraded_ids):
             for replica in filter(None, [status.get("metadataShard"), *status["shards"]]):
-                expected = 2 if upgraded_ids.issuperset(replica["voters"]) else 1
+                expected = 2 if upgraded_ids.issuperset(replica["voters"] if replica["shard"] < 0 else NODE_IDS) else 1
                 assert replica["formatVersion"] <= expected, f"upgraded nodes are {upgraded_ids}, but found {replica}"
                 complete &= replica["formatVersion"] == expected
         return complete
@@ -156,7 +156,7 @@ class UpgradeCheck:
         self.run_command(previous, "config", "set", "snapshotIntervalBytes", 65536, "--servers", self.servers)
         relay = self.start_java(previous, "relay", MAIN_CLASS, "ledger", "relay", "--servers", self.servers)
         self.start_engine(previous)
-        self.start_engine(current, awaits_credits=False)  # Only upgraded shards can report a delivery.
+        self.start_engine(current)
         self.wait_for_payments()
         upgraded_ids: set[int] = set()
         for node_id in NODE_IDS:

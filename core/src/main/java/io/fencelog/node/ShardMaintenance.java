@@ -1,5 +1,6 @@
 package io.fencelog.node;
 
+import io.fencelog.protocol.ClusterIdentity;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.PeerMessage;
@@ -7,6 +8,7 @@ import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.protocol.Setting;
 import io.fencelog.replica.Replica;
 import io.fencelog.storage.ShardStore;
+import java.util.stream.IntStream;
 
 /** Proposes the periodic commands of the shards that this node leads: retention, hash checks and version changes. */
 final class ShardMaintenance {
@@ -59,22 +61,43 @@ final class ShardMaintenance {
     }
 
     private void raiseVersions(Replica replica) {
-        int commonFormatVersion = ReplicatedFormat.CURRENT;
+        int commonFormatVersion = awaitsOtherShards(replica) ? ReplicatedFormat.V1 : ReplicatedFormat.CURRENT;
         // Heartbeats state the version of the data shards' machine. The metadata machine follows the format version.
         int commonMachineVersion = replica.getShard() == ClusterMetadata.METADATA_SHARD ? 1 : machineVersion;
         for (int nodeId : replica.getMembership().getMembers()) {
             if (nodeId != node.nodeId) {
                 PeerMessage.Heartbeat heartbeat = node.peers.getHeartbeat(nodeId);
-                if (heartbeat == null) {
+                if (heartbeat != null) {
+                    commonFormatVersion = Math.min(commonFormatVersion, heartbeat.formatVersion());
+                    commonMachineVersion = Math.min(commonMachineVersion, heartbeat.machineVersion());
+                } else if (isEnrolled(nodeId)) {
+                    commonFormatVersion = Math.min(commonFormatVersion, ReplicatedFormat.V2);
+                    commonMachineVersion = 1;
+                } else {
                     return;
                 }
-                commonFormatVersion = Math.min(commonFormatVersion, heartbeat.formatVersion());
-                commonMachineVersion = Math.min(commonMachineVersion, heartbeat.machineVersion());
             }
         }
         if (commonFormatVersion > replica.getState().getFormatVersion()
                 || commonMachineVersion > replica.getState().getMachineVersion()) {
             replica.propose(new Command.RaiseVersion(commonFormatVersion, commonMachineVersion));
         }
+    }
+
+    /**
+     * Data shards leave the first format together. A shard that has it sends no messages, and one that has left it accepts
+     * nothing that a client relays in their place, so such a pair would stand still until the last node is upgraded.
+     */
+    private boolean awaitsOtherShards(Replica replica) {
+        ClusterMetadata metadata = node.getMetadata();
+        return replica.getShard() != ClusterMetadata.METADATA_SHARD
+                && replica.getState().getFormatVersion() == ReplicatedFormat.V1
+                && !IntStream.range(0, metadata.shardCount())
+                        .allMatch(shard -> metadata.getPlacement(shard).stream().allMatch(this::isEnrolled));
+    }
+
+    /** An enrolled node supports {@link ReplicatedFormat#V2}, and cannot return to an earlier release. */
+    private boolean isEnrolled(int nodeId) {
+        return ClusterIdentity.getEnrolledDirectoryId(node.getMetadata(), nodeId) != 0;
     }
 }

@@ -97,9 +97,8 @@ public final class LedgerClient {
         if (credit == null) {
             return CompletableFuture.completedFuture(null);
         }
-        int targetShard = Accounts.getShard(credit.account(), client.getShardCount());
-        return new ClientCreditCalls(client, Generation.of(transfer.requestId().epoch()))
-                .awaitCredit(credit.sourceShard(), targetShard, credit.pairNumber())
+        return new CreditWait(client, credit)
+                .awaitStatus(Generation.of(transfer.requestId().epoch()))
                 .thenAccept(status -> checkPaid(credit, status))
                 .exceptionally(failure -> {
                     throw new CreditPendingException(transfer, Futures.unwrapFailure(failure));

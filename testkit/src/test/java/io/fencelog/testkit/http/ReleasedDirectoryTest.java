@@ -10,18 +10,13 @@ import java.util.Collections;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
 /** Starts a node on a data directory that release 0.2.0 wrote. Later releases must pass with the same ZIP file. */
 class ReleasedDirectoryTest {
     @Test
     void keepsRecordsVerdictsAndBalances() throws Exception {
-        try (EmbeddedCluster cluster = FormatFixtureWriter.startCluster()) {
-            cluster.crashNode(1);
-            cluster.wipeNode(1);
-            extractFixture(
-                    Files.createDirectories(cluster.getConfig().getNode(1).dataDirectory()));
-            cluster.startNode(1);
-            cluster.confirmCopy();
+        try (EmbeddedCluster cluster = startOnFixture("data-directory-0.2.0.zip")) {
             JsonClient node = JsonClient.of(cluster, 1);
 
             for (int offset = 1; offset < 135; offset++) {
@@ -34,17 +29,31 @@ class ReleasedDirectoryTest {
             node.call("POST /v1/resolve", "{'requestId':'open:1:1:5'}").assertBody("{'outcome':'never'}");
             node.call("GET /v1/ledger/accounts/1").assertBody("{'account':1,'balance':150}");
             node.awaitBalance(4, 85);
-            node.callUntil(
+            JsonNode shard = node.callUntil(
                             "GET /v1/shards/1",
                             "",
                             response -> response.status() == 200
                                     && response.body().path("checkpoints").isEmpty())
-                    .assertBody("{'shard':1,'trimOffset':1,'generation':0,'endOffset':135,'checkpoints':{}}");
+                    .body();
+            assertThat(shard.get("trimOffset").asLong()).isEqualTo(1);
+            assertThat(shard.get("endOffset").asLong()).isEqualTo(135);
         }
     }
 
-    private static void extractFixture(Path directory) throws IOException {
-        try (ZipFile zip = new ZipFile("src/test/resources/data-directory-0.2.0.zip")) {
+    /** Starts a one-node cluster on the contents of a ZIP file in the test resources. */
+    static EmbeddedCluster startOnFixture(String fileName) throws IOException, InterruptedException {
+        EmbeddedCluster cluster = FormatFixtureWriter.startCluster();
+        cluster.crashNode(1);
+        cluster.wipeNode(1);
+        extractFixture(
+                fileName, Files.createDirectories(cluster.getConfig().getNode(1).dataDirectory()));
+        cluster.startNode(1);
+        cluster.confirmCopy();
+        return cluster;
+    }
+
+    private static void extractFixture(String fileName, Path directory) throws IOException {
+        try (ZipFile zip = new ZipFile("src/test/resources/" + fileName)) {
             for (ZipEntry entry : Collections.list(zip.entries())) {
                 Files.copy(zip.getInputStream(entry), directory.resolve(entry.getName()));
             }

@@ -21,7 +21,7 @@ public final class GeneratorAffinity {
     }
 
     /** Other threads keep all processors, because a node that one of them restarts inherits its set. */
-    static ProcessorSet selectProcessors(String threadName) {
+    public static ProcessorSet selectProcessors(String threadName) {
         if (LOOP_THREADS.matcher(threadName).lookingAt()) {
             return ProcessorSet.LOOP;
         }
