@@ -46,3 +46,18 @@ socket again. The change is now sent from a scheduled task, which Netty runs aft
 
 Three nodes of 0.2.0 were upgraded one at a time, without write load. After each step, checkpoints of three shards were saved over HTTP and deleted
 through every node by both releases' command lines and by HTTP. No call failed, and all replicas had equal state hashes.
+
+## Release 0.4.0: conditions are required
+
+Three faults remained. Lowering a checkpoint from 6 to 3 was answered with success and ignored, so the next trim deleted offsets 3
+to 5. A repeated HTTP fence stopped the replacement process. A repeated trim went further once a checkpoint had moved.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| A lower checkpoint | An error; lower it | Lower it, under the same condition as a deletion. `SqlConsumer` sets its database's offset at each start, so after a database restore an error would stop it and leave its records unprotected |
+| A repeated trim | A `readIndex` that any later trim invalidates; a limit from the caller's read | The limit. Retention trims every second, so the index would nearly always be stale. The limit needs no state and no new field |
+| A late HTTP request | Detect a closed connection, as before; remember repeated values; require a condition | The condition. The first fails behind a proxy and is deleted. The second cannot recognize a request that is late but not repeated |
+| A fence without an epoch | Assume epoch 1; refuse | Refuse. A supervisor that fences before the first start would otherwise stop that first process |
+
+Raising a checkpoint is the one frequent call, and a late copy matters only after a deletion or a lowering. Snapshots of format 2 keep
+those indexes, so the call needs no condition until then.

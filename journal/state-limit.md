@@ -113,3 +113,14 @@ sampled that node and a healthy one every 14 s. Each row is one run, in this ord
 | 18 million | c3fd2d9 | 537, 607, 630, 717, 722, 740, 741, 742, 732 | 615 | 1 | 1.1 s |
 
 Each sample stops its node for a full collection, which is the probable cause of the slow status replies.
+
+## Release 0.4.0: results, and a quota of client IDs
+
+The log cache counted entries but also held their results. With 1 KiB results for 1-byte records, one node and its client in a 512 MiB
+heap had 377 MiB live after 300,000 appends and then ran out. They now have 59, 68, 93 and 79 MiB after each 300,000 of 1,200,000.
+The cache counts results; an entry ends at 4,096 records; a proposal counts as its expected results; and apply pauses after 1 MiB of
+excess results or on a saturated disk. These were measured only together.
+
+One application that took a client ID per payment used up the state limit for everyone. A fixed quota would be too high for a small
+heap or too low for a large one, so it is a quarter of the limit. Only the leader checks it, from counts that derive from the grants,
+so it needs no format change. Without TLS a caller has no identity and the ID's leading letters stand in, which random letters evade.

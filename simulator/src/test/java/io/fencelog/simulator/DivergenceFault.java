@@ -26,11 +26,13 @@ final class DivergenceFault {
         return ActiveFault.NONE;
     }
 
-    /** Requires that all other faults are healed. */
-    void awaitHaltAndRestart() {
+    /**
+     * Requires that all other faults are healed, and that the workload runs.
+     *
+     * @param isOnlyFault whether no node has lost data, so that the other replicas must serve without the halted one
+     */
+    void awaitHaltAndRestart(boolean isOnlyFault) {
         if (findDivergedReplica().isPresent()) {
-            // Only a shard that changes is compared at once.
-            simulation.checkWritesResume();
             simulation.pollUntil(
                     "diverged-replica-halts",
                     () -> findDivergedReplica()
@@ -39,6 +41,9 @@ final class DivergenceFault {
         }
         if (findDivergedReplica().isPresent()) {
             simulation.context.coverage().count(RareState.DIVERGED_REPLICA_HALTED);
+            if (isOnlyFault) {
+                simulation.checkWritesResume();
+            }
             divergedNode.crash(SimulatedNode.CrashMode.KILL);
             divergedNode.start();
         }

@@ -127,7 +127,8 @@ final class FaultSchedule {
         events.runFor(Math.max(0, lastHealMillis - events.getNowMillis()));
         events.runFor(Math.max(0, factory.getLastReplayMillis() - events.getNowMillis()));
         simulation.healAll();
-        factory.getDivergence().awaitHaltAndRestart();
+        factory.getDivergence()
+                .awaitHaltAndRestart(dataLoss.findDamagedNodeIds().isEmpty());
     }
 
     /** Prefers leaders, whose failures cause the most work. */

@@ -4,10 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.Committed;
 import io.fencelog.api.RecordView;
-import io.fencelog.api.StateMachine;
 import io.fencelog.client.FencelogClient;
 import java.io.IOException;
-import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -19,26 +17,13 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(120)
 class DivergenceTest {
     /** Returns another result for the first call in this JVM, which is the leader's because it commits first. */
-    public static final class WrongOnceMachine implements StateMachine {
+    public static final class WrongOnceMachine extends StatelessMachine {
         private static final AtomicBoolean APPLIED = new AtomicBoolean();
 
         @Override
         public byte[] apply(RecordView record) {
             return new byte[APPLIED.getAndSet(true) ? 0 : 1];
         }
-
-        @Override
-        public byte[] query(byte[] query) {
-            return query;
-        }
-
-        @Override
-        public Snapshot snapshot() {
-            return Snapshot.ofLongs();
-        }
-
-        @Override
-        public void restore(InputStream input) {}
     }
 
     @Test

@@ -82,8 +82,12 @@ record JsonClient(HttpClient client, URI baseUri) {
         return methodAndPath + "?" + refusal.required("condition").asString();
     }
 
+    /** Reads the condition again if another change came first, such as the enrollment of a node. */
     JsonResponse callWithCondition(String methodAndPath, String body) throws InterruptedException {
-        return call(addCondition(methodAndPath, body), body);
+        JsonResponse response = call(addCondition(methodAndPath, body), body);
+        return response.body().path("error").asString("").equals("CONFLICT")
+                ? callWithCondition(methodAndPath, body)
+                : response;
     }
 
     JsonResponse callWithCondition(String methodAndPath) throws InterruptedException {
