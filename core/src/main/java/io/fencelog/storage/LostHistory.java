@@ -105,7 +105,7 @@ public final class LostHistory {
             return false;
         }
         try (DiskFile file = context.disk.open(temporaryName, Disk.Mode.WRITE)) {
-            for (byte[] chunk : chunks) {
+            for (byte[] chunk : chunks.isEmpty() ? List.of(new byte[0]) : chunks) {
                 file.write(
                         LittleEndian.wrap(new byte[Integer.BYTES + chunk.length])
                                 .putInt(chunk.length)

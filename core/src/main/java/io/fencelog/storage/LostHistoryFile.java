@@ -21,6 +21,7 @@ import java.util.regex.Pattern;
  *
  * <pre>
  * per {@link HistoryChunk}: int32 length, chunk          (little-endian)
+ * int32 0
  * </pre>
  *
  * @param savedMillis the wall-clock time at which the loss was found
@@ -55,10 +56,13 @@ public record LostHistoryFile(int shard, long fromIndex, long toIndex, long save
     /** Passes the entries to {@code visitor} in log order. Throws {@link DamagedFileException} at the first damage. */
     public void readEntries(Disk disk, Consumer<AppliedEntry> visitor) throws IOException {
         try (DiskFile file = disk.open(getName(), Disk.Mode.READ)) {
-            for (long position = 0; position < file.getSize(); ) {
+            for (long position = 0; ; ) {
                 int length =
                         FileBytes.readExactly(file, position, Integer.BYTES).getInt();
                 position += Integer.BYTES;
+                if (length == 0 && position == file.getSize()) {
+                    return;
+                }
                 if (length < FileHeader.BYTES || length > file.getSize() - position) {
                     throw new DamagedFileException(
                             "the chunk at position=" + position + " has invalid length=" + length);
