@@ -402,3 +402,19 @@ tests:
             exp_annotations:
               summary: n1 has stopped a shard pair whose ends disagree
               runbook: docs/monitoring.md#fencelogmessagepairstopped
+  - name: FencelogCertificateExpiring fires 14 days before the expiry
+    interval: 1m
+    input_series:
+      - series: 'fencelog_certificate_expiry_timestamp_seconds{job="fencelog",instance="n1"}'
+        values: 1210200x30
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: FencelogCertificateExpiring
+        exp_alerts: []
+      - eval_time: 20m
+        alertname: FencelogCertificateExpiring
+        exp_alerts:
+          - exp_labels: {severity: critical, job: fencelog, instance: n1}
+            exp_annotations:
+              summary: A certificate of n1 expires within 14 days
+              runbook: docs/monitoring.md#fencelogcertificateexpiring

@@ -116,3 +116,9 @@ groups:
         annotations:
           summary: '{{ $labels.instance }} has stopped a shard pair whose ends disagree'
           runbook: docs/monitoring.md#fencelogmessagepairstopped
+      - alert: FencelogCertificateExpiring
+        expr: fencelog_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: critical}
+        annotations:
+          summary: 'A certificate of {{ $labels.instance }} expires within 14 days'
+          runbook: docs/monitoring.md#fencelogcertificateexpiring

@@ -13,8 +13,38 @@ alternating runs at a load average of 21:
 | BoringSSL | 1.03, 1.29, 1.40 |
 | JDK | 0.83, 0.97, 1.03 |
 
-The server ships BoringSSL. The client artifact has no native code and uses the JDK. Certificate checks and signatures run off
-the loop.
+Up to 0.3.0 the server shipped BoringSSL. It refuses Ed25519 and P-521 signatures by default, and Netty cannot change that list.
+A server learns a client's key type only after it has chosen a provider, so selecting one by the node's own key would still fail
+mixed keys. The server now uses the JDK's TLS, with Amazon Corretto Crypto Provider (ACCP) for the primitives. The table above
+was not measured again with it. The client artifact has no native code.
+
+## A thousand handshakes at once
+
+1,000 OpenSSL clients connected at once to one cold node of three, each limited to four processors. Another client asked for
+status on a new connection every 100 ms. Single runs:
+
+| variant | load average | client port: all done, slowest status | HTTP port: the same | longest loop stall |
+| --- | --- | --- | --- | --- |
+| BoringSSL (0.3.0) | 15 | 1.18 s, 0.06 s | 0.90 s, 0.49 s | 336 ms |
+| JDK | 15 | 3.95 s, 1.92 s | 3.25 s, 2.47 s | 94 ms |
+| JDK with ACCP | 21 | 1.84 s, 0.36 s | 1.44 s, 0.18 s | 246 ms |
+| the same, with `HandshakeQueue` | 54 | 3.46 s, 0.11 s | 1.45 s, 0.41 s | 101 ms |
+
+The JDK alone, which was the first choice, broke the 1 s promise for status. The suspected bottleneck, the one thread that
+accepts HTTP connections, was none. The real one was the event loop: hundreds of handshake records in one iteration stalled it
+beyond the failure timeout. The client port now lets 16 handshakes proceed at once. Pausing `accept` instead would let silent
+connections hold the slots.
+
+## Expiry and revocation
+
+A timer per connection would have to follow HTTP connections between threads, and revocation would need a registry of connections.
+Instead, a handler behind TLS compares the time and the version of the CA file at each read and write, which also covers resumed
+sessions. Revocation lists live in the CA file: a separate setting would need a restart at the moment when a key is stolen.
+
+## Audit log
+
+Writing the log's destination synchronously would block administration behind a stalled pipe, hide write errors, and refuse the trim
+that a full disk needs. So a node fsyncs its own file, with a reserve of space, and the action waits for that.
 
 ## Where a request is authorized
 
@@ -22,7 +52,9 @@ Forwarding could carry the caller's identity to the leader. The leader would hav
 so the first node decides, and the consensus code knows no identities.
 
 A client owns its identity and names below `identity.`. A plain prefix would let `engine` fence `engine2`, and a hyphen as the
-separator would let `ledger` fence `ledger-relay`.
+separator would let `ledger` fence `ledger-relay`. The dot had the same flaw, between `app` and `app.eu`. No rule on the
+text can tell that identity from the documented client ID `engine.7`, and storing a first owner would need a check in every shard
+for sessions and for checkpoints. So an identity with a dot owns nothing.
 
 ## Reloading
 
@@ -44,5 +76,5 @@ came when leaders moved back to the restarted node, not when it stopped.
 ## Start-up cost
 
 In a class-loading trace, TLS added about 1.2 s to a start. Half of it is Bouncy Castle, which Netty loads to read a key whenever
-that library is on the class path. Parsing PKCS #8 with the JDK would save that, but a node could no longer read PKCS #1 keys, so
-the library call stays. An RSA chain from OpenSSL with an intermediate CA and a PKCS #1 node key was tried, and works.
+that library is on the class path. `PemFile` now wraps PKCS #1 and SEC 1 keys as PKCS #8 for the JDK, so
+neither a node nor a client loads it.

@@ -8,6 +8,7 @@ import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.transport.TlsFiles;
 import io.fencelog.server.config.ClusterConfig;
 import io.fencelog.server.config.NodeConfig;
+import io.fencelog.server.security.NativeCryptography;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -83,6 +84,7 @@ final class ClusterOptions extends DirectoryOption {
     @Nullable
     TlsFiles getTls() {
         if (tlsCa != null && tlsCertificate != null && tlsKey != null) {
+            NativeCryptography.install();
             return new TlsFiles(tlsCa, tlsCertificate, tlsKey);
         }
         if (tlsCa != null || tlsCertificate != null || tlsKey != null) {

@@ -5,6 +5,7 @@ import io.fencelog.server.affinity.ThreadAffinity;
 import io.fencelog.server.config.ClusterConfig;
 import io.fencelog.server.config.ConfigFile;
 import io.fencelog.server.config.NodeConfig;
+import io.fencelog.server.security.NativeCryptography;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -28,6 +29,9 @@ public final class ServerProcess {
         ClusterConfig config = ConfigFile.load(configFile);
         NodeConfig node = nodeSelector.apply(config);
         FileSystemCheck.checkDurable(config, node);
+        if (node.tls() != null) {
+            NativeCryptography.install();
+        }
         logging.join();
 
         Thread.setDefaultUncaughtExceptionHandler((thread, cause) -> haltProcess(cause));

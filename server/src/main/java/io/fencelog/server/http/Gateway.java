@@ -9,8 +9,8 @@ import io.fencelog.protocol.Request;
 import io.fencelog.protocol.TimeSource;
 import io.fencelog.server.security.Caller;
 import io.fencelog.server.service.NodeService;
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
-import io.netty.channel.socket.DuplexChannel;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -37,7 +37,7 @@ final class Gateway {
     private final Caller caller;
     private final EventLoop eventLoop;
 
-    Gateway(NodeService service, RetryQueue retryQueue, ReplyQueue replyQueue, DuplexChannel channel) {
+    Gateway(NodeService service, RetryQueue retryQueue, ReplyQueue replyQueue, Channel channel) {
         this.service = service;
         this.retryQueue = retryQueue;
         this.replyQueue = replyQueue;

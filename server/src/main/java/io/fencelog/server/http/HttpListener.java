@@ -19,7 +19,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.DuplexChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -208,7 +207,7 @@ public final class HttpListener implements AutoCloseable {
 
     private Gateway createGateway(Channel channel) {
         try {
-            return new Gateway(service, retryQueue, replyQueue, (DuplexChannel) channel);
+            return new Gateway(service, retryQueue, replyQueue, channel);
         } catch (IllegalArgumentException e) {
             throw new ApiException(ErrorCode.FORBIDDEN, String.valueOf(e.getMessage()));
         }

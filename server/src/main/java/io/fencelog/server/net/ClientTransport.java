@@ -3,6 +3,8 @@ package io.fencelog.server.net;
 import io.fencelog.protocol.Reply;
 import io.fencelog.server.config.ClusterConfig;
 import io.fencelog.server.config.Limit;
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Collections;
@@ -17,6 +19,7 @@ public final class ClientTransport {
 
     private final Sockets sockets;
     private final ConnectionLimit connectionLimit;
+    private final HandshakeQueue handshakes = new HandshakeQueue();
     private final NodeInput input;
     private final CallAdmission admission;
     private final ClusterConfig config;
@@ -68,6 +71,11 @@ public final class ClientTransport {
 
     void addConnection(ClientSocket connection) {
         connections.add(connection);
+        ChannelPipeline pipeline = connection.getSocket().pipeline();
+        SslHandler tls = pipeline.get(SslHandler.class);
+        if (tls != null) {
+            pipeline.addFirst(handshakes.createGate(tls.handshakeFuture()));
+        }
         connection.checkLimit(connectionLimit);
     }
 

@@ -259,7 +259,7 @@ public final class CertificateAuthority {
     }
 
     /** Replaces a file atomically. It gets its permissions at creation, so a key is never readable by other users. */
-    private static void writePem(Path file, List<Object> blocks, String permissions) throws IOException {
+    static void writePem(Path file, List<Object> blocks, String permissions) throws IOException {
         Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
         Files.deleteIfExists(temporaryFile);
         Files.createFile(
