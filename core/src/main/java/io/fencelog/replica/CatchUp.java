@@ -86,6 +86,14 @@ final class CatchUp {
         return donor.getPinnedIndex();
     }
 
+    /** Returns the offset after the last record that this replica lacks, or 0. */
+    long findGapEndOffset() {
+        return store.getGaps().stream()
+                .mapToLong(ShardStore.HistoryGap::endOffset)
+                .max()
+                .orElse(0);
+    }
+
     long countMissingRecords() {
         return history.countMissingRecords(replica.getState().getTrimOffset(), Long.MAX_VALUE);
     }

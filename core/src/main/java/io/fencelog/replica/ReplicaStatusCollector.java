@@ -79,6 +79,11 @@ final class ReplicaStatusCollector {
         if (replica.getHaltReason() != null) {
             return replica.getHaltReason();
         }
+        if (replica.isLeading() && replica.getMembership().voters().size() == 1 && replica.countMissingRecords() > 0) {
+            return "the sole voter lacks records before offset="
+                    + replica.getCatchUp().findGapEndOffset()
+                    + "; if no node has them, no learner can vote until they are trimmed";
+        }
         if (replica.isLeading() && replica.isAwaitingGeneration()) {
             return "starting a new generation, which needs the learners and a metadata shard whose replicas are all upgraded";
         }

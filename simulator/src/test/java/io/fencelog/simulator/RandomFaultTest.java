@@ -14,6 +14,7 @@ class RandomFaultTest {
     private static final int FIXED_SEED_COUNT = 2000;
 
     private static final int CHAOS_SEED_COUNT = 50;
+    private static final int GENERATIONS_SEED_COUNT = 60;
     private static final int ROLLBACK_SEED_COUNT = 100;
 
     @Test
@@ -45,6 +46,14 @@ class RandomFaultTest {
                 .parallel()
                 .map(seed -> SeedRunner.runSeed(mix, seed).coverage().getCount(ReplicaMetrics.Event.PEER_RECOVERIES))
                 .sum();
+    }
+
+    @Test
+    void lostMajoritiesRecoverWithoutAWrongAnswer() {
+        assertThat(LongStream.rangeClosed(1, GENERATIONS_SEED_COUNT)
+                        .parallel()
+                        .mapToObj(seed -> SeedRunner.runSeed(SeedRunner.Mix.GENERATIONS, seed)))
+                .allMatch(result -> result.coverage().getCount(ReplicaMetrics.Event.REJOINS) > 0);
     }
 
     @ParameterizedTest(name = "seed {0}")

@@ -28,6 +28,8 @@ public final class SeedRunner {
     enum Mix {
         /** Short faults of every kind on a cluster of random sizes. */
         DEFAULT,
+        /** A {@link GenerationSchedule}. */
+        GENERATIONS,
         /** A {@link ChaosSchedule} under a {@link StallChecker}. */
         CHAOS,
         /** {@link RollbackFaults} in odd seeds, and a {@link ForkedHistory} in even ones. */
@@ -53,7 +55,7 @@ public final class SeedRunner {
                 .filter(value -> value.getName().equals(mixName))
                 .findFirst();
         if (mix.isEmpty()) {
-            System.err.println("MIX=" + mixName + " is invalid; expected default, chaos or rollback");
+            System.err.println("MIX=" + mixName + " is invalid; expected default, chaos, generations or rollback");
             System.exit(2);
         }
         ExecutorService executor = Executors.newFixedThreadPool(Integer.parseInt(arguments[2]));
@@ -70,6 +72,7 @@ public final class SeedRunner {
             Simulation simulation = switch (mix) {
                 case DEFAULT ->
                     simulateDefault(random, seed % UPGRADE_SEED_INTERVAL == 0 ? Release.PREVIOUS : Release.CURRENT);
+                case GENERATIONS -> GenerationSchedule.simulate(random);
                 case CHAOS -> simulateChaos(random);
                 case ROLLBACK -> seed % 2 == 1 ? simulateRollbacks(random) : simulateFork(random);
             };

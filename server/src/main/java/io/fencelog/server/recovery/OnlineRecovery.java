@@ -97,9 +97,10 @@ public final class OnlineRecovery extends RecoveryProcedure {
             for (ReplicaStatus replica : report.streamReplicas().toList()) {
                 if (replica.role() == ReplicaRole.LEADER
                         && replica.hasLoggedGeneration(plan.generation())
-                        && report.placement().getOrDefault(replica.shard(), List.of()).stream()
-                                .filter(runningIds::contains)
-                                .allMatch(replica.voters()::contains)) {
+                        && (replica.missingRecords() > 0
+                                || report.placement().getOrDefault(replica.shard(), List.of()).stream()
+                                        .filter(runningIds::contains)
+                                        .allMatch(replica.voters()::contains))) {
                     closedShards.remove(replica.shard());
                 }
             }

@@ -1,0 +1,251 @@
+package io.fencelog.simulator;
+
+import io.fencelog.api.Committed;
+import io.fencelog.api.ErrorCode;
+import io.fencelog.api.LogRecord;
+import io.fencelog.api.Never;
+import io.fencelog.api.Outcome;
+import io.fencelog.api.RequestId;
+import io.fencelog.client.core.AppendListener;
+import io.fencelog.client.core.ClientCore;
+import io.fencelog.client.core.ClientEpoch;
+import io.fencelog.client.core.ClientOptions;
+import io.fencelog.protocol.FailureDetails;
+import io.fencelog.protocol.Generation;
+import io.fencelog.protocol.RecordPages;
+import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.Request;
+import io.fencelog.protocol.SessionId;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Checks what clients see of a cluster that loses history. It replaces the checks against the {@link CommittedLog}, which
+ * assume one history. A subscriber follows each shard throughout.
+ */
+final class GenerationChecker {
+    private final Simulation simulation;
+    private final ClientCore client;
+    private final Set<SessionId> grantedSessions = new HashSet<>();
+    private final List<RequestId> sentIds = new ArrayList<>();
+    private final Map<RequestId, Long> committedOffsets = new LinkedHashMap<>();
+    private final Set<RequestId> neverIds = new HashSet<>();
+
+    /** The committed requests that the last audit did not find in the log. */
+    private final Set<RequestId> lostIds = new HashSet<>();
+
+    private final List<Subscriber> subscribers;
+    private final long[] auditedGenerations;
+
+    GenerationChecker(Simulation simulation) {
+        this.simulation = simulation;
+        simulation.cluster.permitHistoryLoss();
+        client = new ClientProcess(simulation.context, simulation.cluster, ClientOptions.DEFAULT).core;
+        auditedGenerations = new long[simulation.context.profile().shardCount()];
+        subscribers = IntStream.range(0, auditedGenerations.length)
+                .mapToObj(Subscriber::new)
+                .toList();
+        subscribers.forEach(Subscriber::poll);
+    }
+
+    /** Runs {@code callback} once a grant succeeds. */
+    void connectClient(String clientId, Consumer<ClientEpoch> callback) {
+        client.connectClient(
+                clientId,
+                epoch -> {
+                    checkProperty("epoch-issued-once", grantedSessions.add(epoch.getSessionId()), epoch.getSessionId());
+                    callback.accept(epoch);
+                },
+                failure -> connectClient(clientId, callback));
+    }
+
+    RequestId sendDeposit(ClientEpoch epoch, int shard) {
+        RequestId id = epoch.allocateRequestId(shard);
+        sentIds.add(id);
+        Payment payment = Payment.createDeposit(simulation.context, shard, 100);
+        epoch.send(id, payment.key(), payment.payload(), new AppendListener() {
+            @Override
+            public void onOutcome(Outcome outcome) {
+                recordOutcome(id, outcome);
+            }
+
+            @Override
+            public void onFailure(Reply.Failure failure) {
+                checkProperty(
+                        "valid-request-accepted",
+                        failure.code() == ErrorCode.HISTORY_LOST && epoch.isFenced(),
+                        failure);
+            }
+        });
+        return id;
+    }
+
+    boolean isAcknowledged(RequestId id) {
+        return committedOffsets.containsKey(id);
+    }
+
+    Set<RequestId> getLostIds() {
+        return lostIds;
+    }
+
+    /** Returns the acknowledged requests that {@code node} has applied. */
+    Set<RequestId> findAppliedIds(SimulatedNode node) {
+        return committedOffsets.keySet().stream()
+                .filter(id -> !lostIds.contains(id)
+                        && node.findReplica(id.shard())
+                                .filter(replica -> committedOffsets.get(id)
+                                                < replica.getState().getEndOffset()
+                                        && replica.getAppliedIndex()
+                                                <= replica.getRaft().getLog().getDurableIndex())
+                                .isPresent())
+                .collect(Collectors.toSet());
+    }
+
+    /** Retries {@code request} until the client's deadline. */
+    CompletableFuture<Reply> sendCall(int shard, Request request) {
+        CompletableFuture<Reply> reply = new CompletableFuture<>();
+        client.call(shard, request, reply::complete);
+        return reply;
+    }
+
+    Reply awaitReply(int shard, Request request) {
+        CompletableFuture<Reply> reply = sendCall(shard, request);
+        simulation.pollUntil("call-answered", reply::isDone);
+        return reply.join();
+    }
+
+    /** Resolves every request so far, and compares the answers and the subscribers with the logs. Requires no load. */
+    void auditHistory(Set<RequestId> expectedSurvivors) {
+        Map<RequestId, Object> answers = resolveAll();
+        lostIds.clear();
+        for (Subscriber subscriber : subscribers) {
+            int shard = subscriber.shard;
+            Subscriber log = readLog(shard);
+            long survivingOffset = findSurvivingOffset(shard);
+            for (RequestId id : sentIds) {
+                if (id.shard() == shard) {
+                    auditRequest(id, answers.get(id), log, survivingOffset);
+                    checkProperty(
+                            "survivor-keeps-its-writes", !expectedSurvivors.contains(id) || !lostIds.contains(id), id);
+                }
+            }
+
+            simulation.pollUntil(
+                    "subscriber-continues",
+                    () -> subscriber.generation == log.generation && subscriber.ids.size() >= log.ids.size());
+            checkProperty(
+                    "subscriber-skips-nothing",
+                    subscriber.ids.equals(log.ids),
+                    subscriber.ids + "; expected " + log.ids);
+            auditedGenerations[shard] = log.generation;
+        }
+    }
+
+    /** Returns a verdict or an error code for each request. */
+    private Map<RequestId, Object> resolveAll() {
+        Map<RequestId, Object> answers = new LinkedHashMap<>();
+        sentIds.forEach(id ->
+                client.resolve(id, verdict -> answers.put(id, verdict), failure -> answers.put(id, failure.code())));
+        simulation.pollUntil("call-answered", () -> answers.size() == sentIds.size());
+        return answers;
+    }
+
+    private void auditRequest(RequestId id, Object answer, Subscriber log, long survivingOffset) {
+        int offset = log.ids.indexOf(id);
+        boolean predatesLoss = Generation.of(id.epoch()) < log.generation;
+        String details = "requestId=%s at offset=%d was answered %s".formatted(id, offset, answer);
+        if (offset >= 0) {
+            checkProperty(
+                    "verdict-true", answer instanceof Committed committed && committed.offset() == offset, details);
+            // No survivor can tell an entry that a lost majority acknowledged from one that it fenced.
+            checkProperty(
+                    "verdict-final", !neverIds.remove(id) || (predatesLoss && offset >= survivingOffset), details);
+        } else if (answer instanceof Never) {
+            checkProperty("verdict-final", !isAcknowledged(id), details);
+        } else {
+            checkProperty("verdict-true", answer == ErrorCode.HISTORY_LOST && predatesLoss, details);
+            if (isAcknowledged(id)) {
+                lostIds.add(id);
+            }
+        }
+        if (answer instanceof Outcome outcome) {
+            recordOutcome(id, outcome);
+        }
+    }
+
+    private void recordOutcome(RequestId id, Outcome outcome) {
+        if (outcome instanceof Committed committed) {
+            committedOffsets.put(id, committed.offset());
+        } else if (outcome instanceof Never) {
+            neverIds.add(id);
+        }
+    }
+
+    /** Returns the surviving offset of the losses since the last audit, or {@link Long#MAX_VALUE}. */
+    private long findSurvivingOffset(int shard) {
+        return awaitReply(shard, new Request.Read(Long.MAX_VALUE, 1, 1, 0, auditedGenerations[shard]))
+                                instanceof Reply.Failure failure
+                        && failure.details() instanceof FailureDetails.SurvivingHistory surviving
+                ? surviving.survivingOffset()
+                : Long.MAX_VALUE;
+    }
+
+    private Subscriber readLog(int shard) {
+        Subscriber log = new Subscriber(shard);
+        Reply.Entries page;
+        do {
+            page = (Reply.Entries) awaitReply(shard, log.createRead(0));
+            log.addPage(page);
+        } while (log.ids.size() < page.endOffset());
+        return log;
+    }
+
+    private static void checkProperty(String property, boolean holds, Object details) {
+        if (!holds) {
+            throw new Violation(property, details.toString());
+        }
+    }
+
+    /** Keeps the request ID of each record, and discards those from the surviving offset on when it is told to. */
+    private final class Subscriber {
+        final int shard;
+        final List<RequestId> ids = new ArrayList<>();
+        long generation = Generation.UNSPECIFIED;
+
+        Subscriber(int shard) {
+            this.shard = shard;
+        }
+
+        Request createRead(int waitMillis) {
+            return new Request.Read(ids.size(), 1000, 1 << 20, waitMillis, generation);
+        }
+
+        void addPage(Reply.Entries page) {
+            RecordPages.decodePage(shard, ids.size(), Integer.MAX_VALUE, page).records().stream()
+                    .map(LogRecord::requestId)
+                    .forEach(ids::add);
+            generation = page.generation();
+        }
+
+        void poll() {
+            client.call(shard, createRead(500), reply -> {
+                if (reply instanceof Reply.Entries page) {
+                    addPage(page);
+                } else if (((Reply.Failure) reply).details() instanceof FailureDetails.SurvivingHistory surviving) {
+                    ids.subList((int) surviving.survivingOffset(), ids.size()).clear();
+                    generation = surviving.generation();
+                }
+                // A slow subscriber returns only after the log has grown past its offset.
+                simulation.context.events().scheduleMillis(simulation.context.drawChance(0.05) ? 5000 : 1, this::poll);
+            });
+        }
+    }
+}

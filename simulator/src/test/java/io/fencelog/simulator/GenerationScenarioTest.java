@@ -1,0 +1,277 @@
+package io.fencelog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fencelog.api.RequestId;
+import io.fencelog.api.Sharding;
+import io.fencelog.client.core.ClientEpoch;
+import io.fencelog.node.GenerationPlanner;
+import io.fencelog.protocol.ClusterMetadata;
+import io.fencelog.protocol.Command;
+import io.fencelog.protocol.Generation;
+import io.fencelog.protocol.RaftMessage;
+import io.fencelog.protocol.RecordBatch;
+import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.Request;
+import io.fencelog.protocol.Setting;
+import io.fencelog.protocol.admin.MetadataChange;
+import io.fencelog.protocol.codec.MetadataCodec;
+import io.fencelog.raft.Survivor;
+import io.fencelog.replica.Replica;
+import io.fencelog.simulator.RecoveryOperator.Access;
+import io.fencelog.storage.disk.MemoryDisk;
+import io.fencelog.storage.disk.RestoreTool;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class GenerationScenarioTest {
+    private static final int SHARD = 0;
+    private static final int DISJOINT_SHARD = 1;
+
+    private Simulation simulation;
+    private SimulatedCluster cluster;
+    private GenerationChecker checker;
+    private RecoveryOperator operator;
+
+    @ParameterizedTest
+    @EnumSource
+    void restoredClusterWaitsForConfirmationAndOpensWhole(Access access) {
+        startCluster(Profile.createFixed(1));
+        ClientEpoch epoch = connectClient("engine");
+        Set<RequestId> copiedIds = commitDeposits(epoch, SHARD, 5);
+        stopNodes(Scenario.ALL_NODE_IDS);
+        List<MemoryDisk> backups = cluster.getNodes().stream()
+                .map(node -> node.disk.getFiles().copy(true))
+                .toList();
+        simulation.healAll();
+        Set<RequestId> laterIds = commitDeposits(epoch, SHARD, 150);
+
+        for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
+            stopNodes(Scenario.ALL_NODE_IDS);
+            cluster.getNodes().forEach(node -> RestoreTool.TAR.restore(backups.get(node.id - 1), node.disk.getFiles()));
+            simulation.healAll();
+            assertRefusesService(SHARD);
+
+            startGeneration(access, new GenerationPlanner.Decision(Set.of(), Set.of(), true));
+            assertThat(getLeader().getMembership().voters()).hasSize(5);
+            Set<RequestId> newIds = commitDeposits(connectClient("engine"), SHARD, 160);
+            stopNodes(Scenario.ALL_NODE_IDS);
+            auditHistory(copiedIds);
+            assertThat(checker.getLostIds()).containsAll(laterIds).doesNotContainAnyElementsOf(newIds);
+            laterIds = newIds;
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void choosesTheLaterTermOverTheLongerLog(Access access) {
+        startCluster(Profile.createFixed(1));
+        Set<RequestId> savedIds = leaveLongTailOnFirstNode();
+        stopNodes(List.of(3, 4, 5));
+        // Otherwise node 1 could copy the better log before the command runs.
+        cluster.network.dropPackets(
+                packet -> packet.message() instanceof RaftMessage message && Generation.of(message.term()) == 0);
+
+        assertThatThrownBy(() -> operator.startGeneration(Access.ONLINE, createDecision(3, 4)))
+                .hasMessageContaining("nodes [5] may hold");
+        GenerationPlanner.Plan plan = startGeneration(access, createDecision(3, 4, 5));
+
+        assertThat(plan.chosen()).extracting(Survivor::shard).containsExactly(ClusterMetadata.METADATA_SHARD, SHARD);
+        assertThat(plan.chosen().get(1).nodeId()).isEqualTo(2);
+        assertThat(plan.chosen().get(1).log().lastIndex())
+                .isLessThan(plan.rejected().get(1).log().lastIndex());
+        auditHistory(savedIds);
+        assertThat(getLeader().getState().getEndOffset()).isEqualTo(savedIds.size());
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void subscriberLearnsThatAnUncommittedTailTookItsOffsets(Access access) {
+        startCluster(Profile.createFixed(1));
+        Set<RequestId> savedIds = leaveLongTailOnFirstNode();
+        stopNodes(List.of(2, 3, 4, 5));
+
+        startGeneration(access, createDecision(2, 3, 4, 5));
+
+        assertThat(getLeader().getState().getEndOffset()).isGreaterThan(savedIds.size());
+        auditHistory(Set.of());
+        assertThat(checker.getLostIds()).isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void laterEpochWorksOnAffectedAndUnaffectedShards(int homeShard) {
+        List<Integer> placedIds = startClusterWithDisjointShards();
+        String clientId = IntStream.range(0, 100)
+                .mapToObj(index -> "engine-" + index)
+                .filter(name -> Sharding.getHomeShard(name, 2) == homeShard)
+                .findFirst()
+                .orElseThrow();
+        stopNodes(placedIds.subList(0, 1));
+        ClientEpoch earlier = connectClient(clientId);
+        Set<RequestId> lostIds = commitDeposits(earlier, DISJOINT_SHARD, 2);
+        Set<RequestId> keptIds = commitDeposits(earlier, SHARD, 2);
+        stopNodes(placedIds);
+        cluster.getNode(placedIds.get(0)).start();
+
+        GenerationPlanner.Plan plan = startGeneration(
+                Access.ONLINE, new GenerationPlanner.Decision(Set.of(), Set.copyOf(placedIds.subList(1, 3)), false));
+
+        assertThat(plan.chosen()).extracting(Survivor::shard).containsExactly(DISJOINT_SHARD);
+        keptIds.addAll(commitDeposits(earlier, SHARD, 1));
+        ClientEpoch later = connectClient(clientId);
+        keptIds.addAll(commitDeposits(later, DISJOINT_SHARD, 3));
+        keptIds.addAll(commitDeposits(later, SHARD, 3));
+        auditHistory(keptIds);
+        assertThat(checker.getLostIds()).isEqualTo(lostIds);
+    }
+
+    @Test
+    void majorityOfAnEarlierGenerationElectsNoLeader() {
+        List<Integer> placedIds = startClusterWithDisjointShards();
+        stopNodes(placedIds.subList(1, 3));
+        startGeneration(
+                Access.ONLINE, new GenerationPlanner.Decision(Set.of(), Set.copyOf(placedIds.subList(1, 3)), false));
+        Set<RequestId> savedIds = commitDeposits(connectClient("engine"), DISJOINT_SHARD, 2);
+
+        stopNodes(placedIds);
+        placedIds.subList(1, 3).forEach(nodeId -> cluster.getNode(nodeId).start());
+
+        assertRefusesService(DISJOINT_SHARD);
+        assertThat(cluster.findLeader(DISJOINT_SHARD)).isEmpty();
+        auditHistory(savedIds);
+    }
+
+    @Test
+    void metadataShardKeepsChangesThatOnlyTheNodesCopiesHold() {
+        startCluster(Profile.createFixed(1));
+        ActiveFault lag = cluster.network.dropPackets(
+                packet -> packet.receiverId() == 5 && packet.message() instanceof RaftMessage.AppendEntries);
+        MetadataChange change =
+                new MetadataChange.SetSetting(readMetadata().version(), Setting.LEADER_BALANCING.getKey(), 0);
+        checker.awaitReply(ClusterMetadata.METADATA_SHARD, new Command.Administer(change.encode()));
+        simulation.context.events().runFor(1000);
+        stopNodes(List.of(1, 2, 3, 4));
+        lag.heal();
+
+        GenerationPlanner.Plan plan = startGeneration(Access.ONLINE, createDecision(1, 2, 3, 4));
+
+        assertThat(readMetadata().getSetting(Setting.LEADER_BALANCING)).isZero();
+        assertThat(readMetadata().getGeneration()).isEqualTo(plan.generation());
+        auditHistory(Set.of());
+    }
+
+    @Test
+    void refusesToRecoverAShardWithATrustedMajority() {
+        startCluster(Profile.createFixed(1));
+        stopNodes(List.of(4, 5));
+
+        assertThatThrownBy(() -> operator.startGeneration(Access.ONLINE, createDecision(4, 5)))
+                .hasMessageContaining("needs no recovery");
+    }
+
+    private void startCluster(Profile profile) {
+        simulation = new Simulation(profile, new SplittableRandom(1));
+        cluster = simulation.cluster;
+        checker = new GenerationChecker(simulation);
+        operator = new RecoveryOperator(simulation);
+        operator.awaitConvergence();
+    }
+
+    /** Returns the nodes of {@link #DISJOINT_SHARD}, which hold no other shard. */
+    private List<Integer> startClusterWithDisjointShards() {
+        startCluster(Profile.createFixed(2).withNodes(9, 3));
+        return cluster.getMetadata().getPlacement(DISJOINT_SHARD);
+    }
+
+    /** Node 1 is partitioned until this returns, and gets 40 uncommitted entries. Returns the requests that were acknowledged. */
+    private Set<RequestId> leaveLongTailOnFirstNode() {
+        Replica oldLeader = cluster.getNode(1).findReplica(SHARD).orElseThrow();
+        simulation.pollUntil("preferred-leader", oldLeader::isServing);
+        ClientEpoch ghost = connectClient("ghost");
+        ClientEpoch epoch = connectClient("engine");
+        Set<RequestId> savedIds = commitDeposits(epoch, SHARD, 1);
+        cluster.network.partitionNodes(List.of(1));
+        for (int sequence = 1; sequence <= 40; sequence++) {
+            byte[] batch = RecordBatch.encode(
+                    ghost.getSessionId(), sequence, List.of(Payment.createDeposit(simulation.context, SHARD, 0)));
+            cluster.getNode(1).getProcess().submit(node -> oldLeader.serve(new Command.Append(batch), reply -> {}));
+            simulation.context.events().runFor(1);
+        }
+        savedIds.addAll(commitDeposits(epoch, SHARD, 3));
+        simulation.context.events().runFor(6000);
+        cluster.network.removeAllRules();
+        return savedIds;
+    }
+
+    private static GenerationPlanner.Decision createDecision(Integer... lostNodeIds) {
+        return new GenerationPlanner.Decision(Set.of(SHARD), Set.of(lostNodeIds), false);
+    }
+
+    /** Returns as soon as every shard serves, and every running node has the generation. */
+    private GenerationPlanner.Plan startGeneration(Access access, GenerationPlanner.Decision decision) {
+        GenerationPlanner.Plan plan = operator.startGeneration(access, decision);
+        simulation.waitUntil("generation-starts", operator::areAllShardsOpen);
+        simulation.pollUntil(
+                "generation-spreads",
+                () -> cluster.getNodes().stream()
+                        .filter(SimulatedNode::isRunning)
+                        .allMatch(node -> node.getProcess()
+                                        .getNode()
+                                        .getStatus()
+                                        .metadata()
+                                        .getGeneration()
+                                == plan.generation()));
+        return plan;
+    }
+
+    private void stopNodes(List<Integer> nodeIds) {
+        nodeIds.forEach(nodeId -> cluster.getNode(nodeId).crash(SimulatedNode.CrashMode.KILL));
+    }
+
+    private ClientEpoch connectClient(String clientId) {
+        CompletableFuture<ClientEpoch> epoch = new CompletableFuture<>();
+        checker.connectClient(clientId, epoch::complete);
+        simulation.waitUntil("client-connects", epoch::isDone);
+        return epoch.join();
+    }
+
+    private Set<RequestId> commitDeposits(ClientEpoch epoch, int shard, int count) {
+        Set<RequestId> ids = new HashSet<>();
+        for (int index = 0; index < count; index++) {
+            RequestId id = checker.sendDeposit(epoch, shard);
+            simulation.waitUntil("payment-commits", () -> checker.isAcknowledged(id));
+            ids.add(id);
+        }
+        return ids;
+    }
+
+    private Replica getLeader() {
+        return operator.findOpenLeader(SHARD).orElseThrow();
+    }
+
+    private ClusterMetadata readMetadata() {
+        return MetadataCodec.decode(
+                ((Reply.Value) checker.awaitReply(ClusterMetadata.METADATA_SHARD, new Request.Query(new byte[0])))
+                        .bytes());
+    }
+
+    private void assertRefusesService(int shard) {
+        assertThat(checker.awaitReply(shard, new Request.Describe())).isInstanceOf(Reply.Failure.class);
+    }
+
+    private void auditHistory(Set<RequestId> expectedSurvivors) {
+        simulation.healAll();
+        operator.awaitConvergence();
+        checker.auditHistory(expectedSurvivors);
+    }
+}
