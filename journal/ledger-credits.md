@@ -13,6 +13,11 @@ new cluster would have accepted forged credits for a moment. The replicated form
 therefore switches in `onMessagesEnabled`, and a flag bit beside the shard count marks the longer snapshot. Before that entry its
 rules, hash and snapshot are those of 0.3.0; `CreditUpgradeTest` replays a directory that 0.3.0 wrote.
 
+At first each shard changed as soon as its own replicas were upgraded. With four nodes and three replicas, `tools/upgrade-check`
+then failed: a target with the new rules refused the credits of a source that could not send yet, for the rest of the upgrade.
+Accepting client credits until the source's first message would have left idle pairs open to forgery. Data shards now wait until
+every node that hosts one is enrolled, and then change within a few heartbeats of each other. The same check then passed.
+
 An empty log still has the checkpoint `ledger-relay`, because old logs replay from there. It is dropped at the same entry, and
 later saves are ignored: a relay that ran through the upgrade would otherwise register it again and block all trims after it stops.
 

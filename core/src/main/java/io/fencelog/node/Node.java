@@ -262,6 +262,7 @@ public final class Node {
                     .toList());
         }
         if (heartbeatInterval.tryRestart(nowMillis)) {
+            maintenance.raiseFirstFormats();
             state.stateLimit.update(heartbeats.getPeerIds());
             state.diskLimit.update(heartbeats.getPeerIds());
             heartbeats.send(leaderPolicy.canLead(), intake.getWaitingPeers());

@@ -27,6 +27,15 @@ final class ShardMaintenance {
         this.machineVersion = machineVersion;
     }
 
+    /** Runs often, because credits stand still between the first shard's change of format and the last one's. */
+    void raiseFirstFormats() {
+        for (Replica replica : node.replicas.getAll()) {
+            if (replica.isServing() && replica.getState().getFormatVersion() == ReplicatedFormat.V1) {
+                raiseVersions(replica);
+            }
+        }
+    }
+
     void run() {
         runCount++;
         for (Replica replica : node.replicas.getAll()) {
