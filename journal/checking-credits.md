@@ -19,6 +19,9 @@ A shard is replayed without its trimmed credits. What remains of each final bala
 Retained credits are still compared one by one, through four bytes per transfer and per credit. The target's counters before and
 after the run say how many trimmed offsets are credits; a wrong counter shows as a missing record or a wrong balance.
 
+A generated history of 70 million transfers over 12 million accounts, with every record trimmed, took 97 s to check with six threads
+and a 6 GiB heap, on a 32-core machine with a load average of 50. The checker named the one account that had been overpaid by 1.
+
 The price is paid by reads: one from before the retained log may include any part of its account's trimmed credits. Reads of
 accounts without a trimmed credit, and all reads within the retained log, stay exact.
 
