@@ -59,7 +59,7 @@ The rows were not measured one by one over these seeds.
 The faster retries broke `OneWayPartitionScenarioTest`: followers ignored a withdrawn leader for only 150 ms, and its next retry cancelled
 their election. They now ignore it for the quorum timeout, or until its heartbeat lists the shard again.
 
-## What remains
+## What remained in 0.3.0
 
 **Chains.** A restarted node waits 2 s for a peer that has just failed. If another node fails as that wait ends, and a further one has
 just restarted, the next wait begins. The history checker sees three healthy nodes throughout, though never the same three.
@@ -92,3 +92,41 @@ wrote 38 MB/s and the history 5 MB/s, or about 155 GB an hour.
   a read now starts again.
 - Nodes that stopped together transferred each shard back and forth, for 70 terms in 0.8 s.
 - The harness restarted a spare node that had been removed during its fault, and ended with an error.
+
+## Shorter waits in 0.4.0
+
+**The wait for a silent peer is 1 s, not 2 s.** No length makes a third fault safe; the wait only has to tell a fault from a healthy peer. It is now
+[counted only while a majority is in contact](stale-acknowledgements.md#a-second-fault-of-the-same-kind), which protects more than the second second did. I did not try 500 ms,
+which a handshake on a cold JVM could exceed. A peer that is known to be ahead keeps its 2 s.
+
+| `MIX=chaos`, seeds by their longest stall | Seeds | 2.5 to 3 s | 3 to 4 s | 4 to 5 s | over 5 s |
+| --- | --- | --- | --- | --- | --- |
+| 0244693, from above | 6,000 | 3.4% | 1.7% | 0.1% | 0 |
+| just before 28120ca5 | 500 | 1.2% | 0.4%, at most 3,150 ms | 0 | 0 |
+
+**A needed node that is far behind** could lose its snapshot transfers. 150 ms of silence ended one, and the choice between two equal donors changed with
+every probe. It also asked for the log again at each tick. Now a transfer stays with its donor, and the shards spread over the donors. These were not measured one by one.
+Later, a leader whose majority awaits a snapshot stopped pacing that follower, and stopped offering snapshots to recovering ones meanwhile.
+
+I ran one script per version: 12 million accounts, 25,000 transfers a second, on a machine whose load average was 20 to 45 on 32 cores. The two runs
+did not get the same share of it, as their loads show. Times are seconds from the start of the server.
+
+| Case | Version | Loaded | Last recovery or election |
+| --- | --- | --- | --- |
+| Node 5 misses 2 million transfers, then completes a majority | before | 3.1 | 11.7 |
+| | 28120ca5 | 1.5 | 4.3 |
+| All five restart | before | 4.3 | 6.8 |
+| | 28120ca5 | 3.6 | 5.1 |
+| Three of five restart | before | 2.6 | 5.1 |
+| | 28120ca5 | 2.1 | 2.9 |
+
+In the first run, nodes recovered up to 1.6 s after their load. I took the cause to be the silence of a peer between its last start-up poll and its first
+answer, which restarted the wait, and that gap may now be 2 s.
+
+## What remains
+
+The load and the snapshot transfer both grow with the state and with the shortage of processors. The second run still violated the limit once, with
+a stall of 5.8 s after all five nodes restarted. Most shards delivered their first writes about 1 s after their election, on cold code and behind a backlog of Resolves.
+
+A far-behind replica could count toward a majority before it has the state, by storing the log after a snapshot that it has yet to fetch. That would remove
+the transfer from the stall. It needs a manifest with a log base but no snapshot, and I did not build it.

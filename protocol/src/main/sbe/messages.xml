@@ -310,6 +310,7 @@
     <field name="term" id="2" type="int64"/>
     <field name="baseIndex" id="3" type="int64"/>
     <field name="baseTerm" id="4" type="int64"/>
+    <field name="urgent" id="30" type="optionalFlag" sinceVersion="3"/>
   </sbe:message>
   <sbe:message name="RejoinGranted" id="306">
     <field name="shard" id="1" type="int32"/>

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * forever if the base moves faster than a snapshot is sent.
  */
 final class DiskCatchUp {
-    /** Names the base at which the follower fell behind. Any snapshot that it fetches afterwards covers that base. */
-    private final RaftMessage.SnapshotRequired snapshotRequest;
+    /** The base at which the follower fell behind. Any snapshot that it fetches afterwards covers that base. */
+    private final LogBase base;
 
     private final ShardContext context;
     /** The last index of each unacknowledged message. */
@@ -26,13 +26,15 @@ final class DiskCatchUp {
 
     DiskCatchUp(ShardContext context) {
         this.context = context;
-        long baseIndex = context.log().getBaseIndex();
-        snapshotRequest = new RaftMessage.SnapshotRequired(
-                context.shard(), context.getTerm(), baseIndex, context.log().getTerm(baseIndex));
+        base = context.log().getBaseAt(context.log().getBaseIndex());
     }
 
-    RaftMessage.SnapshotRequired getSnapshotRequest() {
-        return snapshotRequest;
+    long getBaseIndex() {
+        return base.index();
+    }
+
+    RaftMessage createSnapshotRequest(boolean urgent) {
+        return new RaftMessage.SnapshotRequired(context.shard(), context.getTerm(), base.index(), base.term(), urgent);
     }
 
     /** Returns the result of {@link RaftOwner#readAppliedEntries}, or null until the read that this starts has ended. */

@@ -66,7 +66,7 @@ final class Follower implements Role {
         if (!verifyPrefix(required.baseIndex(), required.baseTerm(), EntryDigest.NO_CHECKSUM)
                 && required.baseIndex() > log.getCommitIndex()
                 && !isInConflict()) {
-            context.owner().fetchSnapshot(leaderId);
+            context.owner().fetchSnapshot(leaderId, required.urgent());
         }
     }
 

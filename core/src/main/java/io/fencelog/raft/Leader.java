@@ -176,8 +176,9 @@ public final class Leader implements Role, Leadership {
     @Override
     public void tick() {
         long nowMillis = context.getNowMillis();
+        boolean majorityBlocked = getMajorityValue(1, follower -> follower.canStoreEntries() ? 1 : 0) == 0;
         for (Progress follower : followers) {
-            follower.tick();
+            follower.tick(majorityBlocked);
         }
         laggingIndex.addSample(log.getCommitIndex(), nowMillis);
         if (caughtUpIndex.addSample(log.getCommitIndex(), nowMillis)) {
@@ -189,7 +190,7 @@ public final class Leader implements Role, Leadership {
                 && (nowMillis >= transferDeadlineMillis || !context.getPeers().isAlive(transferTarget.nodeId))) {
             transferTarget = null;
         }
-        if (getMajorityValue(1, follower -> follower.isInContact() ? 1 : 0) == 0) {
+        if (majorityBlocked && getMajorityValue(1, follower -> follower.isInContact() ? 1 : 0) == 0) {
             roles.stepDown("a majority of the voters stopped replying");
         }
     }

@@ -97,7 +97,7 @@ final class LogCopier {
         RaftMessage.LogFetch fetch = pending.fetch();
         pending = null;
         if (chunk.snapshotRequired()) {
-            context.owner().fetchSnapshot(donorId);
+            context.owner().fetchSnapshot(donorId, true);
             // The fetch stays pending and is repeated with the next probes, because another donor would restart the
             // transfer.
             pending = new PendingFetch(donorId, fetch, context.getNowMillis() + PeerProbes.INTERVAL_MILLIS);

@@ -43,6 +43,7 @@ final class Progress {
     private long awaitingSinceMillis = NOT_AWAITING;
     private boolean replyRequired = true;
     private boolean commitNoticeDue;
+    private boolean majorityAwaitsSnapshot;
 
     private enum State {
         /** {@code sentIndex} is a guess at the follower's log end, and no entries are sent. */
@@ -104,7 +105,8 @@ final class Progress {
     }
 
     /** Schedules an empty message that reveals lost entries or replies, or that carries the commit index. */
-    void tick() {
+    void tick(boolean majorityAwaitsSnapshot) {
+        this.majorityAwaitsSnapshot = majorityAwaitsSnapshot;
         long nowMillis = context.getNowMillis();
         replyRequired |= nowMillis - exchangeMillis >= getCheckIntervalMillis();
         commitNoticeDue = sentCommitIndex < log.getCommitIndex()
@@ -161,10 +163,11 @@ final class Progress {
     private void flushEvicted(long readRound) {
         DiskCatchUp evicted = diskCatchUp == null ? new DiskCatchUp(context) : diskCatchUp;
         diskCatchUp = evicted;
-        if (sentIndex < evicted.getSnapshotRequest().baseIndex()) {
+        if (sentIndex < evicted.getBaseIndex()) {
             state = State.SNAPSHOT;
-            if (replyRequired) {
-                send(evicted.getSnapshotRequest());
+            // A recovering follower cannot complete a majority, so it does not compete with those that can.
+            if (replyRequired && (!majorityAwaitsSnapshot || lastReply == null || isActive())) {
+                send(evicted.createSnapshotRequest(majorityAwaitsSnapshot));
             }
             return;
         }
@@ -229,6 +232,10 @@ final class Progress {
         return (lastReply == null || isActive())
                 && context.getPeers().getSilenceMillis(nodeId) <= timeoutMillis
                 && context.getNowMillis() - awaitingSinceMillis <= timeoutMillis;
+    }
+
+    boolean canStoreEntries() {
+        return state != State.SNAPSHOT && isInContact();
     }
 
     /** Notes if this follower takes part in the shard but has not stored {@code caughtUpIndex}. */

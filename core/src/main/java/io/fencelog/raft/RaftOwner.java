@@ -6,8 +6,8 @@ import java.util.function.Consumer;
 
 /** The replica around one {@link Raft} instance. */
 public interface RaftOwner {
-    /** Asks for a snapshot from {@code donorId}, to be passed to {@link Raft#installSnapshot}. Called repeatedly. */
-    void fetchSnapshot(int donorId);
+    /** Asks for a snapshot from {@code donorId}, to be passed to {@link Raft#installSnapshot}. Called repeatedly. An {@code urgent} one is not paced. */
+    void fetchSnapshot(int donorId, boolean urgent);
 
     /**
      * Reads the applied entry at {@code previousIndex} and about one chunk of its successors, up to the first that is

@@ -43,9 +43,12 @@ final class CatchUp {
         }
     }
 
-    void fetchSnapshot(int donorId) {
+    void fetchSnapshot(int donorId, boolean urgent) {
         if ((receiver == null || receiver.isReplaceableBy(donorId)) && conflicts.verifyDonor(donorId)) {
             receiver = new SnapshotReceiver(replica, context, store, donorId);
+        }
+        if (receiver != null) {
+            receiver.setUrgent(urgent);
         }
     }
 

@@ -14,8 +14,8 @@ record ReplicaRaftOwner(Replica replica, ReplicaContext context, ShardStore stor
     }
 
     @Override
-    public void fetchSnapshot(int donorId) {
-        replica.getCatchUp().fetchSnapshot(donorId);
+    public void fetchSnapshot(int donorId, boolean urgent) {
+        replica.getCatchUp().fetchSnapshot(donorId, urgent);
     }
 
     @Override

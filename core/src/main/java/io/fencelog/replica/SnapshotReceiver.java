@@ -1,7 +1,6 @@
 package io.fencelog.replica;
 
 import io.fencelog.protocol.CatchUpMessage;
-import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.TrafficClass;
 import io.fencelog.raft.LogBase;
 import io.fencelog.storage.ShardStore;
@@ -26,6 +25,7 @@ final class SnapshotReceiver {
     private long nonce;
     private long snapshotIndex;
     private long position;
+    private boolean urgent;
     // Written by the loader's thread, and read on the event loop after the storage callback.
     private @Nullable AppliedState loadedState;
     private LogBase loadedBase = LogBase.EMPTY;
@@ -45,6 +45,11 @@ final class SnapshotReceiver {
         stepMillis = context.getNowMillis();
     }
 
+    /** While a majority needs this replica, there are no commits for the pacer to protect. */
+    void setUrgent(boolean urgent) {
+        this.urgent = urgent;
+    }
+
     boolean isFinished() {
         return step == Step.FINISHED;
     }
@@ -59,9 +64,7 @@ final class SnapshotReceiver {
     void tick() {
         long waitedMillis = context.getNowMillis() - stepMillis;
         if (step == Step.PACING) {
-            // Without a leader, a trusted replica may be needed for a majority, and there are no commits to protect.
-            if ((replica.getLeaderId() == NodeInfo.NO_NODE
-                            && replica.getRaft().getDiskTrust().isTrusted())
+            if (urgent
                     || waitedMillis >= MAX_PACING_MILLIS
                     || context.pacer().tryAcquire(context.tuning().chunkBytes(), true)) {
                 nonce = context.raft().random().nextLong();

@@ -159,7 +159,7 @@ final class RaftGroup {
         }
 
         @Override
-        public void fetchSnapshot(int donorId) {
+        public void fetchSnapshot(int donorId, boolean urgent) {
             throw new AssertionError("no entry is evicted in these tests");
         }
 

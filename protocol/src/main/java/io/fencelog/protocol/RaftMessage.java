@@ -55,8 +55,13 @@ public sealed interface RaftMessage extends PeerMessage {
     /** Transfers leadership: the receiver starts an election without a PreVote. */
     record TimeoutNow(int shard, long term) implements RaftMessage {}
 
-    /** Tells a replica that the sender no longer has the entries through {@code baseIndex} in its Raft log. */
-    record SnapshotRequired(int shard, long term, long baseIndex, long baseTerm) implements RaftMessage {}
+    /**
+     * Tells a replica that the sender no longer has the entries through {@code baseIndex} in its Raft log.
+     *
+     * @param urgent whether nothing commits until a follower has installed a snapshot
+     */
+    record SnapshotRequired(int shard, long term, long baseIndex, long baseTerm, boolean urgent)
+            implements RaftMessage {}
 
     /** Tells a recovering replica that its Rejoin entry committed without it and is on its disk. */
     record RejoinGranted(int shard, long term, long bootId) implements RaftMessage {}

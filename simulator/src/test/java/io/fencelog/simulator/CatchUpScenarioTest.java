@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.RaftMessage;
+import io.fencelog.protocol.Setting;
 import io.fencelog.replica.ReplicaMetrics;
 import java.util.HashMap;
 import java.util.List;
@@ -148,6 +149,23 @@ class CatchUpScenarioTest extends Scenario {
         awaitCatchUp();
 
         assertThat(chunkCount).hasValueGreaterThan(4 * fetchCount.get());
+    }
+
+    @Test
+    void snapshotOfAFollowerThatAMajorityNeedsIsNotPaced() {
+        simulation.operator.setSetting(Setting.CATCH_UP_BYTES_PER_SECOND, 1024);
+        ActiveFault partition = network.partitionNodes(List.of(5));
+        for (int client = 0; client < OVERFLOW_PAYMENT_COUNT; client++) {
+            callWithRetries(new Command.GrantEpoch("c".repeat(50) + client, 0, "nonce"), SHARD);
+        }
+        partition.heal();
+        events.runFor(500);
+        assertThat(getCount(ReplicaMetrics.Event.SNAPSHOTS_INSTALLED)).isZero();
+
+        crashNodes(List.of(3, 4));
+
+        simulation.checkWritesResume();
+        simulation.operator.setSetting(Setting.CATCH_UP_BYTES_PER_SECOND, 1 << 20);
     }
 
     /** Restarts node 5 behind the log cache, and holds back its snapshot after the first chunk. */

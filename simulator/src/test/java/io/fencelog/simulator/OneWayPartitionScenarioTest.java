@@ -39,4 +39,21 @@ class OneWayPartitionScenarioTest extends Scenario {
 
         assertThat(ALL_NODE_IDS).allMatch(nodeId -> getReplica(nodeId).getTerm() == startTerm);
     }
+
+    @Test
+    void candidateThatReceivesNoVotesDoesNotDeferAnotherForever() {
+        restrictCandidates(List.of(2, 5));
+        network.dropPackets(packet -> packet.receiverId() == 2 && packet.message() instanceof RaftMessage.VoteReply);
+        // Copies of its requests leave no gap in which the election delay of node 5 could pass.
+        network.observePackets((packet, delivery) -> {
+            if (packet.senderId() == 2 && packet.message() instanceof RaftMessage.VoteRequest) {
+                List.of(20, 40, 60, 80).forEach(delayMillis -> events.scheduleMillis(delayMillis, delivery));
+            }
+        });
+        crashNodes(List.of(1));
+
+        simulation.checkWritesResume();
+
+        assertThat(getReplica(5).isServing()).isTrue();
+    }
 }

@@ -113,7 +113,8 @@ final class RaftCodec {
                     .shard(snapshotRequired.shard())
                     .term(snapshotRequired.term())
                     .baseIndex(snapshotRequired.baseIndex())
-                    .baseTerm(snapshotRequired.baseTerm());
+                    .baseTerm(snapshotRequired.baseTerm())
+                    .urgent(toFlag(snapshotRequired.urgent()));
         } else if (message instanceof RaftMessage.RejoinGranted rejoinGranted) {
             output.begin(rejoinGrantedEncoder)
                     .shard(rejoinGranted.shard())
@@ -206,7 +207,7 @@ final class RaftCodec {
             case SnapshotRequiredDecoder.TEMPLATE_ID -> {
                 SnapshotRequiredDecoder fields = input.begin(snapshotRequiredDecoder);
                 yield new RaftMessage.SnapshotRequired(
-                        fields.shard(), fields.term(), fields.baseIndex(), fields.baseTerm());
+                        fields.shard(), fields.term(), fields.baseIndex(), fields.baseTerm(), fields.urgent() != 0);
             }
             case RejoinGrantedDecoder.TEMPLATE_ID -> {
                 RejoinGrantedDecoder fields = input.begin(rejoinGrantedDecoder);
