@@ -190,9 +190,7 @@ public final class Replica {
 
     /** Returns whether this replica serves, in a format with messages, and has logged any loss of history before its term. */
     public boolean canExchangeMessages() {
-        return service != null
-                && getState().hasMessages()
-                && getState().getLostGeneration() >= Generation.of(getTerm());
+        return service != null && getState().hasMessages() && !isAwaitingGeneration();
     }
 
     /** Returns the message commands that join this leader's next entry. Requires {@link #canExchangeMessages}. */

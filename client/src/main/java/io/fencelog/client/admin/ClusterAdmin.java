@@ -2,6 +2,7 @@ package io.fencelog.client.admin;
 
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.FencelogException;
+import io.fencelog.api.Limits;
 import io.fencelog.api.ShardDescription;
 import io.fencelog.client.LogOperations;
 import io.fencelog.protocol.ClusterMetadata;
@@ -101,7 +102,13 @@ public final class ClusterAdmin {
      * and abandons the undelivered messages that are stored before that offset.
      */
     public CompletableFuture<ShardDescription> resumeMessages(int shard, long trimBeforeOffset) {
-        return log.call(shard, new Command.ResumeMessages(trimBeforeOffset))
+        // A delayed attempt must not trim more than the checkpoints allow now.
+        return log.call(shard, new Request.Describe())
+                .thenCompose(reply -> {
+                    Reply.ShardInfo info = (Reply.ShardInfo) reply;
+                    Limits.checkRange("trimBeforeOffset", trimBeforeOffset, 0, info.endOffset());
+                    return log.call(shard, new Command.ResumeMessages(Math.min(trimBeforeOffset, info.getTrimLimit())));
+                })
                 .thenApply(reply -> ((Reply.ShardInfo) reply).toDescription(shard));
     }
 

@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 final class MessageRoutes {
     static final List<Route> ROUTES = List.of(
             Route.of("GET /v1/shards/{shard}/messages", MessageRoutes::describePairs),
-            Route.of("POST /v1/shards/{shard}/messages/resume?trimBeforeOffset", MessageRoutes::resumePairs));
+            Route.of("POST /v1/shards/{shard}/messages/resume", MessageRoutes::resumePairs));
 
     private MessageRoutes() {}
 
@@ -23,7 +23,7 @@ final class MessageRoutes {
     }
 
     private static CompletableFuture<Response> resumePairs(Exchange exchange) {
-        Request resume = new Command.ResumeMessages(exchange.getOptionalLong("trimBeforeOffset", 0, Long.MAX_VALUE, 0));
+        Request resume = new Command.ResumeMessages(0);
         return exchange.gateway()
                 .call(exchange.getShard(), resume, Reply.ShardInfo.class)
                 .thenCompose(info -> describePairs(exchange));

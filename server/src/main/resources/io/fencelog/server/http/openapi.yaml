@@ -254,7 +254,6 @@ paths:
       summary: Makes the shard's stopped pairs continue from where their two ends are
       parameters:
         - $ref: '#/components/parameters/shard'
-        - $ref: '#/components/parameters/trimBeforeOffset'
       responses:
         '200': {$ref: '#/components/responses/MessagePairs'}
         default: {$ref: '#/components/responses/Error'}
@@ -866,11 +865,6 @@ components:
       name: readIndex
       in: query
       description: From getCheckpoint. 409 refuses a change that would undo a later one. Without it, 428 refuses all but raising a checkpoint that was never deleted or lowered
-      schema: {type: integer, format: int64, minimum: 0}
-    trimBeforeOffset:
-      name: trimBeforeOffset
-      in: query
-      description: Also trims the shard, and abandons the undelivered messages stored before this offset
       schema: {type: integer, format: int64, minimum: 0}
     trimLimit:
       name: trimLimit
