@@ -160,7 +160,10 @@ final class RaftCodec {
     RaftMessage decode(MessageInput input) {
         return switch (input.peekTemplateId()) {
             case AppendEntriesDecoder.TEMPLATE_ID -> {
-                AppendEntriesDecoder fields = input.begin(appendEntriesDecoder);
+                AppendEntriesDecoder fields = input.begin(
+                        appendEntriesDecoder,
+                        AppendEntriesDecoder.previousChecksumSinceVersion(),
+                        AppendEntriesDecoder.previousChecksumEncodingOffset());
                 yield new RaftMessage.AppendEntries(
                         fields.shard(),
                         fields.term(),
@@ -205,7 +208,10 @@ final class RaftCodec {
                 yield new RaftMessage.TimeoutNow(fields.shard(), fields.term());
             }
             case SnapshotRequiredDecoder.TEMPLATE_ID -> {
-                SnapshotRequiredDecoder fields = input.begin(snapshotRequiredDecoder);
+                SnapshotRequiredDecoder fields = input.begin(
+                        snapshotRequiredDecoder,
+                        SnapshotRequiredDecoder.urgentSinceVersion(),
+                        SnapshotRequiredDecoder.urgentEncodingOffset());
                 yield new RaftMessage.SnapshotRequired(
                         fields.shard(), fields.term(), fields.baseIndex(), fields.baseTerm(), fields.urgent() != 0);
             }
@@ -241,7 +247,10 @@ final class RaftCodec {
                         fields.lastTerm());
             }
             case LogChunkDecoder.TEMPLATE_ID -> {
-                LogChunkDecoder fields = input.begin(logChunkDecoder);
+                LogChunkDecoder fields = input.begin(
+                        logChunkDecoder,
+                        LogChunkDecoder.previousChecksumSinceVersion(),
+                        LogChunkDecoder.previousChecksumEncodingOffset());
                 yield new RaftMessage.LogChunk(
                         fields.shard(),
                         fields.term(),
