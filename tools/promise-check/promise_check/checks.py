@@ -14,6 +14,7 @@ Check = Callable[[Analysis], Iterator[str]]
 MAX_WRITE_GAP_SECONDS = 5
 MAX_STATUS_SECONDS = 1
 DOCUMENTED_ERRORS = {
+    "admin": [(428, "CONDITION_REQUIRED")],
     "altered_write": [(409, "PAYLOAD_MISMATCH")],
     "records": [(410, "OFFSET_TRIMMED")],
     "long_poll": [(410, "OFFSET_TRIMMED")],

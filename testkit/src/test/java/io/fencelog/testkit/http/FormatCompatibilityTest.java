@@ -67,14 +67,15 @@ class FormatCompatibilityTest {
     @Test
     void readsEveryRetainedRecord() throws Exception {
         cluster.startNode(1);
-        cluster.confirmCopy();
+        long generation = cluster.confirmCopy();
 
         node.callUntil(
                         "GET /v1/shards/1",
                         "",
                         response -> response.status() == 200
                                 && response.body().path("checkpoints").isEmpty())
-                .assertBody("{'shard':1,'trimOffset':1,'generation':0,'endOffset':135,'checkpoints':{}}");
+                .assertBody("{'shard':1,'trimOffset':1,'generation':%d,'endOffset':135,'checkpoints':{}}"
+                        .formatted(generation));
         node.call("GET /v1/shards/1/records?from=0").assertError(410, "OFFSET_TRIMMED");
         assertRecord(
                 1, "open:1:1:3", "02 0100000000000000 4600000000000000 0400000000000000", 0, "00 0100000000000000");

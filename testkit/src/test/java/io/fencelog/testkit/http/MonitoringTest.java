@@ -37,6 +37,9 @@ class MonitoringTest {
         JsonClient.of(cluster, 1)
                 .callWithCondition("PUT /v1/config/leaderBalancing", "{'value':0}")
                 .assertSuccess();
+        JsonClient.of(cluster, 1)
+                .call("PUT /v1/shards/0/consumers/reports", "{'offset':0}")
+                .assertSuccess();
         cluster.crashNode(3);
         cluster.awaitReady();
     }
