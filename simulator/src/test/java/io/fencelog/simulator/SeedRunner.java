@@ -78,6 +78,9 @@ public final class SeedRunner {
             };
             if (!simulation.cluster.isHistoryLossPermitted()) {
                 simulation.checkConvergence();
+                if (random.nextInt(4) == 0) {
+                    new StopChecker(simulation).checkUnderRandomFaults();
+                }
             }
             EventQueue events = simulation.context.events();
             return new Result(

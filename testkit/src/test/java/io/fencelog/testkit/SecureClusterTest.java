@@ -37,6 +37,8 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Semaphore;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -77,6 +79,21 @@ class SecureClusterTest {
                 createBuilder("reader", CallerRole.READER, cluster.getServer(1).replace("127.0.0.1", "localhost"));
         assertThatThrownBy(builder.deadline(Duration.ofSeconds(3))::connectTransport)
                 .hasMessageContaining("No name matching localhost");
+    }
+
+    @Test
+    void connectsWhileTheCommonPoolIsBusy() throws IOException {
+        Semaphore release = new Semaphore(0);
+        int taskCount = 2 * ForkJoinPool.getCommonPoolParallelism() + 256;
+        for (int count = 0; count < taskCount; count++) {
+            ForkJoinPool.commonPool().execute(release::acquireUninterruptibly);
+        }
+        try (FencelogTransport transport =
+                createBuilder("reader", CallerRole.READER, cluster.getServers()).connectTransport()) {
+            assertThat(transport.getMetadata().shardCount()).isEqualTo(1);
+        } finally {
+            release.release(taskCount);
+        }
     }
 
     @Test
