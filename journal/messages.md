@@ -49,6 +49,8 @@ A probe is sent every 250 ms, so a return can take that much longer. The log var
 which not every machine has. Storing every message beside its result would remove that need, but add about 70 bytes to each transfer on disk; this was not built.
 Spilling writes nothing while the destination is healthy. It is an apply rule, so that a chunk is at the same position in every replica's history.
 
+On five real nodes at peak, on an overloaded machine, a backlog of 45 s (29,000 messages) cleared in 0.7 s with spilling and in 2.9 s from the log, in one run each.
+
 The scan of the log exists all the same, as `Backfill`: an upgrade needs it, and so does a destination that lost messages which it had acknowledged.
 
 ## Wrong guesses
