@@ -26,6 +26,8 @@ took whichever answered first, and got never for a committed request.
 - The mixed-version seeds found that a change of nodes can place a 0.3.0 node in a shard that has raised its format. The leader now waits.
 - A real 0.3.0 cluster showed that a call which wire version 1 lacks was dropped silently, so each attempt waited for its timeout. It now
   fails at once with the cause.
+- The simulator's old nodes use today's codec, so it missed that a new field made `AppendEntries` from 0.3.0 undecodable. The check with real
+  nodes found it, and a test now decodes every message as 0.3.0 encodes it.
 
 ## What remains
 
