@@ -28,3 +28,14 @@ lies before the records that the replica did not know to be committed (`MarkUnco
 Dropping that tail would make every verdict final, but it would also drop acknowledged writes that the survivor holds: a follower
 learns of a commit only after the client does. The survivor cannot tell the two cases apart, so the tail stays. Positions with a term,
 in place of a generation, would give readers the exact offset, but they change at each election and need a table of all terms.
+
+## What the simulator found
+
+Two of the first 500 seeds of the generations mix left a sole voter that was itself catching up. No node had the records in its gap,
+so no learner could ever be promoted. Trimming automatically would delete the retained records before the gap too, so status names
+the offset and the operator decides.
+
+## Measured
+
+With five local processes and 40 nearly empty shards on a busy machine, in one run each: `confirm-copy --yes` took 4.2 s, and
+`unsafe-recover --all-shards` on two survivors 2.9 s. Both include the start of the command's JVM and the wait for the next second.

@@ -24,8 +24,8 @@ record LostHistoryPrinter(Output output, RecordFormat recordFormat) {
 
     private void printControlCommands(int shard, AppliedEntry applied) {
         for (CommandCursor cursor = new CommandCursor(applied.entry()); cursor.next(); ) {
-            CommandType type = CommandType.ofId(cursor.getType());
-            if (type == CommandType.APPEND) {
+            CommandType type = CommandType.findById(cursor.getType());
+            if (type == null || type == CommandType.APPEND) {
                 continue;
             }
             Map<String, Object> fields = new LinkedHashMap<>();

@@ -85,7 +85,8 @@ public final class LostHistory {
     private static boolean isInternal(AppliedEntry applied) {
         boolean isInternal = applied.recordCount() == 0 && applied.entry().kind() != LogEntry.Kind.MEMBERSHIP;
         for (CommandCursor commands = new CommandCursor(applied.entry()); commands.next(); ) {
-            isInternal &= CommandType.ofId(commands.getType()).getSender() == CommandType.Sender.LEADER;
+            CommandType type = CommandType.findById(commands.getType());
+            isInternal &= type == null || type.getSender() == CommandType.Sender.LEADER;
         }
         return isInternal;
     }

@@ -63,11 +63,16 @@ public enum CommandType {
 
     /** Throws {@link IllegalArgumentException} if no type has {@code id}. */
     public static CommandType ofId(byte id) {
-        CommandType type = BY_ID[Byte.toUnsignedInt(id)];
+        CommandType type = findById(id);
         if (type == null) {
             throw new IllegalArgumentException("command type=" + id + " is unknown");
         }
         return type;
+    }
+
+    /** Returns null for the commands of message streams, which a log holds too, and which only leaders propose. */
+    public static @Nullable CommandType findById(byte id) {
+        return BY_ID[Byte.toUnsignedInt(id)];
     }
 
     static CommandType ofCommand(Command command) {

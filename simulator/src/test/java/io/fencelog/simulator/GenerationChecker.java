@@ -10,6 +10,7 @@ import io.fencelog.client.core.AppendListener;
 import io.fencelog.client.core.ClientCore;
 import io.fencelog.client.core.ClientEpoch;
 import io.fencelog.client.core.ClientOptions;
+import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.protocol.FailureDetails;
 import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.RecordPages;
@@ -68,9 +69,19 @@ final class GenerationChecker {
     }
 
     RequestId sendDeposit(ClientEpoch epoch, int shard) {
-        RequestId id = epoch.allocateRequestId(shard);
+        return sendPayment(epoch, Payment.createDeposit(simulation.context, shard, 100));
+    }
+
+    /** Transfers 1 from the account that gets the deposits of {@code shard}. */
+    RequestId sendTransfer(ClientEpoch epoch, int shard, int payeeShard) {
+        long payer = LedgerModel.findAccounts(shard, subscribers.size())[0];
+        long payee = LedgerModel.findAccounts(payeeShard, subscribers.size())[1];
+        return sendPayment(epoch, Payment.create(simulation.context, new LedgerOperation.Transfer(payer, payee, 1), 0));
+    }
+
+    private RequestId sendPayment(ClientEpoch epoch, Payment payment) {
+        RequestId id = epoch.allocateRequestId(payment.shard());
         sentIds.add(id);
-        Payment payment = Payment.createDeposit(simulation.context, shard, 100);
         epoch.send(id, payment.key(), payment.payload(), new AppendListener() {
             @Override
             public void onOutcome(Outcome outcome) {

@@ -120,6 +120,9 @@ class GenerationScenarioTest {
         ClientEpoch earlier = connectClient(clientId);
         Set<RequestId> lostIds = commitDeposits(earlier, DISJOINT_SHARD, 2);
         Set<RequestId> keptIds = commitDeposits(earlier, SHARD, 2);
+        // The lost entries then include the acknowledgement of a credit.
+        lostIds.add(checker.sendTransfer(earlier, DISJOINT_SHARD, SHARD));
+        simulation.context.events().runFor(3000);
         stopNodes(placedIds);
         cluster.getNode(placedIds.get(0)).start();
 

@@ -220,8 +220,13 @@ final class GenerationSchedule {
                 return;
             }
             if (epoch != null && !epoch.isFenced() && !context.drawChance(0.03)) {
-                checker.sendDeposit(
-                        epoch, context.random().nextInt(context.profile().shardCount()));
+                int shardCount = context.profile().shardCount();
+                int shard = context.random().nextInt(shardCount);
+                if (context.drawChance(0.3)) {
+                    checker.sendTransfer(epoch, shard, context.random().nextInt(shardCount));
+                } else {
+                    checker.sendDeposit(epoch, shard);
+                }
                 return;
             }
 
