@@ -65,6 +65,7 @@ class RecoveryCommandsTest {
     @Test
     void recoversRunningNodeAndPaysLaterTransfers() throws IOException {
         cluster.startNode(3);
+        assertThat(runOnline("unsafe-recover --shard 0,7 --lost 1,2 --yes")).isEqualTo(ExitCodes.FAILURE);
         assertThat(runOnline("confirm-copy --lost 1,2 --yes")).isEqualTo(ExitCodes.FAILURE);
 
         assertThat(runOnline("unsafe-recover --shard 0,1 --lost 1,2 --yes")).isZero();
