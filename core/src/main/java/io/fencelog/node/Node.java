@@ -54,7 +54,7 @@ public final class Node {
     private final CallRouter router;
     private final GrantChecks grantChecks;
     private final GenerationStarter generations;
-    private final CallIntake intake;
+    private final CallHandler callHandler;
     private final GrowthChecks growthChecks;
     private final MessageDelivery delivery;
     private final LeaderPolicy leaderPolicy;
@@ -89,7 +89,7 @@ public final class Node {
         router = new CallRouter(state, directory, forwarder);
         grantChecks = new GrantChecks(state, router, forwarder);
         generations = new GenerationStarter(state, router);
-        intake = new CallIntake(state, router, grantChecks, generations);
+        callHandler = new CallHandler(state, router, grantChecks, generations);
         growthChecks = new GrowthChecks(state, router);
         delivery = new MessageDelivery(new NodeDeliveryHost(state, directory));
         leaderPolicy = new LeaderPolicy(state);
@@ -169,7 +169,7 @@ public final class Node {
         } else if (message instanceof PeerMessage.Receipts receipts) {
             delivery.onReceipts(senderId, receipts);
         } else if (message instanceof Message.Call call) {
-            intake.onPeerCall(senderId, call);
+            callHandler.onPeerCall(senderId, call);
         } else if (message instanceof Message.CallReply reply) {
             forwarder.onReply(reply);
         } else if (message instanceof PeerMessage.Heartbeat heartbeat) {
@@ -216,7 +216,7 @@ public final class Node {
     public void onClientMessage(ClientConnection connection, ClientMessage message) {
         if (message instanceof Message.Call call) {
             if (!refuseIfCopy(connection, call.callId())) {
-                intake.onClientCall(connection, call);
+                callHandler.onClientCall(connection, call);
             }
         } else if (message instanceof Message.Ping) {
             connection.send(message);
@@ -265,7 +265,7 @@ public final class Node {
             maintenance.raiseFirstFormats();
             state.stateLimit.update(heartbeats.getPeerIds());
             state.diskLimit.update(heartbeats.getPeerIds());
-            heartbeats.send(leaderPolicy.canLead(), intake.getWaitingPeers());
+            heartbeats.send(leaderPolicy.canLead(), callHandler.getWaitingPeers());
         }
         if (maintenanceInterval.tryRestart(nowMillis)) {
             maintenance.run();

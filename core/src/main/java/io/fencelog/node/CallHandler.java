@@ -17,7 +17,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** Accepts calls from clients and peers up to the node's limit, and sends their replies. */
-final class CallIntake {
+final class CallHandler {
     private final NodeState node;
     private final CallRouter router;
     private final GrantChecks grantChecks;
@@ -29,7 +29,7 @@ final class CallIntake {
     private int longPollCount;
     private long waitingBytes;
 
-    CallIntake(NodeState node, CallRouter router, GrantChecks grantChecks, GenerationStarter generations) {
+    CallHandler(NodeState node, CallRouter router, GrantChecks grantChecks, GenerationStarter generations) {
         this.generations = generations;
         this.grantChecks = grantChecks;
         this.node = node;
