@@ -89,3 +89,22 @@ overflow a user's balance keeps its pair number: using up the number would destr
 | Bug | Found by |
 | --- | --- |
 | Results were hashed at the end of an entry, so a hash check did not cover earlier results in its own entry and reported divergence one check late. | `ShardStateTest.hashCheckHaltsOnlyTheDivergedReplica` |
+
+## Release 0.4.0: a logical hash, and still two arenas
+
+The state hash covered the addresses of rows, so no layout could change without a new replicated format. From format 2 it is a sum over
+each client's epoch, each session's verdicts and each grant. Format 1 keeps the old hash, and snapshots keep their bytes.
+
+Commit 2a957aad also made the sparse arena the only one. The guess was that it would cost the ledger's internal accounts a few
+nanoseconds. `StateBenchmark accounts 1000000` ran alternately on that commit and its parent, on a machine that also ran builds. The
+table has the median ns per record of each of two runs.
+
+| Batch | Two arenas | One sparse arena, with the logical hash |
+| --- | --- | --- |
+| 1,000, Zipf | 227, 217 | 303, 270 |
+| 1,000, uniform | 197, 237 | 246, 305 |
+| 20, Zipf | 192, 299 | 308, 546 |
+| 1, Zipf | 1,474, 1,404 | 1,457, 1,774 |
+
+The runs are noisy, but large batches were slower in each, and the hash changes only once per batch. So the dense arena is back for
+state machines. Using it for sessions too would nearly double their heap, by calculation.

@@ -2,7 +2,6 @@ package io.fencelog.replica.state;
 
 import io.fencelog.api.Limits;
 import io.fencelog.api.table.Hashing;
-import io.fencelog.api.table.LongArena;
 import java.nio.charset.StandardCharsets;
 
 /**
@@ -52,7 +51,7 @@ final class RowKey {
     }
 
     /** Sets this key to the one that is stored at {@code address}. */
-    RowKey readWords(LongArena arena, long address) {
+    RowKey readWords(SparseArena arena, long address) {
         wordCount = 0;
         do {
             words[wordCount] = arena.get(address + wordCount);

@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
  * Rows of {@code long} columns under exact keys. A row is stored in an arena as its columns followed by its key, and is
  * never moved or removed. The index maps a key's hash to the row; a key whose hash is taken uses the next free value.
  *
- * <p>The snapshot is that of a {@link LongTable} from hash to row, followed by that of the {@link LongArena}.
+ * <p>The snapshot is that of a {@link LongTable} from hash to row, followed by that of a {@link LongArena}.
  */
 final class RowTable {
     /** The address of no row and no allocation. */
@@ -33,7 +33,7 @@ final class RowTable {
     /** The rows whose own hash was taken, by the value that they use instead. {@link #index} has all others. */
     private final SortedMap<Long, Long> displacedRows = new TreeMap<>();
 
-    private LongArena arena = new LongArena();
+    private SparseArena arena = new SparseArena();
     private RowIndex index;
     private long indexHash;
 
@@ -101,8 +101,8 @@ final class RowTable {
     }
 
     StateMachine.Snapshot snapshot() {
-        LongArena frozenArena = arena.copy();
-        IntStream rows = index.freezeRows(arena.size());
+        SparseArena frozenArena = arena.freeze();
+        IntStream rows = index.freezeRows(arena.getSize());
         SortedMap<Long, Long> frozenDisplacedRows = new TreeMap<>(displacedRows);
         long rowCount = index.getRowCount() + displacedRows.size();
         return stream -> {
@@ -119,7 +119,7 @@ final class RowTable {
                 output.writeLong(displaced.getKey());
                 output.writeLong(displaced.getValue());
             }
-            frozenArena.snapshot().writeTo(output);
+            frozenArena.writeTo(output);
         };
     }
 
@@ -131,7 +131,7 @@ final class RowTable {
         for (int position = 0; position < entries.length; position++) {
             entries[position] = (input.readLong() << Integer.SIZE) | Math.toIntExact(input.readLong());
         }
-        arena = LongArena.restore(input);
+        arena = SparseArena.restore(input);
         index = createIndex(entries.length);
         for (long entry : entries) {
             int row = (int) entry;
@@ -160,7 +160,7 @@ final class RowTable {
         return row == NONE ? displacedRows.getOrDefault(hash, NONE) : row;
     }
 
-    private long hashRow(LongArena rows, long row, RowKey scratchKey) {
+    private long hashRow(SparseArena rows, long row, RowKey scratchKey) {
         return hashFunction.applyAsLong(scratchKey.readWords(rows, row + columnCount));
     }
 
