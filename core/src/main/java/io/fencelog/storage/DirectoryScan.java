@@ -6,7 +6,9 @@ import io.fencelog.raft.HardState;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.DiskFile;
 import io.fencelog.storage.file.FileBytes;
+import io.fencelog.storage.file.FileIds;
 import io.fencelog.storage.file.FileName;
+import io.fencelog.storage.segment.Extent;
 import io.fencelog.storage.segment.SyncPoint;
 import io.fencelog.storage.wal.WalLayout;
 import io.fencelog.storage.wal.WalReader;
@@ -57,15 +59,15 @@ final class DirectoryScan {
         markers = allFiles.stream()
                 .filter(name -> name.kind() == FileName.Kind.MARKER)
                 .toList();
-        // A restore replaces the identity files, so the files of a later boot than theirs are not from the backup.
+        long maxFileId = FileIds.readBound(disk, identity.generation());
         Map<Boolean, List<FileName>> filesByIsNewer = allFiles.stream()
                 .collect(Collectors.partitioningBy(
-                        name -> name.kind() != FileName.Kind.MARKER && name.getGeneration() > identity.generation()));
+                        name -> name.kind() != FileName.Kind.MARKER && name.getFileId() > maxFileId));
         List<FileName> files = new ArrayList<>(filesByIsNewer.getOrDefault(false, List.of()));
         List<FileName> newerFiles = filesByIsNewer.getOrDefault(true, List.of());
         WalReplay replay = new WalReplay();
         WalLayout found = WalReader.readLog(disk, files, identity.getFrameFormat(), replay);
-        if (!newerFiles.isEmpty() && (found.liveFiles().isEmpty() || found.generation() > identity.generation())) {
+        if (!newerFiles.isEmpty() && (found.isHeadMissing() || found.generation() > identity.generation())) {
             // The identity files are lost or older than the WAL, so they say nothing about the other files.
             files.addAll(newerFiles);
             newerFiles = List.of();
@@ -79,7 +81,10 @@ final class DirectoryScan {
         retainedIdentityCopy = selectRetainedIdentityCopy(disk, origin);
         trust = origin == null || !layout.isIntact()
                 ? DiskTrust.LOST
-                : MarkerFile.isOriginal(disk, markers, origin) ? DiskTrust.INTACT : DiskTrust.COPIED;
+                : MarkerFile.isOriginal(disk, markers, origin)
+                                && newerFiles.stream().noneMatch(name -> name.getGeneration() == identity.generation())
+                        ? DiskTrust.INTACT
+                        : DiskTrust.COPIED;
         // Without a restore, the newer files belong to another program and are never touched.
         if (trust != DiskTrust.INTACT) {
             leftoverFiles.addAll(findSegmentsSealedLater(disk, files, replay));
@@ -121,7 +126,7 @@ final class DirectoryScan {
         for (FileName name : files) {
             if (name.kind() == FileName.Kind.OPEN) {
                 try (DiskFile file = FileBytes.openExisting(disk, name)) {
-                    if (file.getSize() >= syncedLengthsByFileId.getOrDefault(name.getFileId(), Long.MAX_VALUE)) {
+                    if (file.getSize() >= syncedLengthsByFileId.getOrDefault(name.getFileId(), 0L)) {
                         openFileIds.add(name.getFileId());
                     }
                 }
@@ -129,7 +134,14 @@ final class DirectoryScan {
         }
         return files.stream()
                 .filter(name -> name.kind() == FileName.Kind.SEGMENT && openFileIds.contains(name.getFileId()))
+                .filter(name -> syncedLengthsByFileId.containsKey(name.getFileId()) || isAfterSyncPoint(name, replay))
                 .toList();
+    }
+
+    private static boolean isAfterSyncPoint(FileName segment, WalReplay replay) {
+        Manifest manifest = replay.manifests.get(segment.getShard());
+        return manifest != null
+                && Extent.ofSegment(segment).firstIndex() > manifest.syncPoint().index();
     }
 
     private void assignFiles(List<FileName> files, WalReplay replay) {
@@ -180,7 +192,7 @@ final class DirectoryScan {
     private static Manifest inferManifest(List<FileName> files) {
         long incarnation =
                 files.stream().mapToLong(FileName::getIncarnation).max().orElseThrow();
-        return new Manifest(incarnation, HardState.EMPTY, findNewestSnapshot(files, incarnation), SyncPoint.EMPTY);
+        return new Manifest(incarnation, HardState.EMPTY, findNewestSnapshot(files, incarnation), SyncPoint.EMPTY, 0);
     }
 
     /** The manifest that replaced a snapshot may be among the lost records. */

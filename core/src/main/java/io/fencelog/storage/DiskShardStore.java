@@ -92,6 +92,7 @@ final class DiskShardStore implements ShardStore {
                 isSnapshotLost = true;
             }
         }
+        history.setUnverifiedIndex(manifest.unverifiedIndex());
         history.recover(unrecoveredFiles, manifest.syncPoint(), entry -> {
             lastTerm.setPlain(entry.term());
             replay.accept(entry);
@@ -99,10 +100,7 @@ final class DiskShardStore implements ShardStore {
         unrecoveredFiles = List.of();
         needsCleanUp = true;
         long appliedIndex = history.getAppliedIndex();
-        // The cluster of a copy may have lost the later entries, and the segments would hide their replacements.
-        if (!isSnapshotLost
-                && appliedIndex == manifest.syncPoint().index()
-                && (manifest.hardState().trust() != DiskTrust.COPIED || history.tryRemoveUnappliedEntries())) {
+        if (!isSnapshotLost && appliedIndex == manifest.syncPoint().index()) {
             return new RecoveredLog(manifest.hardState(), log.getTail());
         }
         LOGGER.warn("shard={} keeps its log only through index={}", replica.shard(), appliedIndex);
@@ -195,7 +193,12 @@ final class DiskShardStore implements ShardStore {
     @Override
     public void importHistory(byte[] chunk, Runnable callback) {
         prepareWrite();
-        history.importHistory(space.isFull() ? new byte[0] : chunk, skipIfDeleted(callback));
+        history.importHistory(space.isFull() ? new byte[0] : chunk, skipIfDeleted(() -> {
+            if (history.getUnverifiedIndex() != log.getManifest().unverifiedIndex()) {
+                log.saveManifest(log.getManifest().withUnverifiedIndex(history.getUnverifiedIndex()));
+            }
+            callback.run();
+        }));
     }
 
     @Override
@@ -252,9 +255,16 @@ final class DiskShardStore implements ShardStore {
 
     @Override
     public void loadReceivedSnapshot(SnapshotLoader loader, Consumer<Boolean> callback) {
+        Consumer<Boolean> completion =
+                isLoaded -> skipIfDeleted(() -> callback.accept(isLoaded)).run();
+        prepareWrite();
         snapshotWriter.loadReceived(
                 loader,
-                isLoaded -> skipIfDeleted(() -> callback.accept(isLoaded)).run());
+                loaded -> loaded.ifPresentOrElse(
+                        file -> history.prepareInstall(
+                                file.base().index(),
+                                isPrepared -> completion.accept(isPrepared && snapshotWriter.isLoaded(file))),
+                        () -> completion.accept(false)));
     }
 
     @Override
@@ -265,8 +275,10 @@ final class DiskShardStore implements ShardStore {
             throw new InvariantViolationError("installReceivedSnapshot: shard=%d, index=%d is below appliedIndex=%d"
                     .formatted(replica.shard(), file.base().index(), history.getAppliedIndex()));
         }
+        history.beginInstall();
         long writeId = log.reset(log.getManifest()
-                .withSnapshot(file.name().getFileId(), file.base().index()));
+                .withSnapshot(file.name().getFileId(), file.base().index())
+                .withUnverifiedIndex(history.getUnverifiedIndex()));
         replaceSnapshot(file);
         publishedSnapshot = latestSnapshot;
         return writeId;

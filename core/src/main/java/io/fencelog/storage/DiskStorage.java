@@ -6,6 +6,7 @@ import io.fencelog.raft.HardState;
 import io.fencelog.raft.InvariantViolationError;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.file.FileHeader;
+import io.fencelog.storage.file.FileIds;
 import io.fencelog.storage.file.FileName;
 import io.fencelog.storage.file.StorageContext;
 import io.fencelog.storage.segment.SegmentResources;
@@ -67,6 +68,7 @@ public final class DiskStorage implements Storage, AutoCloseable {
         marker = new MarkerFile(context, wal, identity.generation(), scan.markers);
         // The WAL is fsynced by now. Otherwise a power loss could restore the boot record of the copy rewritten here.
         identity.write(context.disk, 1 - scan.retainedIdentityCopy);
+        context.fileIds.storeBound(FileIds.Creator.values());
         // This also makes durable the renames and deletions of a killed process, on which the scan has relied.
         context.disk.syncDirectory();
         nodeValues = scan.nodeValues;
@@ -163,7 +165,8 @@ public final class DiskStorage implements Storage, AutoCloseable {
     private void finishBoot(Identity identity, int retainedIdentityCopy) throws IOException {
         identity.write(context.disk, retainedIdentityCopy);
         marker.renameAtStartup();
-        List<String> names = new ArrayList<>(List.of(Identity.getFileName(0), Identity.getFileName(1)));
+        List<String> names =
+                new ArrayList<>(List.of(Identity.getFileName(0), Identity.getFileName(1), FileIds.FILE_NAME));
         FileName.listFiles(context.disk).forEach(name -> names.add(name.toString()));
         context.disk.restrictAccess(names);
     }
@@ -183,7 +186,7 @@ public final class DiskStorage implements Storage, AutoCloseable {
         if (shards.containsKey(shard)) {
             throw new InvariantViolationError("createShard: shard=" + shard + " exists");
         }
-        Manifest manifest = new Manifest(context.allocateFileId(), HardState.EMPTY, 0, SyncPoint.EMPTY);
+        Manifest manifest = new Manifest(context.fileIds.allocateId(), HardState.EMPTY, 0, SyncPoint.EMPTY, 0);
         DiskShardStore store = addShard(new StoredShard(shard, manifest, List.of(), List.of()));
         store.log.reset(manifest);
         return store;

@@ -15,17 +15,19 @@ import java.util.List;
  *
  * <pre>
  * int64 incarnation, int64 term, int32 votedFor, int8 trust, int64 snapshotFileId, int64 syncedIndex,
- * per open segment (appended, imported): int64 fileId, int64 length                          (little-endian)
+ * per open segment (appended, imported): int64 fileId, int64 length; int64 unverifiedIndex   (little-endian)
  * </pre>
  *
  * @param snapshotFileId 0 if there is no snapshot
+ * @param unverifiedIndex the segments through this index await a comparison with a peer's history; otherwise 0
  */
-record Manifest(long incarnation, HardState hardState, long snapshotFileId, SyncPoint syncPoint) {
-    private static final int BYTES = 69;
+record Manifest(long incarnation, HardState hardState, long snapshotFileId, SyncPoint syncPoint, long unverifiedIndex) {
+    private static final int FORMAT_2_BYTES = 69;
+    private static final int BYTES = FORMAT_2_BYTES + Long.BYTES;
     private static final List<DiskTrust> TRUST_CODES = List.of(DiskTrust.INTACT, DiskTrust.COPIED, DiskTrust.LOST);
 
     static Manifest decode(byte[] bytes) throws DamagedFileException {
-        if (bytes.length != BYTES) {
+        if (bytes.length != BYTES && bytes.length != FORMAT_2_BYTES) {
             throw new DamagedFileException("manifest length=" + bytes.length + "; expected " + BYTES);
         }
         ByteBuffer input = LittleEndian.wrap(bytes);
@@ -43,7 +45,8 @@ record Manifest(long incarnation, HardState hardState, long snapshotFileId, Sync
                 new SyncPoint(
                         input.getLong(),
                         new SyncPoint.FilePrefix(input.getLong(), input.getLong()),
-                        new SyncPoint.FilePrefix(input.getLong(), input.getLong())));
+                        new SyncPoint.FilePrefix(input.getLong(), input.getLong())),
+                input.hasRemaining() ? input.getLong() : 0);
     }
 
     byte[] encode() {
@@ -56,11 +59,12 @@ record Manifest(long incarnation, HardState hardState, long snapshotFileId, Sync
                 .putLong(syncPoint.appended().length());
         output.putLong(syncPoint.imported().fileId())
                 .putLong(syncPoint.imported().length());
+        output.putLong(unverifiedIndex);
         return bytes;
     }
 
     Manifest withHardState(HardState state) {
-        return new Manifest(incarnation, state, snapshotFileId, syncPoint);
+        return new Manifest(incarnation, state, snapshotFileId, syncPoint, unverifiedIndex);
     }
 
     /** Returns this manifest with the worse of its trust and {@code limit}. */
@@ -71,10 +75,14 @@ record Manifest(long incarnation, HardState hardState, long snapshotFileId, Sync
     }
 
     Manifest withSyncPoint(SyncPoint point) {
-        return new Manifest(incarnation, hardState, snapshotFileId, point);
+        return new Manifest(incarnation, hardState, snapshotFileId, point, unverifiedIndex);
     }
 
     Manifest withSnapshot(long fileId, long syncedIndex) {
-        return new Manifest(incarnation, hardState, fileId, syncPoint.withIndex(syncedIndex));
+        return new Manifest(incarnation, hardState, fileId, syncPoint.withIndex(syncedIndex), unverifiedIndex);
+    }
+
+    Manifest withUnverifiedIndex(long index) {
+        return new Manifest(incarnation, hardState, snapshotFileId, syncPoint, index);
     }
 }

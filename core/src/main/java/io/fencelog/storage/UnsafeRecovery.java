@@ -81,7 +81,7 @@ public final class UnsafeRecovery implements AutoCloseable {
         long term = Generation.getBase(generation);
         store.saveHardState(new HardState(term, NodeInfo.NO_NODE, DiskTrust.LOST));
         if (chosen.nodeId() == nodeId) {
-            store.history.deleteUnreplayedSegments();
+
             storage.finishOfflineWork();
             log.adoptSalvagedEntries(store.log);
             Membership membership = Membership.ofSoleVoter(

@@ -143,6 +143,8 @@ class DamageTest {
         assertThat(damaged.readFrom(damaged.getStore(), 0)).isEmpty();
 
         damaged.installSnapshotFrom(node);
+        assertThat(damaged.getStore().getGaps()).containsExactly(new ShardStore.HistoryGap(100, 100, 0, 150));
+        damaged.importChunkFrom(node);
         assertThat(damaged.getStore().getGaps()).isEmpty();
         damaged.applyEntries(101, 250);
         damaged.assertHistory(1, 250);

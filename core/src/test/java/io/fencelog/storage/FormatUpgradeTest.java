@@ -68,8 +68,8 @@ class FormatUpgradeTest {
                 1);
         WriteAheadLog wal = new WriteAheadLog(
                 context, identity.getFrameFormat(), 1, new DirectoryScan(disk, identity).layout, null);
-        Manifest manifest =
-                new Manifest(context.allocateFileId(), new HardState(1, 1, DiskTrust.INTACT), 0, SyncPoint.EMPTY);
+        Manifest manifest = new Manifest(
+                context.fileIds.allocateId(), new HardState(1, 1, DiskTrust.INTACT), 0, SyncPoint.EMPTY, 0);
         wal.append(WalRecord.ofBytes(WalRecord.Type.RESET, 0, manifest.encode()));
         wal.append(WalRecord.ofNumber(
                 WalRecord.Type.BOOT, fingerprintedCopy, disk.getFingerprint(Identity.getFileName(fingerprintedCopy))));

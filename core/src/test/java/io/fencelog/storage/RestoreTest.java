@@ -64,6 +64,24 @@ class RestoreTest {
         assertLaterWritesSurvive(node, recovered);
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void backupOfRunningNodeOpensWithoutLaterFilesOfItsBoot(RestoreTool tool) throws IOException {
+        node.options = ARCHIVING;
+        takeBackupAndRestart();
+        MemoryDisk backup = node.disk.copy(false);
+        node.applyEntries(101, 400);
+        node.saveSnapshot(400);
+        node.getStore().setTrimOffset(TestEntries.getEndOffset(200));
+        node.runMillis(1100);
+        restore(tool, backup);
+
+        StorageFixture.Recovered recovered = node.start();
+        assertThat(recovered.hardState().trust()).isEqualTo(DiskTrust.COPIED);
+        assertThat(recovered.getLastIndex()).isEqualTo(100);
+        assertLaterWritesSurvive(node, recovered);
+    }
+
     @Test
     void segmentsSealedAfterBackupOfRunningNodeDisplaceNoLaterWrite() throws IOException {
         node.runMillis(5000);

@@ -28,10 +28,10 @@ record DirectoryBackup(
                 || !listMarkers(files).equals(listMarkers(node.disk.getFiles()));
     }
 
-    /** Kills the node and writes the files over its directory. Of a stopped node's backup, exactly its logs must result. */
+    /** Kills the node and writes the files over its directory. Exactly the backup's logs must result. */
     void restoreOverDirectory(RestoreTool tool) {
         Trace.LOG.info("restoring node={} with {}", node.id, tool);
-        boolean isExact = process == null && replacementCount == node.disk.getReplacementCount();
+        boolean isExact = replacementCount == node.disk.getReplacementCount();
         node.crash(SimulatedNode.CrashMode.KILL);
         tool.restore(files, node.disk.getFiles());
         node.disk.replaceFiles(node.disk.getFiles().copy(true));

@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** The resources that all files of one open data directory share. Thread-safe unless a method says otherwise. */
 public final class StorageContext {
@@ -27,6 +26,7 @@ public final class StorageContext {
     public final TaskRunner snapshotWriter;
     public final TaskRunner reader;
     public final FileDeleter deleter;
+    public final FileIds fileIds;
 
     /** Holds {@code ioBytes}. Snapshot writer only. */
     public final ByteBuffer snapshotBuffer;
@@ -34,7 +34,6 @@ public final class StorageContext {
     /** Reader only. */
     public final FileSource uncachedFiles;
 
-    private final AtomicLong lastFileId;
     private final Set<DiskFile> openFiles = ConcurrentHashMap.newKeySet();
     private volatile long heavyLoadEndMillis;
 
@@ -56,7 +55,7 @@ public final class StorageContext {
         deleter = new FileDeleter(disk, reader, segmentWriter, options.ioBytes());
         snapshotBuffer = disk.allocateBuffer(options.ioBytes());
         uncachedFiles = new UncachedFiles(disk, options.ioBytes());
-        lastFileId = new AtomicLong(FileName.getFirstFileId(generation));
+        fileIds = new FileIds(disk, generation);
     }
 
     public void markLoadHeavy() {
@@ -65,10 +64,6 @@ public final class StorageContext {
 
     public boolean isLoadHeavy() {
         return time.getMonotonicMillis() < heavyLoadEndMillis;
-    }
-
-    public long allocateFileId() {
-        return lastFileId.incrementAndGet();
     }
 
     /** Opens a file that outlives the current task. It is closed by {@link #closeFile} or with the storage. */

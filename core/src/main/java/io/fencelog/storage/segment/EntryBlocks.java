@@ -116,16 +116,13 @@ final class EntryBlocks {
 
     /** Decodes a block that must not hold references. */
     static List<AppliedEntry> decode(int shard, ByteBuffer body) throws DamagedFileException {
-        return decode(shard, body, reference -> {
-            throw new DamagedFileException("a block holds " + reference + " instead of data");
-        });
-    }
 
-    static <E extends IOException> List<AppliedEntry> decode(int shard, ByteBuffer body, ReferenceResolver<E> resolver)
-            throws DamagedFileException, E {
         List<AppliedEntry> entries = new ArrayList<>();
         for (StoredEntry stored : decodeStored(shard, body)) {
-            entries.add(stored.loadEntry(resolver));
+            if (stored.reference != null) {
+                throw new DamagedFileException("a block holds " + stored.reference + " instead of data");
+            }
+            entries.add(stored.applied);
         }
         return entries;
     }

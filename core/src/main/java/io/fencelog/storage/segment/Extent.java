@@ -1,12 +1,19 @@
 package io.fencelog.storage.segment;
 
 import io.fencelog.protocol.AppliedEntry;
+import io.fencelog.storage.file.FileName;
+import java.util.List;
 
 /** Consecutive entries from {@code firstIndex} through {@code lastIndex}; {@code endOffset} is exclusive. */
 public record Extent(long firstIndex, long lastIndex, long firstOffset, long endOffset) {
     static Extent of(AppliedEntry applied) {
         return new Extent(
                 applied.entry().index(), applied.entry().index(), applied.firstOffset(), applied.getEndOffset());
+    }
+
+    public static Extent ofSegment(FileName name) {
+        List<Long> fields = name.fields();
+        return new Extent(fields.get(3), fields.get(4), fields.get(5), fields.get(6));
     }
 
     Extent extendThrough(Extent last) {

@@ -123,15 +123,24 @@ public final class HistoryAppender {
         List<AppliedEntry> entries = new ArrayList<>(catalog.unwritten);
         entries.removeIf(applied -> applied.entry().index() > index);
         List<ArchivedEntry> archived = new ArrayList<>(archivedEntries);
+        long lastKeptIndex = entries.isEmpty() ? Long.MAX_VALUE : catalog.lastReadableIndex;
         runningWriteCount++;
         tasks.submitWrite(
                 () -> {
+                    if (lastKeptIndex != Long.MAX_VALUE) {
+                        tasks.writer.removeEntriesAfter(lastKeptIndex);
+                    }
                     tasks.writer.appendApplied(entries, archived);
                     return nextStep.get();
                 },
                 result -> {
                     runningWriteCount--;
                     if (result.isPresent()) {
+                        if (lastKeptIndex != Long.MAX_VALUE) {
+                            catalog.lastReadableIndex = Long.MAX_VALUE;
+                            resources.isArchivePlanStale = true;
+                            catalog.updateGaps();
+                        }
                         removeUnwrittenThrough(index);
                     } else {
                         retryMillis = context.time.getMonotonicMillis() + RETRY_MILLIS;

@@ -25,10 +25,25 @@ final class HistoryCatalog {
     /** Lags {@link #snapshotIndex} until the manifest that names the snapshot is durable. */
     long durableSnapshotIndex;
 
+    /** Stored entries after this index are beyond the recovered log. Others may take their indexes, so reads skip them. */
+    long lastReadableIndex = Long.MAX_VALUE;
+
+    /** The segments through this index precede an installed snapshot, and no log ties them to it. Reads skip them. */
+    long unverifiedIndex;
+
     private List<ShardStore.HistoryGap> gaps = List.of();
 
     List<ShardStore.HistoryGap> getGaps() {
         return gaps;
+    }
+
+    List<Segment> getReadableSegments() {
+        return lastReadableIndex == Long.MAX_VALUE && unverifiedIndex == 0
+                ? segments
+                : segments.stream()
+                        .filter(segment -> segment.extent().lastIndex() > unverifiedIndex
+                                && segment.extent().firstIndex() <= lastReadableIndex)
+                        .toList();
     }
 
     long countUnwrittenBytesAfter(long index) {
@@ -63,6 +78,15 @@ final class HistoryCatalog {
             nextIndex = Math.max(nextIndex, extent.lastIndex() + 1);
             nextOffset = Math.max(nextOffset, extent.endOffset());
         }
+        // Equal entries have equal predecessors, so a peer's copy of the last unverified entry decides for all of them.
+        segments.stream()
+                .map(Segment::extent)
+                .takeWhile(extent -> extent.lastIndex() <= unverifiedIndex)
+                .reduce((earlier, later) -> later)
+                .filter(last -> last.endOffset() > trimOffset)
+                .ifPresent(last -> found.add(
+                        0,
+                        new ShardStore.HistoryGap(last.lastIndex(), last.lastIndex(), trimOffset, last.endOffset())));
         gaps = List.copyOf(found);
     }
 

@@ -79,15 +79,15 @@ public final class HistoryReader {
                 });
     }
 
-    HistoryView createView(FileSource source) {
+    HistoryView createView(FileSource source, List<Segment> segments, long lastReadableIndex) {
         return new HistoryView(
                 source,
                 resources.prefetcher,
                 context.header,
                 replica,
-                catalog.segments,
+                segments,
                 new ArrayList<>(catalog.unwritten),
-                catalog.appliedIndex);
+                lastReadableIndex);
     }
 
     private <T> void read(HistoryRead<T> read, Consumer<T> callback) {
@@ -99,7 +99,7 @@ public final class HistoryReader {
      * starts again if the last gap was filled meanwhile, because the caller would take a missing record for a trimmed one.
      */
     private <T> void read(FileSource source, HistoryRead<T> read, Consumer<T> callback) {
-        HistoryView view = createView(source);
+        HistoryView view = createView(source, catalog.getReadableSegments(), catalog.lastReadableIndex);
         boolean hadGap = !catalog.getGaps().isEmpty();
         context.reader.execute(() -> {
             try {
@@ -112,9 +112,9 @@ public final class HistoryReader {
                     }
                 });
             } catch (DamagedSegmentException e) {
-                Quarantine.logDamage(e.segment.getFileName(replica), e.description);
+
                 context.reader.postCompletion(
-                        () -> quarantine.quarantineSegment(e.segment, () -> read(source, read, callback)));
+                        () -> quarantine.quarantineSegment(e, () -> read(source, read, callback)));
             }
         });
     }

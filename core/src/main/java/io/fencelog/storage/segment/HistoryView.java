@@ -19,7 +19,7 @@ import java.util.function.IntFunction;
  *
  * @param segments in log order
  * @param unwritten entries that wait for the segment writer, in log order; they may be in a segment too
- * @param appliedIndex later entries, stored before a restart, are hidden until they are applied again
+ * @param lastReadableIndex later entries in {@code segments} are skipped
  */
 record HistoryView(
         FileSource disk,
@@ -28,7 +28,7 @@ record HistoryView(
         ReplicaId replica,
         List<Segment> segments,
         List<AppliedEntry> unwritten,
-        long appliedIndex) {
+        long lastReadableIndex) {
     /** A read within one segment. */
     @FunctionalInterface
     interface SegmentRead<T> {
@@ -42,7 +42,7 @@ record HistoryView(
     }
 
     <T> T readSegment(Segment segment, SegmentRead<T> read) throws IOException {
-        try (SegmentReader reader = new SegmentReader(disk, prefetcher, replica, segment)) {
+        try (SegmentReader reader = new SegmentReader(disk, prefetcher, replica, segment, lastReadableIndex)) {
             return read.run(reader);
         } catch (DamagedFileException e) {
             throw new DamagedSegmentException(segment, e);
@@ -50,7 +50,7 @@ record HistoryView(
     }
 
     List<AppliedEntry> readByOffset(long fromOffset, int maxRecords, int maxBytes) throws IOException {
-        OffsetCollector collector = new OffsetCollector(fromOffset, maxRecords, maxBytes, appliedIndex, unwritten);
+        OffsetCollector collector = new OffsetCollector(fromOffset, maxRecords, maxBytes, unwritten);
         visitBlocks(
                 0,
                 fromOffset + 1,
@@ -62,7 +62,7 @@ record HistoryView(
     }
 
     List<LogEntry> readLog(long previousIndex, int maxBytes) throws IOException {
-        LogCollector collector = new LogCollector(previousIndex, appliedIndex, maxBytes);
+        LogCollector collector = new LogCollector(previousIndex, maxBytes);
         visitBlocks(previousIndex, 0, (reader, table, block) -> collector.addAll(reader.readEntries(table, block)));
         collector.addAll(unwritten);
         return collector.getEntries();
@@ -76,9 +76,7 @@ record HistoryView(
                 fromIndex,
                 fromOffset,
                 (reader, table, block) -> table.getExtent(block).firstIndex() <= toIndex
-                        && collector.addBlock(
-                                reader.readBlock(table, block),
-                                table.getExtent(block).lastIndex()));
+                        && collector.addBlock(reader.readBlock(table, block), reader.getLastIndex(table, block)));
         if (collector.isEmpty()) {
             List<AppliedEntry> entries = unwritten.stream()
                     .filter(applied -> !Extent.of(applied).isBefore(fromIndex, fromOffset)
@@ -110,7 +108,7 @@ record HistoryView(
                     block < table.getBlockCount() && verifiedBytes < maxBytes;
                     block++) {
                 verifiedBytes += reader.verifyBlock(table, block);
-                nextIndex = table.getExtent(block).lastIndex() + 1;
+                nextIndex = reader.getLastIndex(table, block) + 1;
             }
             return nextIndex;
         });
@@ -134,7 +132,18 @@ record HistoryView(
                     consumer.accept(applied);
                 }
             }
-            return table.getExtent(block).lastIndex() < toIndex;
+            return reader.getLastIndex(table, block) < toIndex;
+        });
+    }
+
+    /** Reads the entry at {@code index} of {@code segment}, which may lack its data unless {@code needsData}. */
+    AppliedEntry readEntry(Segment segment, long index, boolean needsData) throws IOException {
+        return readSegment(segment, reader -> {
+            BlockTable table = reader.readBlockTable();
+            int block = findBlock(table, index, 0);
+            EntryBlocks.StoredEntry stored = reader.readStoredEntries(table, block)
+                    .get((int) (index - table.getExtent(block).firstIndex()));
+            return needsData ? reader.loadEntry(stored) : stored.applied();
         });
     }
 

@@ -6,6 +6,8 @@ import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.DiskFile;
 import io.fencelog.storage.disk.DiskFullException;
 import io.fencelog.storage.file.ArchivedEntry;
+import io.fencelog.storage.file.DamagedFileException;
+import io.fencelog.storage.file.FileIds;
 import io.fencelog.storage.file.FileName;
 import io.fencelog.storage.file.ReplicaId;
 import io.fencelog.storage.file.StorageContext;
@@ -38,6 +40,9 @@ final class HistoryWriter {
     private final List<FileName> unusedFiles = new ArrayList<>();
     private @Nullable SegmentRewrite rewrite;
     private boolean isDirectoryDirty;
+
+    /** Whether this boot has applied an entry, so that no entries remain beyond the recovered log. */
+    private boolean hasAppended;
 
     private enum Source {
         APPLIED,
@@ -74,6 +79,7 @@ final class HistoryWriter {
 
     /** {@code archivedEntries} may include entries that were truncated since. */
     void appendApplied(List<AppliedEntry> entries, List<ArchivedEntry> archivedEntries) throws IOException {
+        hasAppended |= !entries.isEmpty();
         Map<Long, ArchivedEntry> archivedByIndex = new HashMap<>();
         archivedEntries.forEach(archived -> archivedByIndex.put(archived.index(), archived));
         writeEntries(Source.APPLIED, entries, archivedByIndex);
@@ -87,19 +93,107 @@ final class HistoryWriter {
         return continueRewrite(planned, entry -> true);
     }
 
-    /** Durably removes all entries after {@code lastIndex}. Start-up only. */
+    /** Durably removes the entries after {@code lastIndex} that an earlier boot stored. */
     void removeEntriesAfter(long lastIndex) throws IOException {
+        if (hasAppended) {
+            return;
+        }
         deleteSegments(extent -> extent.firstIndex() > lastIndex);
         if (!segments.isEmpty() && segments.lastEntry().getValue().extent().lastIndex() > lastIndex) {
-            rewriteSegment(segments.lastEntry().getValue(), entry -> entry.lastIndex() <= lastIndex);
-        }
-        if (!unusedFiles.isEmpty()) {
-            for (FileName name : unusedFiles) {
-                context.disk.delete(name.toString());
+            Segment last = sealIfOpen(segments.lastEntry().getValue());
+            try {
+                Extent extent =
+                        last.extent().extendThrough(Extent.of(createView().readEntry(last, lastIndex, false)));
+                renameSegment(last, new Segment(last.fileId(), extent, last.fileBytes(), last.archiveUsage(), null));
+            } catch (DamagedSegmentException e) {
+                discardSegment(e);
             }
-            unusedFiles.clear();
-            context.disk.syncDirectory();
         }
+        deleteUnusedFiles();
+    }
+
+    /**
+     * Compares the last stored entry through {@code unverifiedIndex} with a peer's, and durably deletes all segments
+     * through that index if they differ. Returns false if {@code peerEntries} lacks that entry.
+     */
+    boolean verifyPrefix(long unverifiedIndex, List<AppliedEntry> peerEntries) throws IOException {
+        Segment last = segments.values().stream()
+                .filter(segment -> segment.extent().lastIndex() <= unverifiedIndex)
+                .reduce((earlier, later) -> later)
+                .orElse(null);
+        if (last == null) {
+            return true;
+        }
+        long index = last.extent().lastIndex();
+        List<AppliedEntry> expected = peerEntries.stream()
+                .filter(applied -> applied.entry().index() == index)
+                .toList();
+        if (expected.isEmpty()) {
+            return false;
+        }
+        try {
+            List<AppliedEntry> stored = List.of(createView().readEntry(last, index, true));
+            if (!EntryBlocks.encode(replica.shard(), stored).equals(EntryBlocks.encode(replica.shard(), expected))) {
+                deleteSegments(extent -> extent.lastIndex() <= index);
+            }
+            return true;
+        } catch (DamagedSegmentException e) {
+            discardSegment(e);
+            return false;
+        } finally {
+            deleteUnusedFiles();
+        }
+    }
+
+    /** Keeps later entries out of the stored segments. */
+    void sealSegments() throws IOException {
+        sealSegment(Source.APPLIED);
+        sealSegment(Source.IMPORTED);
+        syncDirectory();
+    }
+
+    private void discardSegment(DamagedSegmentException damage) {
+        Quarantine.logDamage(damage.segment.getFileName(replica), damage.description);
+        deleteSegments(damage.segment.extent()::equals);
+    }
+
+    /** Deletes at once, and durably, the files that could otherwise displace later segments at start-up. */
+    void deleteUnusedFiles() throws IOException {
+        for (FileName name : unusedFiles) {
+            context.disk.delete(name.toString());
+            isDirectoryDirty = true;
+        }
+        unusedFiles.clear();
+        syncDirectory();
+    }
+
+    private HistoryView createView() {
+        return new HistoryView(
+                context.disk, resources.prefetcher, context.header, replica, List.of(), List.of(), Long.MAX_VALUE);
+    }
+
+    /** A read that still uses the old name reports damage, which {@link #quarantineSegment} ignores, and is repeated. */
+    private void renameSegment(Segment source, Segment target) throws IOException {
+        try {
+            context.disk.rename(
+                    source.getFileName(replica).toString(),
+                    target.getFileName(replica).toString());
+        } catch (NoSuchFileException e) {
+            throw new DamagedSegmentException(source, new DamagedFileException("the file is missing", e));
+        }
+        isDirectoryDirty = true;
+        removeSegment(source);
+        putSegment(target);
+    }
+
+    private Segment sealIfOpen(Segment segment) throws IOException {
+        for (Source source : Source.values()) {
+            SegmentWriter writer = writers.get(source);
+            if (writer != null && writer.getFileId() == segment.fileId()) {
+                sealSegment(source);
+            }
+        }
+        return Objects.requireNonNull(findCurrent(segment));
     }
 
     /** Like {@link #deleteSegments}, and also removes the leading entries of a segment, unless a rewrite is running. */
@@ -214,10 +308,11 @@ final class HistoryWriter {
         FileName.listFiles(context.disk).stream().filter(replica::isOwnerOf).forEach(unusedFiles::add);
     }
 
-    /** Quarantines the file of {@code damaged}, which may have been sealed or removed since it was read. */
-    void quarantineSegment(Segment damaged) throws IOException {
-        Segment current = findCurrent(damaged);
+    /** Quarantines a file, unless it was cut or removed since it was read. */
+    void quarantineSegment(DamagedSegmentException damage) throws IOException {
+        Segment current = findCurrent(damage.segment);
         if (current != null) {
+            Quarantine.logDamage(current.getFileName(replica), damage.description);
             removeSegment(current);
             quarantineFile(current.getFileName(replica));
         }
@@ -235,10 +330,14 @@ final class HistoryWriter {
         context.disk.syncDirectory();
     }
 
-    /** Returns the present state of {@code earlier}, or null if it was removed. */
+    /** Returns the present state of {@code earlier}, or null if it was cut or removed. */
     private @Nullable Segment findCurrent(Segment earlier) {
         Segment current = segments.get(earlier.extent().firstIndex());
-        return current != null && current.fileId() == earlier.fileId() ? current : null;
+        return current != null
+                        && current.fileId() == earlier.fileId()
+                        && current.extent().lastIndex() >= earlier.extent().lastIndex()
+                ? current
+                : null;
     }
 
     private void writeEntries(Source source, List<AppliedEntry> entries, Map<Long, ArchivedEntry> archivedByIndex)
@@ -286,7 +385,7 @@ final class HistoryWriter {
         SegmentWriter writer = writers.get(source);
         if (writer == null || !writer.canAppend(index, context.options.segmentBytes(), resources.getMaxIndexBytes())) {
             sealSegment(source);
-            long fileId = context.allocateFileId();
+            long fileId = context.fileIds.allocateStoredId(FileIds.Creator.SEGMENT_WRITER);
             writer = new SegmentWriter(
                     fileId, context.openFile(replica.getFileName(FileName.Kind.OPEN, fileId), Disk.Mode.WRITE));
             writers.put(source, writer);

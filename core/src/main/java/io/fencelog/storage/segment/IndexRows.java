@@ -30,9 +30,14 @@ final class IndexRows {
 
     /** Returns the current rows, for reading on another thread. */
     IndexRows createView() {
+        return createView(getRowCount());
+    }
+
+    /** Returns the first {@code rowCount} rows. */
+    IndexRows createView(int rowCount) {
         IndexRows view = new IndexRows(columnCount);
         view.values = values;
-        view.valueCount = valueCount;
+        view.valueCount = rowCount * columnCount;
         return view;
     }
 

@@ -8,13 +8,13 @@ import java.util.List;
 /** Collects consecutive entries from {@code firstIndex} on. The first does not count toward {@code maxBytes}. */
 final class LogCollector {
     private final long firstIndex;
-    private final long lastIndex;
+
     private final List<LogEntry> entries = new ArrayList<>();
     private long remainingBytes;
 
-    LogCollector(long firstIndex, long lastIndex, int maxBytes) {
+    LogCollector(long firstIndex, int maxBytes) {
         this.firstIndex = firstIndex;
-        this.lastIndex = lastIndex;
+
         remainingBytes = maxBytes;
     }
 
@@ -23,7 +23,7 @@ final class LogCollector {
         for (AppliedEntry applied : candidates) {
             long index = applied.entry().index();
             long nextIndex = firstIndex + entries.size();
-            if (remainingBytes <= 0 || index > Math.min(nextIndex, lastIndex)) {
+            if (remainingBytes <= 0 || index > nextIndex) {
                 return false;
             }
             if (index == nextIndex) {

@@ -8,16 +8,16 @@ import java.util.List;
 final class OffsetCollector {
     private final List<AppliedEntry> entries = new ArrayList<>();
     private final List<AppliedEntry> unwritten;
-    private final long appliedIndex;
+
     private int unwrittenPosition;
     private long nextOffset;
     private long remainingRecords;
     private long remainingBytes;
     private boolean isComplete;
 
-    OffsetCollector(long fromOffset, int maxRecords, int maxBytes, long appliedIndex, List<AppliedEntry> unwritten) {
+    OffsetCollector(long fromOffset, int maxRecords, int maxBytes, List<AppliedEntry> unwritten) {
         this.unwritten = unwritten;
-        this.appliedIndex = appliedIndex;
+
         nextOffset = fromOffset;
         remainingRecords = maxRecords;
         remainingBytes = maxBytes;
@@ -44,7 +44,7 @@ final class OffsetCollector {
     }
 
     private void addEntry(AppliedEntry applied) {
-        isComplete |= applied.firstOffset() > nextOffset || applied.entry().index() > appliedIndex;
+        isComplete |= applied.firstOffset() > nextOffset;
         if (!isComplete && applied.getEndOffset() > nextOffset) {
             entries.add(applied);
             remainingRecords -= applied.getEndOffset() - nextOffset;

@@ -47,6 +47,7 @@ final class Quarantine {
                     for (FileName name : names) {
                         tasks.writer.quarantineFile(name);
                     }
+                    tasks.writer.deleteUnusedFiles();
                 },
                 () -> {
                     names.forEach(
@@ -55,9 +56,9 @@ final class Quarantine {
                 });
     }
 
-    void quarantineSegment(Segment segment, Runnable callback) {
-        tasks.changeFiles(() -> tasks.writer.quarantineSegment(segment), () -> {
-            quarantinedFiles.add(replica.getFileName(FileName.Kind.DAMAGED, segment.fileId()));
+    void quarantineSegment(DamagedSegmentException damage, Runnable callback) {
+        tasks.changeFiles(() -> tasks.writer.quarantineSegment(damage), () -> {
+            quarantinedFiles.add(replica.getFileName(FileName.Kind.DAMAGED, damage.segment.fileId()));
             callback.run();
         });
     }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An immutable description of a segment file.
  *
+ * @param extent the entries that count. A sealed file may hold others, which a rename has cut off
  * @param open the file and indexes of a segment that still grows; a sealed segment keeps nothing else in memory
  */
 record Segment(
@@ -26,7 +27,7 @@ record Segment(
         List<Long> fields = name.fields();
         return new Segment(
                 name.getFileId(),
-                new Extent(fields.get(3), fields.get(4), fields.get(5), fields.get(6)),
+                Extent.ofSegment(name),
                 fields.get(7),
                 fields.size() > 8 ? new ArchiveUsage(fields.get(8), fields.get(9), fields.get(10)) : ArchiveUsage.NONE,
                 null);

@@ -11,6 +11,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +22,14 @@ final class SegmentReader implements Closeable {
     private final Segment.@Nullable OpenState open;
     private final DiskFile file;
     private final ArchiveReader archives;
+    private final long lastIndex;
+    private @Nullable BlockTable storedBlocks;
     private int nextSequentialBlock = -1;
 
-    SegmentReader(FileSource disk, ArchivePrefetcher prefetcher, ReplicaId replica, Segment segment)
+    SegmentReader(
+            FileSource disk, ArchivePrefetcher prefetcher, ReplicaId replica, Segment segment, long lastReadableIndex)
             throws IOException {
+        lastIndex = Math.min(lastReadableIndex, segment.extent().lastIndex());
         this.segment = segment;
         shard = replica.shard();
         open = segment.open();
@@ -37,18 +42,45 @@ final class SegmentReader implements Closeable {
         return open != null ? open.sequences() : readSequencesBefore(segment.fileBytes());
     }
 
+    /** Returns the blocks up to the one with the last readable entry. */
     BlockTable readBlockTable() throws IOException {
+        BlockTable table = readStoredBlockTable();
+        int count = table.getBlockCount();
+        while (count > 0 && table.getExtent(count - 1).firstIndex() > lastIndex) {
+            count--;
+        }
+        return new BlockTable(table.rows().createView(count));
+    }
+
+    /** Returns whether the file holds entries after the last readable one. */
+    boolean hasSkippedEntries() throws IOException {
+        BlockTable table = readStoredBlockTable();
+        return table.getExtent(table.getBlockCount() - 1).lastIndex() > lastIndex;
+    }
+
+    long getLastIndex(BlockTable table, int block) {
+        return Math.min(lastIndex, table.getExtent(block).lastIndex());
+    }
+
+    private BlockTable readStoredBlockTable() throws IOException {
         if (open != null) {
             return open.blocks();
         }
-        BlockTable table = new BlockTable();
-        table.rows().addRows(Blocks.readBodyBefore(file, Blocks.findStart(file, segment.fileBytes())));
-        int count = table.getBlockCount();
-        if (count == 0
-                || !table.getExtent(0).extendThrough(table.getExtent(count - 1)).equals(segment.extent())) {
-            throw new DamagedFileException("the block table does not cover " + segment.extent());
+        if (storedBlocks == null) {
+            BlockTable table = new BlockTable();
+            table.rows().addRows(Blocks.readBodyBefore(file, Blocks.findStart(file, segment.fileBytes())));
+            int count = table.getBlockCount();
+            if (count == 0
+                    || table.getExtent(0).firstIndex() != segment.extent().firstIndex()
+                    || table.getExtent(count - 1)
+                            .isBefore(
+                                    segment.extent().lastIndex(),
+                                    segment.extent().endOffset())) {
+                throw new DamagedFileException("the block table does not cover " + segment.extent());
+            }
+            storedBlocks = table;
         }
-        return table;
+        return storedBlocks;
     }
 
     /** Returns the rows to which {@link BlockTable#getFirstSequenceRow} refers. */
@@ -60,7 +92,7 @@ final class SegmentReader implements Closeable {
 
     /** Returns a whole entry block without references. */
     ByteBuffer readBlock(BlockTable table, int block) throws IOException {
-        return segment.archiveUsage().isEmpty()
+        return segment.archiveUsage().isEmpty() && table.getExtent(block).lastIndex() <= lastIndex
                 ? readStoredBlock(table, block)
                 : EntryBlocks.encode(shard, readEntries(table, block));
     }
@@ -87,12 +119,18 @@ final class SegmentReader implements Closeable {
     List<AppliedEntry> readEntries(BlockTable table, int block) throws IOException {
         boolean isScan = block == nextSequentialBlock;
         nextSequentialBlock = block + 1;
-        return EntryBlocks.decode(shard, readBody(table, block), reference -> archives.readData(reference, isScan));
+        List<AppliedEntry> entries = new ArrayList<>();
+        for (EntryBlocks.StoredEntry stored : readStoredEntries(table, block)) {
+            entries.add(stored.loadEntry(reference -> archives.readData(reference, isScan)));
+        }
+        return entries;
     }
 
     /** Returns the entries of a block for {@link #loadEntry}, without reading any archive. */
     List<EntryBlocks.StoredEntry> readStoredEntries(BlockTable table, int block) throws IOException {
-        return EntryBlocks.decodeStored(shard, readBody(table, block));
+        List<EntryBlocks.StoredEntry> entries = EntryBlocks.decodeStored(shard, readBody(table, block));
+        entries.removeIf(stored -> stored.applied().entry().index() > lastIndex);
+        return entries;
     }
 
     AppliedEntry loadEntry(EntryBlocks.StoredEntry stored) throws IOException {

@@ -4,6 +4,7 @@ import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.DiskFile;
 import io.fencelog.storage.disk.DiskFullException;
+import io.fencelog.storage.file.FileIds;
 import io.fencelog.storage.file.FileName;
 import io.fencelog.storage.file.ReplicaId;
 import io.fencelog.storage.file.StorageContext;
@@ -43,7 +44,8 @@ final class SegmentRewrite {
         prefetcher = resources.prefetcher;
         this.replica = replica;
         this.source = source;
-        name = replica.getFileName(FileName.Kind.OPEN, context.allocateFileId());
+        name = replica.getFileName(
+                FileName.Kind.OPEN, context.fileIds.allocateStoredId(FileIds.Creator.SEGMENT_WRITER));
         // A copy that cannot be finished would take the last free space from snapshots, again at every attempt.
         if (context.disk.getFreeBytes() < source.getTotalBytes()) {
             throw new DiskFullException(name.toString(), null);
@@ -57,7 +59,7 @@ final class SegmentRewrite {
         if (++stepCount % SegmentWriter.MAX_UNSYNCED_WRITES == 0) {
             file.sync();
         }
-        try (SegmentReader reader = new SegmentReader(context.disk, prefetcher, replica, source)) {
+        try (SegmentReader reader = new SegmentReader(context.disk, prefetcher, replica, source, Long.MAX_VALUE)) {
             BlockTable table = reader.readBlockTable();
             for (long bytes = 0; bytes < context.options.ioBytes() && nextBlock < table.getBlockCount(); nextBlock++) {
                 List<AppliedEntry> entries = reader.readEntries(table, nextBlock).stream()

@@ -44,7 +44,7 @@ final class SequenceSearch {
     List<AppliedEntry> findEntries() throws IOException {
         view.unwritten().forEach(this::addIfMatching);
         searchSegments(0, lastCandidate);
-        return List.copyOf(entriesByIndex.headMap(view.appliedIndex(), true).values());
+        return List.copyOf(entriesByIndex.values());
     }
 
     private void searchSegments(int fromPosition, int toPosition) throws IOException {
@@ -82,7 +82,8 @@ final class SequenceSearch {
                 }
             }
         }
-        return Optional.ofNullable(segmentRange);
+        // The tables also cover entries that were cut off, whose sequences a later segment may have applied.
+        return segmentRange == null || reader.hasSkippedEntries() ? Optional.empty() : Optional.of(segmentRange);
     }
 
     /**

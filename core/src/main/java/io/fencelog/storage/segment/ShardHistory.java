@@ -1,15 +1,16 @@
 package io.fencelog.storage.segment;
 
+import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.storage.ShardStore;
 import io.fencelog.storage.disk.Disk;
-import io.fencelog.storage.disk.DiskFullException;
 import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.file.FileName;
 import io.fencelog.storage.file.ReplicaId;
 import io.fencelog.storage.file.StorageContext;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -84,12 +85,16 @@ public final class ShardHistory {
         quarantine.restore(stored);
         writer.restore(stored, syncPoint);
         isLoaded = true;
+        if (!catalog.segments.isEmpty()
+                && catalog.segments.get(catalog.segments.size() - 1).extent().lastIndex() > catalog.appliedIndex) {
+            catalog.lastReadableIndex = catalog.appliedIndex;
+        }
         catalog.durableSnapshotIndex = catalog.snapshotIndex;
         catalog.updateGaps();
     }
 
     private void replayThrough(long toIndex, Consumer<LogEntry> replay) throws IOException {
-        HistoryView view = reader.createView(context.disk);
+        HistoryView view = reader.createView(context.disk, catalog.segments, Long.MAX_VALUE);
         for (Segment segment : view.getSegmentsFrom(catalog.appliedIndex + 1, 0)) {
             long fromIndex = catalog.appliedIndex + 1;
             if (fromIndex > toIndex || segment.extent().firstIndex() > fromIndex) {
@@ -105,20 +110,47 @@ public final class ShardHistory {
     }
 
     /**
-     * Removes the stored entries that {@link #recover} did not replay, because other entries may take their indexes.
-     * Returns false if damage or a full disk prevented that. Blocks.
+     * Removes the entries beyond the recovered log, before a snapshot at {@code index} hides where that log ended. A
+     * replica that has lost its whole log keeps those through {@code index}, for a comparison with a peer. {@code
+     * callback} receives false if the files cannot be changed yet.
      */
-    public boolean tryRemoveUnappliedEntries() throws IOException {
-        try {
-            writer.removeEntriesAfter(catalog.appliedIndex);
-            return true;
-        } catch (DamagedFileException | DiskFullException e) {
-            LOGGER.error("shard={} cannot remove the entries after index={}", replica.shard(), catalog.appliedIndex, e);
-            return false;
-        } finally {
-            catalog.segments = List.copyOf(writer.getSegments());
-            catalog.updateGaps();
+    public void prepareInstall(long index, Consumer<Boolean> callback) {
+        if (quarantine.isPending()) {
+            callback.accept(false);
+            return;
         }
+        long comparedIndex = catalog.unverifiedIndex == 0 ? index : Math.min(index, catalog.unverifiedIndex);
+        boolean isLogLost = catalog.lastReadableIndex == 0;
+        long lastIndex = isLogLost ? comparedIndex : catalog.lastReadableIndex;
+        tasks.submitWrite(
+                () -> {
+                    writer.removeEntriesAfter(lastIndex);
+                    if (isLogLost) {
+                        writer.sealSegments();
+                    }
+                    return true;
+                },
+                isRemoved -> {
+                    catalog.updateGaps();
+                    callback.accept(isRemoved.isPresent());
+                });
+    }
+
+    /** Follows {@link #prepareInstall}. The manifest of the installed snapshot stores {@link #getUnverifiedIndex}. */
+    public void beginInstall() {
+        if (catalog.lastReadableIndex == 0 && !catalog.segments.isEmpty()) {
+            catalog.unverifiedIndex =
+                    catalog.segments.get(catalog.segments.size() - 1).extent().lastIndex();
+        }
+        catalog.lastReadableIndex = Long.MAX_VALUE;
+    }
+
+    public long getUnverifiedIndex() {
+        return catalog.unverifiedIndex;
+    }
+
+    public void setUnverifiedIndex(long index) {
+        catalog.unverifiedIndex = index;
     }
 
     /** See {@link Quarantine#cleanUpAfterRecovery}. */
@@ -137,25 +169,22 @@ public final class ShardHistory {
 
     /** Runs one step of {@link HistoryWriter#continueRewrite}. A damaged {@code segment} becomes a gap. */
     void continueRewrite(Segment segment, Consumer<SegmentRewrite.Status> callback) {
-        tasks.submitWrite(
+        tasks.<Runnable>submitWrite(
                 () -> {
                     try {
-                        return writer.continueRewrite(segment)
+                        SegmentRewrite.Status status = writer.continueRewrite(segment)
                                 ? SegmentRewrite.Status.RUNNING
                                 : SegmentRewrite.Status.ENDED;
+                        return () -> callback.accept(status);
                     } catch (DamagedFileException e) {
-                        Quarantine.logDamage(segment.getFileName(replica), String.valueOf(e.getMessage()));
-                        return SegmentRewrite.Status.DAMAGED;
+                        return () -> quarantine.quarantineSegment(
+                                new DamagedSegmentException(segment, e),
+                                () -> callback.accept(SegmentRewrite.Status.DAMAGED));
                     }
                 },
-                result -> {
-                    SegmentRewrite.Status status = result.orElse(SegmentRewrite.Status.NO_SPACE);
-                    if (status == SegmentRewrite.Status.DAMAGED) {
-                        quarantine.quarantineSegment(segment, () -> callback.accept(status));
-                    } else {
-                        callback.accept(status);
-                    }
-                });
+                completion -> completion
+                        .orElse(() -> callback.accept(SegmentRewrite.Status.NO_SPACE))
+                        .run());
     }
 
     /** Notes the latest snapshot. If it is ahead of the applied entries, the range between them becomes a gap. */
@@ -239,15 +268,25 @@ public final class ShardHistory {
         }
         List<ShardStore.HistoryGap> gaps = catalog.getGaps();
         appender.addUnsyncedBytes(chunk.length);
+        long unverifiedIndex = catalog.unverifiedIndex;
+        AtomicBoolean isVerified = new AtomicBoolean();
         tasks.changeFiles(
                 () -> {
                     try {
-                        writer.importEntries(HistoryChunk.decode(context.header, replica.shard(), chunk), gaps);
+                        List<AppliedEntry> entries = HistoryChunk.decode(context.header, replica.shard(), chunk);
+                        isVerified.set(unverifiedIndex == 0 || writer.verifyPrefix(unverifiedIndex, entries));
+                        if (isVerified.get()) {
+                            writer.importEntries(entries, gaps);
+                        }
                     } catch (DamagedFileException e) {
                         LOGGER.warn("shard={} ignores history from a peer: {}", replica.shard(), e.getMessage());
                     }
                 },
                 () -> {
+                    if (isVerified.get() && catalog.unverifiedIndex == unverifiedIndex && unverifiedIndex != 0) {
+                        catalog.unverifiedIndex = 0;
+                        catalog.updateGaps();
+                    }
                     quarantine.deleteRepairedFiles();
                     if (catalog.getGaps().isEmpty()) {
                         // The entries applied before the snapshot was installed may not be durable yet.
@@ -266,12 +305,6 @@ public final class ShardHistory {
         } catch (DamagedSegmentException e) {
             Quarantine.logDamage(e.segment.getFileName(replica), e.description);
         }
-    }
-
-    /** Deletes the segments after the replayed entries, because other entries will take their indexes. */
-    public void deleteUnreplayedSegments() {
-        long appliedIndex = catalog.appliedIndex;
-        tasks.changeFiles(() -> writer.deleteSegments(extent -> extent.lastIndex() > appliedIndex), () -> {});
     }
 
     /** Deletes all files of the replica. No other method may be called afterwards. */

@@ -8,6 +8,7 @@ import io.fencelog.storage.ShardStore;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.DiskFile;
 import io.fencelog.storage.disk.DiskFullException;
+import io.fencelog.storage.file.FileIds;
 import io.fencelog.storage.file.FileName;
 import io.fencelog.storage.file.ReplicaId;
 import io.fencelog.storage.file.StorageContext;
@@ -73,10 +74,11 @@ public final class SnapshotWriter {
         context.snapshotWriter.execute(() -> writeBytes(name, position, bytes, shouldSync), callback);
     }
 
-    public void loadReceived(ShardStore.SnapshotLoader loader, Consumer<Boolean> callback) {
+    /** {@code callback} receives nothing if the file is incomplete or damaged. */
+    public void loadReceived(ShardStore.SnapshotLoader loader, Consumer<Optional<SnapshotFile>> callback) {
         FileName name = receivingName;
         if (name == null) {
-            context.snapshotWriter.postCompletion(() -> callback.accept(false));
+            context.snapshotWriter.postCompletion(() -> callback.accept(Optional.empty()));
             return;
         }
         context.snapshotWriter.submit(() -> syncAndLoad(name, loader), file -> {
@@ -84,8 +86,13 @@ public final class SnapshotWriter {
             if (isLoaded) {
                 loadedFile = file.orElseThrow();
             }
-            callback.accept(isLoaded);
+            callback.accept(file);
         });
+    }
+
+    /** Returns false once another transfer has begun. */
+    public boolean isLoaded(SnapshotFile file) {
+        return file.equals(loadedFile);
     }
 
     /** Passes ownership of the loaded file to the caller. */
@@ -100,7 +107,9 @@ public final class SnapshotWriter {
     }
 
     private FileName allocateName() {
-        return replica.getFileName(FileName.Kind.SNAPSHOT, context.allocateFileId());
+        long fileId = context.fileIds.allocateId();
+        context.snapshotWriter.execute(() -> context.fileIds.storeBound(FileIds.Creator.SNAPSHOT_WRITER));
+        return replica.getFileName(FileName.Kind.SNAPSHOT, fileId);
     }
 
     private void writeBytes(FileName name, long position, byte[] bytes, boolean shouldSync) throws IOException {

@@ -2,6 +2,7 @@ package io.fencelog.storage.wal;
 
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.DiskFile;
+import io.fencelog.storage.file.FileIds;
 import io.fencelog.storage.file.FileName;
 import io.fencelog.storage.file.StorageContext;
 import io.fencelog.storage.file.TaskRunner;
@@ -41,7 +42,7 @@ final class ArchiveAllocator {
         }
         nextAllocationMillis = Long.MAX_VALUE;
         FileName reusable = owner.takeReusableArchive();
-        FileName name = FileName.ofArchive(context.allocateFileId());
+        FileName name = FileName.ofArchive(context.fileIds.allocateId());
         context.reader.submit(
                 () -> TaskRunner.runUnlessFull(() -> prepareArchive(name, reusable)),
                 prepared -> prepared.ifPresentOrElse(this::deliverArchive, () -> {
@@ -55,6 +56,7 @@ final class ArchiveAllocator {
 
     /** Allocates the first page, as {@link WalWriter} requires, and sets the size, so that truncation is detected. */
     private WalFile prepareArchive(FileName name, @Nullable FileName reusable) throws IOException {
+        context.fileIds.storeBound(FileIds.Creator.READER);
         if (reusable != null) {
             try {
                 context.disk.rename(reusable.toString(), name.toString());

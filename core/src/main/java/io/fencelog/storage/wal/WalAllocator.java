@@ -2,6 +2,7 @@ package io.fencelog.storage.wal;
 
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.DiskFile;
+import io.fencelog.storage.file.FileIds;
 import io.fencelog.storage.file.FileName;
 import io.fencelog.storage.file.StorageContext;
 import java.io.IOException;
@@ -16,14 +17,15 @@ final class WalAllocator {
     private final StorageContext context;
     private final int fileBytes;
     private final ByteBuffer zeros;
+    private final FileIds.Creator creator;
     private long fileId;
     private int position;
 
-    WalAllocator(StorageContext context, int fileBytes) {
+    WalAllocator(StorageContext context, int fileBytes, FileIds.Creator creator) {
+        this.creator = creator;
         this.context = context;
         this.fileBytes = fileBytes;
         zeros = context.disk.allocateBuffer(context.options.ioBytes());
-        fileId = context.allocateFileId();
     }
 
     /**
@@ -32,6 +34,9 @@ final class WalAllocator {
      * @throws DiskFullException if space ran out; the call may be repeated
      */
     Optional<WalFile> extendFile() throws IOException {
+        if (fileId == 0) {
+            fileId = context.fileIds.allocateStoredId(creator);
+        }
         String temporaryName = FileName.of(FileName.Kind.ALLOCATING, fileId).toString();
         try (DiskFile file = context.disk.open(temporaryName, Disk.Mode.WRITE_DIRECT)) {
             file.write(zeros.clear().limit(Math.min(zeros.capacity(), fileBytes - position)), position);
@@ -44,7 +49,7 @@ final class WalAllocator {
         FileName name = FileName.of(FileName.Kind.WAL, fileId);
         context.disk.rename(temporaryName, name.toString());
         context.disk.syncDirectory();
-        fileId = context.allocateFileId();
+        fileId = 0;
         position = 0;
         return Optional.of(WalFile.open(context, name));
     }

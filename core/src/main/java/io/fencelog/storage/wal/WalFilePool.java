@@ -1,6 +1,7 @@
 package io.fencelog.storage.wal;
 
 import io.fencelog.storage.disk.DiskFullException;
+import io.fencelog.storage.file.FileIds;
 import io.fencelog.storage.file.FileName;
 import io.fencelog.storage.file.StorageContext;
 import java.io.IOException;
@@ -27,7 +28,7 @@ final class WalFilePool {
         this.context = context;
         this.writer = writer;
         this.log = log;
-        allocator = new WalAllocator(context, context.options.walFileBytes());
+        allocator = new WalAllocator(context, context.options.walFileBytes(), FileIds.Creator.READER);
         targetFileCount = (int) (context.options.walRetainedBytes() / context.options.walFileBytes()) + EXTRA_FILES;
     }
 

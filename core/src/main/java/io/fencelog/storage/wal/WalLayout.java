@@ -11,6 +11,7 @@ import java.util.NavigableMap;
  * @param generation the boot that wrote the last frame
  * @param headSequence the file in which an intact log continues
  * @param isIntact false if fsynced frames are missing, or if there is no frame at all
+ * @param isHeadMissing whether the log continues in none of the files
  */
 public record WalLayout(
         NavigableMap<Long, FileName> liveFiles,
@@ -20,4 +21,5 @@ public record WalLayout(
         long headSequence,
         int headPosition,
         long liveBytes,
-        boolean isIntact) {}
+        boolean isIntact,
+        boolean isHeadMissing) {}

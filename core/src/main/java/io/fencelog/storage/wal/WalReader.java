@@ -75,7 +75,7 @@ public final class WalReader {
         if (last == null) {
             liveFiles.clear();
             reportReadError();
-            return new WalLayout(liveFiles, findSpareFiles(), 0, 0, 1, 0, 0, false);
+            return new WalLayout(liveFiles, findSpareFiles(), 0, 0, 1, 0, 0, false, true);
         }
         while (archiveSequence > last.oldestSequence()) {
             archiveSequence = classifyNextUsedFile(archives);
@@ -115,7 +115,8 @@ public final class WalReader {
                 headSequence,
                 headPosition,
                 liveBytes,
-                isIntact);
+                isIntact,
+                last.nextFileId() != 0 && !usableFiles.containsKey(last.nextFileId()));
     }
 
     private List<FileName> findSpareFiles() {

@@ -1,6 +1,7 @@
 package io.fencelog.storage.wal;
 
 import io.fencelog.storage.disk.DiskFullException;
+import io.fencelog.storage.file.FileIds;
 import io.fencelog.storage.file.StorageContext;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -166,7 +167,10 @@ public final class WriteAheadLog {
         while (writer.hasQueuedRecords()) {
             if (!writer.writeFrame()) {
                 if (allocator == null) {
-                    allocator = new WalAllocator(context, Math.min(URGENT_FILE_BYTES, context.options.walFileBytes()));
+                    allocator = new WalAllocator(
+                            context,
+                            Math.min(URGENT_FILE_BYTES, context.options.walFileBytes()),
+                            FileIds.Creator.WAL_WRITER);
                 }
                 allocator.extendFile().ifPresent(writer::addFile);
             }

@@ -1,0 +1,83 @@
+package io.fencelog.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencelog.raft.DiskTrust;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Segments hold entries of term 1 beyond the recovered log, and the shard continues in term 2 after index 100. */
+class UnverifiedEntriesTest {
+    private static final int FORK_INDEX = 100;
+    private static final int LAST_INDEX = 160;
+
+    private final StorageFixture node = StorageFixture.createWithEntries(FORK_INDEX);
+    private final StorageFixture peer = StorageFixture.createWithEntries(FORK_INDEX);
+
+    UnverifiedEntriesTest() throws IOException {
+        node.saveSnapshot(FORK_INDEX);
+        applyAfterFork(node, 1);
+        node.stop();
+        applyAfterFork(peer, 2);
+        peer.saveSnapshot(LAST_INDEX);
+    }
+
+    @Test
+    void entriesBeyondTheLogAreNotExported() throws IOException {
+        node.start();
+        assertThat(node.exportGap(node.getStore(), new ShardStore.HistoryGap(FORK_INDEX + 1, LAST_INDEX, 0, 0)))
+                .isEmpty();
+    }
+
+    @Test
+    void appliedEntriesReplaceStoredOnes() throws IOException {
+        assertThat(node.start().hardState().trust()).isEqualTo(DiskTrust.INTACT);
+        applyAfterFork(node, 2);
+        assertHistoryOfPeer(node);
+        node.saveSnapshot(LAST_INDEX);
+        node.stop();
+        node.start();
+        assertHistoryOfPeer(node);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void installedSnapshotExposesNoStoredEntryThroughCrashAtEveryPoint(boolean isSnapshotDamaged) throws IOException {
+        if (isSnapshotDamaged) {
+            node.disk.flipBit(node.listFiles("snapshot").get(0), 999);
+        }
+        boolean hasCrashed = true;
+        for (int crashPoint = 0; hasCrashed; crashPoint++) {
+            StorageFixture fixture = new StorageFixture(node.disk.copy(true), crashPoint);
+            fixture.start();
+            hasCrashed = fixture.crashesAt(crashPoint, () -> {
+                fixture.installSnapshotFrom(peer);
+                fixture.fillGapsFrom(peer);
+            });
+            fixture.disk.crash(fixture.random);
+            if (fixture.start().getLastIndex() < LAST_INDEX) {
+                fixture.installSnapshotFrom(peer);
+            }
+            assertThat(fixture.readFrom(fixture.getStore(), TestEntries.getEndOffset(FORK_INDEX)))
+                    .noneMatch(applied -> applied.entry().term() == 1);
+            fixture.fillGapsFrom(peer);
+            assertHistoryOfPeer(fixture);
+        }
+    }
+
+    private static void applyAfterFork(StorageFixture fixture, long term) {
+        for (int index = FORK_INDEX + 1; index <= LAST_INDEX; index++) {
+            fixture.getStore().appendApplied(fixture.createApplied(index, term));
+        }
+    }
+
+    private void assertHistoryOfPeer(StorageFixture fixture) {
+        assertThat(fixture.readFrom(fixture.getStore(), 0))
+                .map(TestEntries::describeApplied)
+                .isEqualTo(peer.readFrom(peer.getStore(), 0).stream()
+                        .map(TestEntries::describeApplied)
+                        .toList());
+    }
+}
