@@ -22,5 +22,9 @@ The first version failed 3 of 11 directed cases, and the second 17 of 100 random
 - Every shard reported a loss, because each had lost a term fence. Entries that no caller requested now produce no file.
 - A follower that stops within 20 ms of a commit has not heard of it. That remains, and docs/guarantees.md states it.
 
+Three more seeds failed in later, larger runs. Two were further matches on an evicted entry: in the copy during recovery, and under a leader with the same
+node ID and term as the lost one. In the third, a rebuilt replica filled its gap from the other holder, which had not yielded yet, and stored the lost
+records as if they had survived. A replica now offers history only while it matches a leader.
+
 Stored commit indexes also exposed a gap: entries that were applied just before a snapshot was installed stayed unsynced after the history was
 complete. Filling the last gap now syncs them.

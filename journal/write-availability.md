@@ -103,6 +103,7 @@ which a handshake on a cold JVM could exceed. A peer that is known to be ahead k
 | --- | --- | --- | --- | --- | --- |
 | 0244693, from above | 6,000 | 3.4% | 1.7% | 0.1% | 0 |
 | just before 28120ca5 | 500 | 1.2% | 0.4%, at most 3,150 ms | 0 | 0 |
+| 9adc90e7, other seeds | 500 | 0.8% | 0 | 0 | 0 |
 
 **A needed node that is far behind** could lose its snapshot transfers. 150 ms of silence ended one, and the choice between two equal donors changed with
 every probe. It also asked for the log again at each tick. Now a transfer stays with its donor, and the shards spread over the donors. These were not measured one by one.

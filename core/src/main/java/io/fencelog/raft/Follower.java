@@ -70,6 +70,10 @@ final class Follower implements Role {
         }
     }
 
+    boolean hasMatchedLeader() {
+        return leaderId != NodeInfo.NO_NODE && verifiedIndex > 0 && !isInConflict();
+    }
+
     void onRecovered() {
         replyDue = true;
         deferElection(0);
@@ -138,9 +142,8 @@ final class Follower implements Role {
             return false;
         }
         if (log.contains(index, term, checksum)) {
-            // The first match must not rest on evicted entries, whose checksums are only in storage.
-            if (verifiedIndex == 0
-                    && index <= log.getBaseIndex()
+            // A match must not rest on an evicted entry, whose checksum is only in storage.
+            if ((index < log.getBaseIndex() || (verifiedIndex == 0 && !log.canCompareChecksum(index, checksum)))
                     && !context.owner().verifyDonor(leaderId)) {
                 replyDue = false;
                 return false;

@@ -103,6 +103,9 @@ final class LogCopier {
             pending = new PendingFetch(donorId, fetch, context.getNowMillis() + PeerProbes.INTERVAL_MILLIS);
         } else if (chunk.entries().isEmpty() || chunk.previousIndex() < log.getCommitIndex()) {
             abandonDonor(donorId);
+        } else if (!log.canCompareChecksum(chunk.previousIndex(), chunk.previousChecksum())
+                && !context.owner().verifyDonor(donorId)) {
+            pending = new PendingFetch(donorId, fetch, context.getNowMillis());
         } else if (log.contains(chunk.previousIndex(), chunk.previousTerm(), chunk.previousChecksum())) {
             context.owner().onTruncated(log.merge(chunk.entries()));
             long copiedIndex = chunk.previousIndex() + chunk.entries().size();

@@ -253,6 +253,11 @@ public final class Raft {
         return roles.getRole() instanceof Leader leader ? leader : null;
     }
 
+    /** Returns whether this replica leads, or its committed entries are known to be those of its current leader. */
+    public boolean hasCurrentHistory() {
+        return roles.getRole() instanceof Follower follower ? follower.hasMatchedLeader() : getLeader() != null;
+    }
+
     public boolean isCandidate() {
         return roles.getRole() instanceof Candidate;
     }

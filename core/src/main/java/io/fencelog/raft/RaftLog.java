@@ -118,9 +118,11 @@ public final class RaftLog {
     /** Also compares {@code checksum}, unless it is {@link EntryDigest#NO_CHECKSUM} or the entry is evicted. */
     boolean contains(long index, long term, int checksum) {
         return contains(index, term)
-                && (checksum == EntryDigest.NO_CHECKSUM
-                        || index <= baseIndex
-                        || getDigest(index).checksum() == checksum);
+                && (!canCompareChecksum(index, checksum) || getDigest(index).checksum() == checksum);
+    }
+
+    boolean canCompareChecksum(long index, int checksum) {
+        return checksum != EntryDigest.NO_CHECKSUM && index > baseIndex;
     }
 
     private boolean contains(LogEntry entry) {

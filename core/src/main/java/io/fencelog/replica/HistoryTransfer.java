@@ -84,7 +84,9 @@ final class HistoryTransfer {
         if (pendingExportCount == MAX_PENDING_EXPORTS) {
             return;
         }
-        if (fetch.generation() != replica.getState().getLostGeneration()) {
+        // The receiver cannot compare these entries with any of its own, so a lost history must not be offered.
+        if (fetch.generation() != replica.getState().getLostGeneration()
+                || !replica.getRaft().hasCurrentHistory()) {
             sendChunks(receiverId, fetch, new ShardStore.ExportedHistory(List.of(), 0));
             return;
         }

@@ -55,13 +55,15 @@ final class ForkedHistory {
      * @param restartCounts per history, the restarts of its three nodes before it is written, each of which raises its term
      * @param recordCounts per history, its number of entries with a record
      * @param restartsAll whether all nodes restart when the outage ends
+     * @param evictsLogs whether the first history ends with a snapshot, and with no entry in memory
      */
     record Plan(
             List<Integer> nodeIds,
             Outage outage,
             List<Integer> restartCounts,
             List<Integer> recordCounts,
-            boolean restartsAll) {
+            boolean restartsAll,
+            boolean evictsLogs) {
         static Plan draw(SimulationContext context) {
             List<Integer> nodeIds = new ArrayList<>();
             for (int nodeId = 1; nodeId <= 5; nodeId++) {
@@ -73,6 +75,7 @@ final class ForkedHistory {
                     context.drawElement(List.of(Outage.values())),
                     List.of(context.random().nextInt(3), context.random().nextInt(2)),
                     List.of(1 + context.drawElement(recordCounts), context.drawElement(recordCounts)),
+                    context.drawChance(0.3),
                     context.drawChance(0.3));
         }
     }
@@ -94,6 +97,7 @@ final class ForkedHistory {
         MemoryDisk oldDisk = rolledBack.disk.getFiles().copy(true);
         restartNodes(plan.nodeIds().subList(0, 3), plan.restartCounts().get(0));
         List<RequestId> firstIds = commitRecords("first", plan.recordCounts().get(0));
+        evictLogs(plan, plan.nodeIds().subList(0, 3));
 
         ActiveFault secondOutage = startOutage(plan.nodeIds().subList(0, 2), plan.outage());
         rolledBack.replaceDirectory(oldDisk);
@@ -200,6 +204,17 @@ final class ForkedHistory {
                 })
                 .toList();
         return () -> faults.forEach(ActiveFault::heal);
+    }
+
+    private void evictLogs(Plan plan, List<Integer> nodeIds) {
+        if (plan.evictsLogs()) {
+            simulation.context.events().runFor(COMMIT_NOTICE_MILLIS);
+            for (int nodeId : nodeIds) {
+                Replica replica = cluster.getNode(nodeId).findReplica(SHARD).orElseThrow();
+                replica.saveSnapshot();
+                replica.evictLog(Long.MAX_VALUE, true);
+            }
+        }
     }
 
     private void restartNodes(List<Integer> nodeIds, int restartCount) {

@@ -15,8 +15,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Nodes 1 and 2 return with committed records that the shard lost when node 3 was rolled back. */
 class LostHistoryScenarioTest {
-    private static final Plan SHORT_HISTORIES =
-            new Plan(Scenario.ALL_NODE_IDS, Outage.POWER_LOSS, List.of(0, 0), List.of(1, 1), false);
+    private static final Plan REBUILT_FROM_SNAPSHOT =
+            new Plan(Scenario.ALL_NODE_IDS, Outage.POWER_LOSS, List.of(0, 0), List.of(3, 300), false, false);
 
     private final Simulation simulation = new Simulation(Profile.createFixed(1), new SplittableRandom(1));
     private final ForkedHistory fork = new ForkedHistory(simulation);
@@ -39,7 +39,12 @@ class LostHistoryScenarioTest {
     void holdersKeepExactlyTheLostRecordsAndReportThem(
             String name, Outage outage, int restartCount, int lostCount, int laterCount, boolean restartsAll) {
         List<RequestId> lostIds = fork.injectFaults(new Plan(
-                Scenario.ALL_NODE_IDS, outage, List.of(restartCount, 0), List.of(lostCount, laterCount), restartsAll));
+                Scenario.ALL_NODE_IDS,
+                outage,
+                List.of(restartCount, 0),
+                List.of(lostCount, laterCount),
+                restartsAll,
+                false));
 
         fork.checkLossReported();
 
@@ -47,9 +52,24 @@ class LostHistoryScenarioTest {
         assertThat(simulation.cluster.getNodes().subList(2, 5)).noneMatch(ForkedHistory::reportsLoss);
     }
 
+    @ParameterizedTest
+    @CsvSource({"POWER_LOSS, 2, 5, true", "POWER_LOSS, 9, 2, true", "POWER_LOSS, 2, 5, false", "PAUSE, 9, 0, false"})
+    void historiesOfOneTermAndLeaderAreToldApartAfterEviction(
+            Outage outage, int firstCount, int secondCount, boolean restartsAll) {
+        fork.injectFaults(new Plan(
+                List.of(4, 5, 1, 2, 3), outage, List.of(1, 0), List.of(firstCount, secondCount), restartsAll, true));
+
+        fork.checkLossReported();
+
+        assertThat(simulation.cluster.getNodes())
+                .filteredOn(ForkedHistory::reportsLoss)
+                .extracting(node -> node.id)
+                .containsExactly(4, 5);
+    }
+
     @Test
     void reportSurvivesARestartAndEndsWhenTheFileIsRemoved() throws IOException {
-        fork.injectFaults(SHORT_HISTORIES);
+        fork.injectFaults(REBUILT_FROM_SNAPSHOT);
         fork.checkLossReported();
         holder.crash(SimulatedNode.CrashMode.POWER_LOSS);
         holder.start();
@@ -64,8 +84,8 @@ class LostHistoryScenarioTest {
     }
 
     @Test
-    void replicaOnAFullDiskKeepsItsLogAndReportsTheConflict() {
-        List<RequestId> lostIds = fork.injectFaults(SHORT_HISTORIES);
+    void replicaOnAFullDiskReportsTheConflictAndGivesItsHistoryToNoPeer() {
+        List<RequestId> lostIds = fork.injectFaults(REBUILT_FROM_SNAPSHOT);
         ActiveFault fullDisk = holder.disk.limitFreeBytes(
                 simulation.context.profile().storageOptions().reserveBytes());
         simulation.context.events().runFor(3000);
