@@ -97,14 +97,14 @@ each client's epoch, each session's verdicts and each grant. Format 1 keeps the 
 
 Commit 2a957aad also made the sparse arena the only one. The guess was that it would cost the ledger's internal accounts a few
 nanoseconds. `StateBenchmark accounts 1000000` ran alternately on that commit and its parent, on a machine that also ran builds. The
-table has the median ns per record of each of two runs.
+table has the median ns per record of each of three runs.
 
 | Batch | Two arenas | One sparse arena, with the logical hash |
 | --- | --- | --- |
-| 1,000, Zipf | 227, 217 | 303, 270 |
-| 1,000, uniform | 197, 237 | 246, 305 |
-| 20, Zipf | 192, 299 | 308, 546 |
-| 1, Zipf | 1,474, 1,404 | 1,457, 1,774 |
+| 1,000, Zipf | 227, 217, 225 | 303, 270, 239 |
+| 1,000, uniform | 197, 237, 272 | 246, 305, 306 |
+| 20, Zipf | 192, 299, 328 | 308, 546, 431 |
+| 1, Zipf | 1,474, 1,404, 1,415 | 1,457, 1,774, 1,810 |
 
 The runs are noisy, but large batches were slower in each, and the hash changes only once per batch. So the dense arena is back for
-state machines. Using it for sessions too would nearly double their heap, by calculation.
+state machines. Using it for sessions too would nearly double their heap, by calculation. The logical hash was not timed by itself.
