@@ -52,6 +52,12 @@ final class ChaosCommand implements Callable<Integer> {
     @Option(names = "--duration", paramLabel = "SECONDS", description = "The length of random.")
     int durationSeconds = 60;
 
+    @Option(
+            names = "--retention-bytes",
+            paramLabel = "BYTES",
+            description = "The records that each shard retains during random; 0 retains all.")
+    long retentionBytes;
+
     @Option(names = "--temp-dir", paramLabel = "DIR", description = "Where to create the temporary cluster.")
     Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
 
@@ -63,15 +69,16 @@ final class ChaosCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         ScenarioOptions options;
         try {
-            ScenarioRunner.checkName(scenario);
             options = new ScenarioOptions(
                     nodes,
                     shards,
                     scale,
                     seed == null ? new Random().nextInt(Integer.MAX_VALUE) : seed,
                     durationSeconds,
+                    retentionBytes,
                     parentDirectory,
                     historyFile);
+            ScenarioRunner.checkScenario(scenario, options);
         } catch (IllegalArgumentException e) {
             Output.printProgress("error: " + e.getMessage());
             return ExitCode.USAGE;

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param scale multiplies the write rate, the accounts and every required size; 1 is full size
  * @param seed selects the load, and the faults of the {@code random} scenario
  * @param durationSeconds the length of the {@code random} scenario
+ * @param retentionBytes what each shard retains in the {@code random} scenario; 0 retains all records
  * @param parentDirectory receives the temporary cluster, and the node logs of a failed run
  * @param historyFile where to keep the history, or null
  */
@@ -20,6 +21,7 @@ public record ScenarioOptions(
         double scale,
         long seed,
         int durationSeconds,
+        long retentionBytes,
         Path parentDirectory,
         @Nullable Path historyFile) {
     static final int REPLICA_COUNT = 5;
@@ -28,6 +30,7 @@ public record ScenarioOptions(
         Limits.checkRange("nodes", nodes, REPLICA_COUNT, 1000);
         Limits.checkRange("shards", shards, 1, Integer.MAX_VALUE);
         Limits.checkRange("durationSeconds", durationSeconds, 10, Workload.MAX_SECONDS / 2);
+        Limits.checkRange("retentionBytes", retentionBytes, 0, Long.MAX_VALUE);
         if (!(scale >= 0.001 && scale <= 1)) {
             throw new IllegalArgumentException("scale=" + scale + " is invalid; expected 0.001 to 1");
         }

@@ -46,18 +46,22 @@ public final class ScenarioRunner {
         return List.copyOf(SCENARIOS.keySet());
     }
 
-    /** Throws {@link IllegalArgumentException} unless a scenario has this name. */
-    public static void checkName(String name) {
+    /** Throws {@link IllegalArgumentException} unless a scenario has this name and supports {@code options}. */
+    public static void checkScenario(String name, ScenarioOptions options) {
         if (!SCENARIOS.containsKey(name)) {
             throw new IllegalArgumentException(
                     "scenario=\"" + name + "\" is unknown; expected one of " + getScenarioNames());
+        }
+        if (options.retentionBytes() > 0 && !name.equals("random")) {
+            throw new IllegalArgumentException(
+                    "scenario=\"" + name + "\" reads its old records; only random supports retentionBytes");
         }
     }
 
     /** Throws an unchecked exception if a step cannot complete, as when a node exits or replicas do not converge. */
     public static ScenarioResult runScenario(String name, ScenarioOptions options, Consumer<String> progress)
             throws IOException {
-        checkName(name);
+        checkScenario(name, options);
         progress.accept(
                 "starting %d nodes with %d shards behind the fault proxy".formatted(options.nodes(), options.shards()));
         try (TemporaryCluster temporary = new TemporaryCluster(options.parentDirectory())) {
@@ -122,6 +126,7 @@ public final class ScenarioRunner {
         Map<String, Object> keys = new HashMap<>(overrides);
         keys.put("name", name);
         keys.put("seed", options.seed());
+        keys.put("retentionBytes", options.retentionBytes());
         keys.put("accounts", options.scaleSize(peak.data().accounts()));
         return Workload.parse(JsonMapper.shared().writeValueAsString(keys))
                 .withRate(peak.rate().getMaxRate() * options.scale())
