@@ -16,3 +16,15 @@ result goes to the next pool. A chain of callbacks that never blocks stays in th
 Callbacks can also wait for a future that another thread started, which no depth reveals. So a pool with queued tasks and no
 progress gets a spare thread after 100 ms, another 200 ms later, and so on: 34 threads in the first minute. Spare threads take the
 newest and the oldest tasks in turn.
+
+## Cost
+
+`TransportBenchmark 4 10000 pool`, in thousands of records a second; six alternating runs on a shared machine:
+
+| version | runs |
+| --- | --- |
+| 0.3.0 | 926, 958, 615, 774, 714, 679 |
+| with these pools | 506, 627, 862, 492, 886, 476 |
+
+The median is a quarter lower, and the ranges overlap. The runs include all other changes to the client since 0.3.0. The likely
+cause, not yet traced, is the second queue from which spare threads take their tasks.

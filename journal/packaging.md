@@ -16,3 +16,6 @@ a separate artifact, of 10 MB, which took 6 s to build beside other modules. The
 
 Relocation does not help with `Unsafe`. SBE's generated codecs call ten accessors, which `ByteBufMemory` now forwards to Netty's
 buffer. Netty works without `Unsafe`.
+
+That costs 14 to 21 ns per small message. In one run of `CodecBenchmark` on a shared machine, `Append` went from 121 to 142 ns,
+`Applied` from 94 to 108 ns, and `AppendReply` from 67 to 84 ns.
