@@ -99,6 +99,15 @@
     <field name="canLead" id="7" type="flag"/>
     <field name="refusedGrowthMask" id="8" type="mask" sinceVersion="1"/>
     <field name="wallMillis" id="20" type="optionalIndex" sinceVersion="3"/>
+    <field name="sequence" id="21" type="optionalSequence" sinceVersion="3"/>
+    <field name="sequenceGapCount" id="22" type="optionalSize" sinceVersion="3"/>
+    <field name="sendMicros" id="23" type="optionalSequence" sinceVersion="3"/>
+    <field name="echoMicros" id="24" type="optionalSequence" sinceVersion="3"/>
+    <field name="delayMicros" id="25" type="optionalSize" sinceVersion="3"/>
+    <field name="lossCount" id="26" type="optionalSize" sinceVersion="3"/>
+  </sbe:message>
+  <sbe:message name="Readiness" id="40">
+    <field name="ready" id="1" type="flag"/>
   </sbe:message>
   <sbe:message name="HashReport" id="80">
     <group name="digests" id="1">

@@ -21,15 +21,17 @@ final class CallRouter {
     private final NodeState node;
     private final LeaderDirectory directory;
     private final Forwarder forwarder;
+    private final ReadinessMonitor readiness;
     /** In arrival order per shard, which keeps each session's sequences in order. */
     private final SortedMap<Integer, Queue<HeldCall>> heldCalls = new TreeMap<>();
 
     private record HeldCall(Request request, boolean forwarded, long deadlineMillis, Consumer<Reply> callback) {}
 
-    CallRouter(NodeState node, LeaderDirectory directory, Forwarder forwarder) {
+    CallRouter(NodeState node, LeaderDirectory directory, Forwarder forwarder, ReadinessMonitor readiness) {
         this.node = node;
         this.directory = directory;
         this.forwarder = forwarder;
+        this.readiness = readiness;
     }
 
     /** Runs {@code callback} exactly once. A call that was {@code forwarded} to this node is not forwarded again. */
@@ -55,7 +57,9 @@ final class CallRouter {
         while (!calls.isEmpty()) {
             HeldCall call = calls.element();
             if (!tryDeliver(shard, call.request(), call.forwarded(), call.callback())) {
-                if (node.getNowMillis() < call.deadlineMillis()) {
+                // An isolated node learns of no election, and its caller may reach a node that does.
+                if (node.getNowMillis() < call.deadlineMillis()
+                        && readiness.getIsolationMillis() < LEADER_WAIT_MILLIS) {
                     return;
                 }
                 call.callback().accept(createRefusal(shard));

@@ -63,6 +63,7 @@ final class HeartbeatSender {
                                     canLead && !withdrawn,
                                     node.stateLimit.getOwnRefusalMask() | node.diskLimit.getOwnRefusalMask(),
                                     node.environment.time().getWallMillis(),
+                                    node.slowness.createTiming(peerId),
                                     leaders));
         }
     }

@@ -22,7 +22,7 @@ final class LeaderPolicy {
         if (node.isStopping()) {
             stopMillis = Math.min(stopMillis, node.getNowMillis());
         }
-        if (node.findImpairment() != null) {
+        if (shouldTransferLeaders()) {
             impairedMillis = node.getNowMillis();
             // Peers that are impaired too, as on a shared slow disk, do not qualify, so leaders do not circulate.
             for (Replica replica : node.replicas.getAll()) {
@@ -35,7 +35,11 @@ final class LeaderPolicy {
 
     /** Returns whether this node has been healthy for long enough to have compiled its hot paths and caught up. */
     boolean canLead() {
-        return node.getNowMillis() - impairedMillis >= node.tuning.warmUpMillis() && node.findImpairment() == null;
+        return node.getNowMillis() - impairedMillis >= node.tuning.warmUpMillis() && !shouldTransferLeaders();
+    }
+
+    private boolean shouldTransferLeaders() {
+        return node.findImpairment() != null || node.slowness.getProblem() != null;
     }
 
     /** Ranks the live nodes by placement order, those that can lead first. All of them compute the same ranks. */

@@ -58,6 +58,7 @@ public final class Node {
     private final GrowthChecks growthChecks;
     private final MessageDelivery delivery;
     private final LeaderPolicy leaderPolicy;
+    private final ReadinessMonitor readiness;
     private final MembershipReconciler reconciler;
     private final HeartbeatSender heartbeats;
     private final MetadataSync metadataSync;
@@ -86,13 +87,14 @@ public final class Node {
         heartbeatInterval = new Interval(tuning.heartbeatMillis());
         directory = new LeaderDirectory(state);
         forwarder = new Forwarder(state, directory);
-        router = new CallRouter(state, directory, forwarder);
+        leaderPolicy = new LeaderPolicy(state);
+        readiness = new ReadinessMonitor(state, leaderPolicy);
+        router = new CallRouter(state, directory, forwarder, readiness);
         grantChecks = new GrantChecks(state, router, forwarder);
         generations = new GenerationStarter(state, router);
         callHandler = new CallHandler(state, router, grantChecks, generations);
         growthChecks = new GrowthChecks(state, router);
         delivery = new MessageDelivery(new NodeDeliveryHost(state, directory));
-        leaderPolicy = new LeaderPolicy(state);
         reconciler = new MembershipReconciler(state, leaderPolicy);
         int machineVersion = environment.stateMachines().get().getSupportedVersion();
         heartbeats = new HeartbeatSender(state, machineVersion);
@@ -174,6 +176,7 @@ public final class Node {
             forwarder.onReply(reply);
         } else if (message instanceof PeerMessage.Heartbeat heartbeat) {
             state.clusterClock.onHeartbeat(senderId, heartbeat);
+            state.slowness.onTiming(senderId, heartbeat.timing());
             consensus.onHeartbeat(senderId, heartbeat);
         } else if (message instanceof PeerMessage.HashReport report) {
             state.divergence.onReport(senderId, report);
@@ -194,6 +197,7 @@ public final class Node {
     /** Reports that a control or replication connection closed, which starts elections at once. */
     public void onPeerDisconnected(int nodeId) {
         state.peers.onDisconnected(nodeId);
+        state.slowness.onPeerDisconnected(nodeId);
         state.divergence.onPeerDisconnected(nodeId);
         for (Replica replica : replicas.getAll()) {
             replica.onPeerDisconnected(nodeId);
@@ -208,6 +212,9 @@ public final class Node {
             return;
         }
         clients.add(connection);
+        if (!readiness.isReady()) {
+            connection.send(new Message.Readiness(false));
+        }
         connection.send(new Message.Topology(state.getMetadata()));
         connection.send(directory.getAll());
     }
@@ -232,9 +239,20 @@ public final class Node {
         return heartbeatInterval.getRemainingMillis(state.getNowMillis());
     }
 
+    /** Announces that the next tick is due in {@code delayMillis}, so that an idle interval does not count as a stall. */
+    public void onTickScheduled(int delayMillis) {
+        state.loop.onTickScheduled(delayMillis);
+    }
+
     /** Runs timeouts and periodic work. Called every {@link #TICK_MILLIS}, and less often while the node is idle. */
     public void tick() {
         state.clock.advance();
+        state.loop.onTick();
+        state.peers.tick();
+        state.slowness.tick(heartbeats.getPeerIds());
+        if (readiness.updateReadiness(heartbeats.getPeerIds())) {
+            broadcast(new Message.Readiness(readiness.isReady()));
+        }
         long nowMillis = state.getNowMillis();
         replicaContext
                 .pacer()

@@ -20,6 +20,8 @@ final class NodeState {
     final LoopClock clock;
     final DiskPositions positions;
     final PeerTable peers;
+    final LoopMeter loop;
+    final SlownessDetector slowness;
     final ReplicaSet replicas = new ReplicaSet();
     final StateLimit stateLimit;
     final ClusterClock clusterClock;
@@ -39,6 +41,8 @@ final class NodeState {
         clock = new LoopClock(environment.time());
         positions = new DiskPositions(environment.storage(), environment.time());
         peers = new PeerTable(tuning, environment.network(), clock, positions);
+        loop = new LoopMeter(environment.time());
+        slowness = new SlownessDetector(environment.time(), loop, tuning.heartbeatMillis(), peers::getHeartbeat);
         diskLimit = new DiskLimit(nodeId, environment.storage(), peers);
         clusterClock = new ClusterClock(nodeId, environment.time(), clock);
         divergence = new DivergenceDetector(nodeId, replicas, environment.network());

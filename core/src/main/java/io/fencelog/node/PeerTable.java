@@ -24,9 +24,12 @@ final class PeerTable implements Peers {
     private final LongSupplier clock;
     private final DiskPositions positions;
     private final Int2ObjectHashMap<Peer> peers = new Int2ObjectHashMap<>();
+    private final StallHistory stalls = new StallHistory();
     private long iteration = 1;
+    private long tickMillis;
 
     private static final class Peer {
+        final TrafficMeter traffic = new TrafficMeter();
         PeerMessage.@Nullable Heartbeat heartbeat;
         boolean connected;
         long messageMillis;
@@ -35,6 +38,11 @@ final class PeerTable implements Peers {
         long replicationIteration;
         /** A decaying maximum of the gaps between heartbeats, which raises the timeout on a busy machine. */
         double gapMillis;
+
+        /** Returns false while the peer is warming up or impaired, when its stalls say nothing about other nodes. */
+        boolean wasHealthy() {
+            return heartbeat != null && heartbeat.canLead();
+        }
     }
 
     PeerTable(Tuning tuning, PeerNetwork network, LongSupplier clock, DiskPositions positions) {
@@ -44,8 +52,22 @@ final class PeerTable implements Peers {
         this.positions = positions;
     }
 
+    /** Precedes the ticks of the replicas. */
+    void tick() {
+        long stepMillis = clock.getAsLong() - tickMillis;
+        tickMillis = clock.getAsLong();
+        stalls.expireStalls(tickMillis);
+        for (Peer peer : peers.values()) {
+            long stallMillis = peer.traffic.tick(stepMillis);
+            if (stallMillis <= MAX_LEARNED_GAP_MILLIS && (peer.wasHealthy() || tickMillis < tuning.warmUpMillis())) {
+                stalls.addStall(stallMillis);
+            }
+        }
+    }
+
     void onMessage(int nodeId) {
         Peer peer = getPeer(nodeId);
+        peer.traffic.onMessage();
         if (!peer.connected || clock.getAsLong() - peer.messageMillis > MAX_LEARNED_GAP_MILLIS) {
             peer.contactStartMillis = clock.getAsLong();
         }
@@ -72,6 +94,7 @@ final class PeerTable implements Peers {
 
     void onDisconnected(int nodeId) {
         getPeer(nodeId).connected = false;
+        getPeer(nodeId).traffic.onDisconnected();
     }
 
     /** Returns the last heartbeat of {@code nodeId}, or null unless the peer is alive. */
@@ -127,7 +150,12 @@ final class PeerTable implements Peers {
     }
 
     private long getFailureTimeoutMillis(Peer peer) {
-        return Math.max(tuning.failureTimeoutMillis(), (long) (2 * peer.gapMillis));
+        long learnedMillis = Math.min(2 * stalls.getMaxStallMillis(), tuning.quorumTimeoutMillis());
+        long trafficTimeoutMillis = Math.max(learnedMillis, tuning.getMinTrafficTimeoutMillis());
+        if (peer.traffic.getInterruptionMillis() >= trafficTimeoutMillis && peer.wasHealthy()) {
+            return trafficTimeoutMillis;
+        }
+        return Math.max(Math.max(learnedMillis, tuning.failureTimeoutMillis()), (long) (2 * peer.gapMillis));
     }
 
     @Override

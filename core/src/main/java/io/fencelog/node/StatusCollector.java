@@ -5,6 +5,7 @@ import io.fencelog.replica.Replica;
 import io.fencelog.storage.LostHistoryFile;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** Builds the immutable status of a node. */
@@ -18,6 +19,7 @@ final class StatusCollector {
         problems.addAll(messages.findProblems());
         problems.addAll(node.divergence.getProblems());
         problems.addAll(node.clusterClock.findProblems());
+        Optional.ofNullable(node.slowness.getProblem()).ifPresent(problems::add);
         String impairment = node.findImpairment();
         if (impairment != null) {
             problems.add(impairment);

@@ -186,6 +186,8 @@ public final class Leader implements Role, Leadership {
                 follower.sampleLag(caughtUpIndex.getIndex());
             }
         }
+        // Proposals wait during a transfer, so a lost TimeoutNow is repeated in the next flush.
+        timeoutNowSent = false;
         if (transferTarget != null
                 && (nowMillis >= transferDeadlineMillis || !context.getPeers().isAlive(transferTarget.nodeId))) {
             transferTarget = null;

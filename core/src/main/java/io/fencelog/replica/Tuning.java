@@ -4,7 +4,7 @@ package io.fencelog.replica;
  * Timeouts and memory limits of one node.
  *
  * @param heartbeatMillis the interval between heartbeats to each peer
- * @param failureTimeoutMillis the least silence after which a peer counts as failed
+ * @param failureTimeoutMillis the least silence after which a peer without continuous traffic counts as failed
  * @param quorumTimeoutMillis how long a leader keeps its role without replies from a majority
  * @param warmUpMillis how long a started node follows before leaders move back to it
  * @param proposalIntervalMillis the least time between two entries of a shard, unless a whole chunk is queued. It
@@ -31,6 +31,11 @@ public record Tuning(
         long maxStateBytes) {
     /** A waiting call takes several hundred bytes besides its payload, and Resolves may reach twice the limit. */
     private static final int HEAP_BYTES_PER_WAITING_CALL = 4096;
+
+    /** Returns the least silence after which a peer whose continuous traffic has stopped counts as failed. */
+    public int getMinTrafficTimeoutMillis() {
+        return Math.max(failureTimeoutMillis * 2 / 5, 2 * heartbeatMillis);
+    }
 
     /** Returns the storage backlog above which writes arrive faster than the disk takes them. */
     public long getBusyBacklogBytes() {

@@ -79,6 +79,17 @@ public sealed interface Message permits ClientMessage, PeerMessage, Message.Hell
     /** Pushed on connection and when the sender learns of a leader. The receiver keeps each shard's highest term. */
     record Leaders(List<ShardLeader> leaders) implements ClientMessage, PeerMessage {}
 
+    /**
+     * Pushed on change, and first on a connection to a node that is not ready. Such a node is starting, catching up, slow,
+     * isolated or stopping, and a client prefers other nodes for the shards that it does not lead.
+     */
+    record Readiness(boolean ready) implements ClientMessage {
+        @Override
+        public @Nullable Message toWireVersion(int wireVersion) {
+            return wireVersion >= WireVersion.V2 ? this : null;
+        }
+    }
+
     /** Sent by a client to detect a silent node, whose event loop echoes it. */
     record Ping() implements ClientMessage {}
 }

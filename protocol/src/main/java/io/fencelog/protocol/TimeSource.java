@@ -15,12 +15,22 @@ public interface TimeSource {
         public long getWallMillis() {
             return System.currentTimeMillis();
         }
+
+        @Override
+        public long getThreadCpuNanos() {
+            return ThreadBeanHolder.THREADS.getCurrentThreadCpuTime();
+        }
     };
 
     /** Returns a non-negative time that never decreases. */
     long getMonotonicNanos();
 
     long getWallMillis();
+
+    /** Returns the processor time that the calling thread has used. Simulated threads use none. */
+    default long getThreadCpuNanos() {
+        return 0;
+    }
 
     default long getMonotonicMillis() {
         return getMonotonicNanos() / 1_000_000;

@@ -54,6 +54,7 @@ final class NodeDriver implements NodeInput, TickScheduler.Target {
     @Override
     public void onTickScheduled(int delayMillis) {
         if (!loop.isHalted()) {
+            getNode().onTickScheduled(delayMillis);
             status.recordTick(delayMillis);
         }
     }

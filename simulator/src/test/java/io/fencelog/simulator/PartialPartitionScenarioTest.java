@@ -132,17 +132,28 @@ class PartialPartitionScenarioTest extends Scenario {
 
     @Test
     void balancingToAPreferredNodeThatCannotWinLeavesTimeToCommit() {
+        // At most one transfer per 5 s of warm-up. A failed one uses two or three terms.
+        assertThat(countTermsAfterRestartOfNode1(() -> restrictCandidates(List.of(2, 3, 4, 5))))
+                .isBetween(1L, 18L);
+    }
+
+    @Test
+    void preferredNodeBehindSlowLinksGetsNoTransfer() {
+        assertThat(countTermsAfterRestartOfNode1(() -> network.delayPackets(packet -> packet.hasEndpoint(1) ? 250 : 0)))
+                .isZero();
+    }
+
+    private long countTermsAfterRestartOfNode1(Runnable injectFault) {
         crashNodes(List.of(1));
         simulation.operator.setSetting(Setting.LEADER_BALANCING, 1);
-        network.delayPackets(packet -> packet.hasEndpoint(1) ? 250 : 0);
+        injectFault.run();
         startNodes(List.of(1));
         events.runFor(10_000);
         long startTerm = getReplica(2).getRaft().getTerm();
 
         events.runFor(30_000);
 
-        // At most one transfer per 5 s of warm-up. A failed one uses two or three terms.
-        assertThat(getReplica(2).getRaft().getTerm() - startTerm).isBetween(1L, 18L);
+        return getReplica(2).getRaft().getTerm() - startTerm;
     }
 
     @Test

@@ -135,6 +135,7 @@ abstract class Scenario {
                                 sent.canLead(),
                                 StateGrowth.GROWING_RECORD.getMask(),
                                 sent.wallMillis(),
+                                sent.timing(),
                                 sent.leaders()));
         events.runFor(60);
         return interception;

@@ -8,6 +8,9 @@ abstract class Attempt {
     final NodeLink link;
     final long sentMillis;
 
+    /** Whether {@link EarlyResender} waits for the reply. */
+    boolean timed;
+
     Attempt(int shard, NodeLink link, long sentMillis) {
         this.shard = shard;
         this.link = link;

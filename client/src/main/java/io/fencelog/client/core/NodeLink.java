@@ -9,6 +9,7 @@ import io.fencelog.protocol.Request;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The connection to one node and the attempts that wait for a reply on it. */
@@ -17,9 +18,13 @@ final class NodeLink {
     private static final int MIN_RECONNECT_DELAY_MILLIS = 10;
     private static final int MAX_RECONNECT_DELAY_MILLIS = 250;
 
+    /** A node that returns gets few calls at first, which make it load and compile the code that serves them. */
+    private static final double SLOW_START_MILLIS = 4000;
+
     private final int nodeId;
     private final ClientNetwork network;
     private final long requestTimeoutMillis;
+    private final EarlyResender resender;
     private final SilenceDetector silence = new SilenceDetector();
 
     /** By call ID, in sending order, which is also the order of their timeouts. */
@@ -32,8 +37,11 @@ final class NodeLink {
     private long stateDeadlineMillis;
 
     private int reconnectDelayMillis = MIN_RECONNECT_DELAY_MILLIS;
+    private boolean ready = true;
+    private long slowStartEndMillis = Long.MIN_VALUE;
 
-    NodeLink(int nodeId, ClientNetwork network, long requestTimeoutMillis) {
+    NodeLink(int nodeId, ClientNetwork network, long requestTimeoutMillis, EarlyResender resender) {
+        this.resender = resender;
         this.nodeId = nodeId;
         this.network = network;
         this.requestTimeoutMillis = requestTimeoutMillis;
@@ -51,21 +59,45 @@ final class NodeLink {
         return state == State.CONNECTED && !silence.isSilent();
     }
 
+    /** Returns whether the node answers and has not asked clients to prefer other nodes. */
+    boolean isReady() {
+        return ready && isUsable();
+    }
+
+    boolean isResponsive() {
+        return state == State.CONNECTED && !silence.isSuspected();
+    }
+
+    /** Returns this node's weight, from 0 to 1, in the choice of a node that may have to forward the call. */
+    double getWeight(long nowMillis) {
+        if (!ready || !isResponsive()) {
+            return 0;
+        }
+        return nowMillis >= slowStartEndMillis
+                ? 1
+                : Math.pow(1 - (double) (slowStartEndMillis - nowMillis) / SLOW_START_MILLIS, 3);
+    }
+
     void send(long callId, Request request, Attempt attempt) {
         attempts.put(callId, attempt);
         network.send(nodeId, new Message.Call(callId, attempt.shard, request));
     }
 
-    void onConnected() {
+    void onConnected(long nowMillis) {
+        if (!ready) {
+            beginSlowStart(nowMillis);
+        }
+        ready = true;
         state = State.CONNECTED;
         silence.clearQuietTime();
     }
 
     void onDisconnected(long nowMillis) {
+        ready = false;
         state = State.DISCONNECTED;
         stateDeadlineMillis = nowMillis + reconnectDelayMillis;
         reconnectDelayMillis = Math.min(2 * reconnectDelayMillis, MAX_RECONNECT_DELAY_MILLIS);
-        failAttempts(Long.MAX_VALUE, "the connection to the node closed");
+        failAttempts(Long.MAX_VALUE, nowMillis, "the connection to the node closed");
     }
 
     void disconnect(long nowMillis) {
@@ -76,6 +108,9 @@ final class NodeLink {
     }
 
     void onMessage(ClientMessage message, long nowMillis) {
+        if (silence.isSilent()) {
+            beginSlowStart(nowMillis);
+        }
         silence.clearQuietTime();
         reconnectDelayMillis = MIN_RECONNECT_DELAY_MILLIS;
         if (message instanceof Message.CallReply reply) {
@@ -85,16 +120,19 @@ final class NodeLink {
                 if (!(reply.reply() instanceof Reply.Entries)) {
                     silence.addRoundTrip(nowMillis - attempt.sentMillis);
                 }
-                attempt.onReply(reply.reply());
+                completeAttempt(attempt, reply.reply(), nowMillis);
             }
         } else if (message instanceof Message.Ping) {
             silence.onPingEchoed(nowMillis);
+        } else if (message instanceof Message.Readiness readiness) {
+            ready = readiness.ready();
+            beginSlowStart(nowMillis);
         }
     }
 
-    void rerouteShard(int shard) {
+    void rerouteShards(IntPredicate shardFilter) {
         for (Attempt attempt : attempts.values()) {
-            if (attempt.shard == shard) {
+            if (shardFilter.test(attempt.shard)) {
                 attempt.onRouteChanged();
             }
         }
@@ -103,7 +141,7 @@ final class NodeLink {
     void tick(long nowMillis, long elapsedMillis) {
         if (state == State.CONNECTED) {
             detectSilence(nowMillis, elapsedMillis);
-            failAttempts(nowMillis - requestTimeoutMillis, "no reply within the request timeout");
+            failAttempts(nowMillis - requestTimeoutMillis, nowMillis, "no reply within the request timeout");
         } else if (state == State.CONNECTING && nowMillis >= stateDeadlineMillis) {
             disconnect(nowMillis);
         } else {
@@ -136,15 +174,24 @@ final class NodeLink {
         }
     }
 
-    private void failAttempts(long sentThroughMillis, String reason) {
+    private void failAttempts(long sentThroughMillis, long nowMillis, String reason) {
         for (Iterator<Attempt> iterator = attempts.values().iterator(); iterator.hasNext(); ) {
             Attempt attempt = iterator.next();
             if (attempt.sentMillis > sentThroughMillis) {
                 return;
             }
             iterator.remove();
-            attempt.onReply(new Reply.Failure(ErrorCode.NO_QUORUM, reason));
+            completeAttempt(attempt, new Reply.Failure(ErrorCode.NO_QUORUM, reason), nowMillis);
         }
+    }
+
+    private void completeAttempt(Attempt attempt, Reply reply, long nowMillis) {
+        resender.onReply(attempt, reply, nowMillis);
+        attempt.onReply(reply);
+    }
+
+    private void beginSlowStart(long nowMillis) {
+        slowStartEndMillis = nowMillis + (long) SLOW_START_MILLIS;
     }
 
     private enum State {

@@ -31,6 +31,7 @@ final class Router {
     private final RandomGenerator random;
     private final Map<Integer, NodeLink> links = new LinkedHashMap<>();
     private final Int2ObjectHashMap<Route> routes = new Int2ObjectHashMap<>();
+    private final EarlyResender resender = new EarlyResender();
     private @Nullable ClusterMetadata metadata;
     private long lastCallId;
     private long lastTickMillis;
@@ -72,17 +73,49 @@ final class Router {
         if (candidates.isEmpty()) {
             return avoided != null && avoided.isUsable() ? avoided : null;
         }
+        return drawLink(candidates);
+    }
+
+    /** Draws by weight, unless that would more than double a node's share of the calls. */
+    private NodeLink drawLink(List<NodeLink> candidates) {
+        long nowMillis = scheduler.getNowMillis();
+        double totalWeight = 0;
+        for (NodeLink link : candidates) {
+            totalWeight += link.getWeight(nowMillis);
+        }
+        if (2 * totalWeight >= candidates.size()) {
+            double remainingWeight = random.nextDouble(totalWeight);
+            for (NodeLink link : candidates) {
+                remainingWeight -= link.getWeight(nowMillis);
+                if (remainingWeight < 0) {
+                    return link;
+                }
+            }
+        }
         return candidates.get(random.nextInt(candidates.size()));
     }
 
-    /** Returns the link to the leader if it is known, usable and preferred by the routing option. */
-    @Nullable
-    NodeLink findPreferredLink(int shard) {
-        NodeLink leader = links.get(getRoute(shard).leaderId);
-        return options.routing() == Routing.LEADER && leader != null && leader.isUsable() ? leader : null;
+    /** Returns whether a session with batches in flight on {@code link} may add one, instead of waiting to change nodes. */
+    boolean canContinueOn(int shard, NodeLink link) {
+        NodeLink preferred = findPreferredLink(shard);
+        return preferred == null ? link.isReady() || !hasReadyLink() : preferred == link;
+    }
+
+    boolean hasReadyLink() {
+        return links.values().stream().anyMatch(NodeLink::isReady);
+    }
+
+    /** Returns the link to the leader if it is known, usable and preferred by the routing option or for a resend. */
+    private @Nullable NodeLink findPreferredLink(int shard) {
+        Route route = getRoute(shard);
+        NodeLink leader = links.get(route.leaderId);
+        return (options.routing() == Routing.LEADER || route.resendCount > 0) && leader != null && leader.isUsable()
+                ? leader
+                : null;
     }
 
     void send(Request request, Attempt attempt) {
+        resender.onSent(attempt, request, attempt.link.getNodeId() != getRoute(attempt.shard).leaderId);
         attempt.link.send(++lastCallId, request, attempt);
     }
 
@@ -96,7 +129,7 @@ final class Router {
     }
 
     void onConnected(int nodeId) {
-        getLink(nodeId).onConnected();
+        getLink(nodeId).onConnected(scheduler.getNowMillis());
         resumeAllTasks();
     }
 
@@ -118,6 +151,8 @@ final class Router {
             onTopology(topology.metadata());
         } else if (message instanceof Message.Leaders leaders) {
             leaders.leaders().forEach(this::onLeader);
+        } else if (message instanceof Message.Readiness readiness && !readiness.ready() && hasReadyLink()) {
+            link.rerouteShards(shard -> shard >= 0 && getRoute(shard).leaderId != nodeId);
         }
     }
 
@@ -147,6 +182,12 @@ final class Router {
         for (NodeLink link : links.values()) {
             link.tick(nowMillis, elapsedMillis);
         }
+        // After a pause of this process, the replies may be in its sockets.
+        if (elapsedMillis < EarlyResender.MIN_DELAY_MILLIS) {
+            resender.resendLateAttempts(nowMillis, this::resendToLeader);
+        } else {
+            resender.discardAnswered();
+        }
     }
 
     /** Drops all connections and schedules every task, which then sees {@link #isStopped}. */
@@ -159,6 +200,18 @@ final class Router {
         resumeAllTasks();
     }
 
+    private boolean resendToLeader(Attempt attempt) {
+        Route route = getRoute(attempt.shard);
+        NodeLink leader = links.get(route.leaderId);
+        if (leader == null || leader == attempt.link || !leader.isResponsive()) {
+            return false;
+        }
+        route.resendCount++;
+        attempt.onRouteChanged();
+        scheduler.runAtFlush(() -> route.resendCount--);
+        return true;
+    }
+
     private void onLeader(ShardLeader leader) {
         Route route = getRoute(leader.shard());
         if (leader.term() <= route.term || leader.nodeId() == NodeInfo.NO_NODE) {
@@ -168,7 +221,7 @@ final class Router {
         route.leaderId = leader.nodeId();
         for (NodeLink link : links.values()) {
             if (link.getNodeId() != leader.nodeId()) {
-                link.rerouteShard(leader.shard());
+                link.rerouteShards(shard -> shard == leader.shard());
             }
         }
         route.resumeTasks();
@@ -181,7 +234,7 @@ final class Router {
     }
 
     private NodeLink getLink(int nodeId) {
-        return links.computeIfAbsent(nodeId, id -> new NodeLink(id, network, options.requestTimeoutMillis()));
+        return links.computeIfAbsent(nodeId, id -> new NodeLink(id, network, options.requestTimeoutMillis(), resender));
     }
 
     private Route getRoute(int shard) {
@@ -192,6 +245,9 @@ final class Router {
         final Set<RoutedTask> waitingTasks = new LinkedHashSet<>();
         long term = -1;
         int leaderId = NodeInfo.NO_NODE;
+
+        /** The late attempts that the next flush sends to the leader. */
+        int resendCount;
 
         void resumeTasks() {
             waitingTasks.forEach(RoutedTask::resume);

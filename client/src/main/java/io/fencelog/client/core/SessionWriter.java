@@ -187,8 +187,7 @@ final class SessionWriter extends RoutedTask {
         if (!inFlight.isEmpty()) {
             // A session that goes through a follower drains its batches, and then returns to the leader.
             NodeLink current = inFlight.element().link;
-            NodeLink preferred = context.router().findPreferredLink(shard);
-            return preferred == null || preferred == current ? current : null;
+            return context.router().canContinueOn(shard, current) ? current : null;
         }
         NodeLink link = acquireLink(nowMillis);
         if (link == null && !stalled) {

@@ -5,6 +5,7 @@ final class SilenceDetector {
     static final int PING_INTERVAL_MILLIS = 50;
     static final int MIN_SILENCE_MILLIS = 150;
 
+    private static final int MIN_SUSPICION_MILLIS = 20;
     private static final int DEAD_CONNECTION_MILLIS = 4000;
     private static final int MAX_ROUND_TRIP_MILLIS = 1000;
 
@@ -37,6 +38,11 @@ final class SilenceDetector {
     void addRoundTrip(long sampleMillis) {
         long limitedMillis = Math.min(sampleMillis, MAX_ROUND_TRIP_MILLIS);
         roundTripMillis = Math.min(limitedMillis, roundTripMillis + (limitedMillis - roundTripMillis) / 8);
+    }
+
+    /** Returns whether new calls are better sent to another node, if any would do. */
+    boolean isSuspected() {
+        return quietMillis >= MIN_SUSPICION_MILLIS + 2 * roundTripMillis;
     }
 
     boolean isSilent() {

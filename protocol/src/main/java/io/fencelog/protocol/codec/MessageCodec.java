@@ -6,6 +6,7 @@ import static io.fencelog.protocol.codec.MessageOutput.toOrdinal;
 
 import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.ClusterIdentity;
+import io.fencelog.protocol.LinkTiming;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.NodeIdentity;
 import io.fencelog.protocol.PeerMessage;
@@ -27,6 +28,8 @@ import io.fencelog.protocol.codec.sbe.LeadersDecoder;
 import io.fencelog.protocol.codec.sbe.LeadersEncoder;
 import io.fencelog.protocol.codec.sbe.PingDecoder;
 import io.fencelog.protocol.codec.sbe.PingEncoder;
+import io.fencelog.protocol.codec.sbe.ReadinessDecoder;
+import io.fencelog.protocol.codec.sbe.ReadinessEncoder;
 import io.fencelog.protocol.codec.sbe.ReceiptsDecoder;
 import io.fencelog.protocol.codec.sbe.SnapshotFetchDecoder;
 import io.fencelog.protocol.codec.sbe.TopologyDecoder;
@@ -51,6 +54,7 @@ public final class MessageCodec {
     private final CallEncoder callEncoder = new CallEncoder();
     private final CallReplyEncoder callReplyEncoder = new CallReplyEncoder();
     private final PingEncoder pingEncoder = new PingEncoder();
+    private final ReadinessEncoder readinessEncoder = new ReadinessEncoder();
     private final LeadersEncoder leadersEncoder = new LeadersEncoder();
     private final HeartbeatEncoder heartbeatEncoder = new HeartbeatEncoder();
     private final TopologyPollEncoder topologyPollEncoder = new TopologyPollEncoder();
@@ -58,6 +62,7 @@ public final class MessageCodec {
     private final CallDecoder callDecoder = new CallDecoder();
     private final CallReplyDecoder callReplyDecoder = new CallReplyDecoder();
     private final PingDecoder pingDecoder = new PingDecoder();
+    private final ReadinessDecoder readinessDecoder = new ReadinessDecoder();
     private final LeadersDecoder leadersDecoder = new LeadersDecoder();
     private final HeartbeatDecoder heartbeatDecoder = new HeartbeatDecoder();
     private final TopologyPollDecoder topologyPollDecoder = new TopologyPollDecoder();
@@ -85,6 +90,8 @@ public final class MessageCodec {
             encodeHeartbeat(heartbeat);
         } else if (message instanceof Message.Ping) {
             output.begin(pingEncoder);
+        } else if (message instanceof Message.Readiness readiness) {
+            output.begin(readinessEncoder).ready(toFlag(readiness.ready()));
         } else if (message instanceof Message.Leaders leaders) {
             encodeLeaders(leaders.leaders());
         } else if (message instanceof Message.Topology topology) {
@@ -141,6 +148,8 @@ public final class MessageCodec {
                 input.begin(pingDecoder);
                 yield new Message.Ping();
             }
+            case ReadinessDecoder.TEMPLATE_ID ->
+                new Message.Readiness(input.begin(readinessDecoder).ready() != 0);
             case LeadersDecoder.TEMPLATE_ID -> new Message.Leaders(decodeLeaders());
             case TopologyDecoder.TEMPLATE_ID -> new Message.Topology(MetadataCodec.decode(input));
             case TopologyPollDecoder.TEMPLATE_ID ->
@@ -184,6 +193,7 @@ public final class MessageCodec {
     }
 
     private void encodeHeartbeat(PeerMessage.Heartbeat heartbeat) {
+        LinkTiming timing = heartbeat.timing();
         output.begin(heartbeatEncoder)
                 .diskPosition(heartbeat.diskPosition())
                 .observedDiskPosition(heartbeat.observedDiskPosition())
@@ -192,7 +202,13 @@ public final class MessageCodec {
                 .machineVersion(heartbeat.machineVersion())
                 .canLead(toFlag(heartbeat.canLead()))
                 .refusedGrowthMask(heartbeat.refusedGrowthMask())
-                .wallMillis(heartbeat.wallMillis());
+                .wallMillis(heartbeat.wallMillis())
+                .sequence(timing.sequence())
+                .sequenceGapCount(timing.sequenceGapCount())
+                .sendMicros(timing.sendMicros())
+                .echoMicros(timing.echoMicros())
+                .delayMicros(timing.delayMicros())
+                .lossCount(timing.lossCount());
         encodeLeaders(heartbeat.leaders());
     }
 
@@ -210,6 +226,13 @@ public final class MessageCodec {
                 fields.canLead() != 0,
                 fields.refusedGrowthMask(),
                 fields.wallMillis(),
+                new LinkTiming(
+                        fields.sequence(),
+                        fields.sequenceGapCount(),
+                        fields.sendMicros(),
+                        fields.echoMicros(),
+                        fields.delayMicros(),
+                        fields.lossCount()),
                 decodeLeaders());
     }
 

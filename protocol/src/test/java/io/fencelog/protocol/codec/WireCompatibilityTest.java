@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.LinkTiming;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.PeerMessage;
@@ -62,7 +63,8 @@ class WireCompatibilityTest {
         assertThat(List.of(codec.decode(frame), codec.decode(frame)))
                 .containsExactly(
                         new Message.CallReply(7, new Reply.Failure(ErrorCode.INVALID_REQUEST, "x")),
-                        new PeerMessage.Heartbeat(0, 0, 0, 1, 1, true, 0, PeerMessage.Heartbeat.NO_CLOCK, List.of()));
+                        new PeerMessage.Heartbeat(
+                                0, 0, 0, 1, 1, true, 0, PeerMessage.Heartbeat.NO_CLOCK, LinkTiming.NONE, List.of()));
     }
 
     @Test

@@ -1,0 +1,165 @@
+package io.fencelog.node;
+
+import io.fencelog.protocol.LinkTiming;
+import io.fencelog.protocol.PeerMessage;
+import io.fencelog.protocol.TimeSource;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.ToLongFunction;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides whether this node is much slower than its peers, which no timeout reveals. It compares the delay of the node's
+ * best link with that of their median ones, so neither a slow peer nor a distant zone makes it slow. The disk is not measured, because a
+ * leader commits with the fsyncs of its followers. See journal/slow-nodes.md.
+ */
+final class SlownessDetector {
+    private static final Logger LOG = LoggerFactory.getLogger(SlownessDetector.class);
+
+    private static final int HEARTBEATS_PER_PERIOD = 4;
+    private static final long DELAY_MARGIN_MICROS = 5000;
+
+    /** One stall, however long, affects at most three periods. */
+    private static final int MIN_DELAYED_PERIODS = 5;
+
+    private static final int RECENT_PERIODS_MASK = 0b111111;
+    private static final int MIN_LOSS_COUNT = 4;
+
+    /** Fewer delayed periods or losses keep a node slow than make it slow. */
+    private static final int MIN_CONTINUING_COUNT = 2;
+
+    private static final long MIN_HOLD_MILLIS = 1000;
+    private static final long MAX_HOLD_MILLIS = 256_000;
+    private static final long RECURRENCE_WINDOW_MILLIS = 30_000;
+
+    private final TimeSource time;
+    private final LoopMeter loop;
+    private final IntFunction<PeerMessage.@Nullable Heartbeat> liveHeartbeats;
+    private final Interval period;
+    private final Int2ObjectHashMap<LinkMeter> links = new Int2ObjectHashMap<>();
+    private int reportedDelayMicros;
+    private int reportedLossCount;
+    private long meanPeerDelayMicros;
+    private int delayedPeriodBits;
+    private long holdMillis;
+    private long holdEndMillis = -RECURRENCE_WINDOW_MILLIS;
+    private @Nullable String problem;
+
+    /** {@code liveHeartbeats} returns the last heartbeat of a peer, or null unless the peer is alive. */
+    SlownessDetector(
+            TimeSource time,
+            LoopMeter loop,
+            int heartbeatMillis,
+            IntFunction<PeerMessage.@Nullable Heartbeat> liveHeartbeats) {
+        this.time = time;
+        this.loop = loop;
+        this.liveHeartbeats = liveHeartbeats;
+        period = new Interval(Math.max(100, HEARTBEATS_PER_PERIOD * heartbeatMillis));
+    }
+
+    /** Returns how this node is slower than its peers, or null if it is not. */
+    @Nullable
+    String getProblem() {
+        return problem;
+    }
+
+    LinkTiming createTiming(int peerId) {
+        return getLink(peerId).createTiming(time.getMonotonicNanos() / 1000, reportedDelayMicros, reportedLossCount);
+    }
+
+    void onTiming(int peerId, LinkTiming timing) {
+        long nowMicros = time.getMonotonicNanos() / 1000;
+        getLink(peerId).onTiming(timing, nowMicros, loop.getRecentDelayMicros(nowMicros));
+    }
+
+    void onPeerDisconnected(int peerId) {
+        getLink(peerId).onDisconnected();
+    }
+
+    void tick(Collection<Integer> peerIds) {
+        // The loop's clock skips stalls, so it would prolong the periods of the very node that stalls.
+        long nowMillis = time.getMonotonicMillis();
+        if (!period.tryRestart(nowMillis)) {
+            return;
+        }
+        String finding = comparePeriod(peerIds);
+        loop.startPeriod();
+        if (finding != null) {
+            if (problem == null) {
+                // A node that is slow only while it leads would otherwise gain and lose its leaders every few seconds.
+                boolean recurrence = nowMillis - holdEndMillis < RECURRENCE_WINDOW_MILLIS;
+                holdMillis = recurrence ? Math.min(4 * holdMillis, MAX_HOLD_MILLIS) : MIN_HOLD_MILLIS;
+                LOG.warn("{}; moving its leaders and clients to other nodes", finding);
+            }
+            problem = finding;
+            holdEndMillis = nowMillis + holdMillis;
+        } else if (problem != null && nowMillis >= holdEndMillis) {
+            LOG.info("the node is no longer slower than its peers");
+            problem = null;
+        }
+    }
+
+    private @Nullable String comparePeriod(Collection<Integer> peerIds) {
+        List<LinkMeter> liveLinks = new ArrayList<>();
+        List<LinkTiming> healthyPeers = new ArrayList<>();
+        for (int peerId : peerIds) {
+            PeerMessage.Heartbeat heartbeat = liveHeartbeats.apply(peerId);
+            if (heartbeat != null && heartbeat.timing().sequence() > 0) {
+                liveLinks.add(getLink(peerId));
+                if (heartbeat.canLead()) {
+                    healthyPeers.add(heartbeat.timing());
+                }
+            }
+        }
+        delayedPeriodBits = delayedPeriodBits << 1 & RECENT_PERIODS_MASK;
+        if (liveLinks.isEmpty()) {
+            return null;
+        }
+        long[] linkDelays = sortValues(liveLinks, LinkMeter::takeMaxDelayMicros);
+        long[] lossCounts = sortValues(liveLinks, LinkMeter::getLossCount);
+        int medianIndex = (liveLinks.size() - 1) / 2;
+        reportedDelayMicros =
+                (int) Math.min(Integer.MAX_VALUE, Math.max(loop.getMaxDelayMicros(), linkDelays[medianIndex]));
+        reportedLossCount = (int) lossCounts[medianIndex];
+        // Unless the healthy peers are a majority, commits wait for this node whoever leads.
+        return 2 * healthyPeers.size() > peerIds.size() + 1
+                ? compareWithPeers(linkDelays[0], reportedLossCount, healthyPeers)
+                : null;
+    }
+
+    private @Nullable String compareWithPeers(long linkDelayMicros, long lossCount, List<LinkTiming> peers) {
+        long peerDelayMicros = sortValues(peers, LinkTiming::delayMicros)[peers.size() / 2];
+        long peerLossCount = sortValues(peers, LinkTiming::lossCount)[peers.size() / 2];
+        meanPeerDelayMicros += (peerDelayMicros - meanPeerDelayMicros) / 8;
+        // The work that keeps a loop busy would follow its leaders and clients to another node.
+        long limitMicros = 2 * Math.max(peerDelayMicros, meanPeerDelayMicros)
+                + 3 * loop.getBusyDelayMicros()
+                + DELAY_MARGIN_MICROS;
+        delayedPeriodBits |= Math.max(linkDelayMicros, loop.getMaxDelayMicros()) > limitMicros ? 1 : 0;
+        if (Integer.bitCount(delayedPeriodBits) >= (problem == null ? MIN_DELAYED_PERIODS : MIN_CONTINUING_COUNT)) {
+            return "the node is slower than its peers: its event loop is delayed by " + loop.getMaxDelayMicros() / 1000
+                    + " ms and its best link by " + linkDelayMicros / 1000 + " ms, theirs by " + peerDelayMicros / 1000
+                    + " ms";
+        }
+        return lossCount >= 4 * peerLossCount + (problem == null ? MIN_LOSS_COUNT : MIN_CONTINUING_COUNT)
+                ? "the node is slower than its peers: its median link had " + lossCount + " losses in 64 heartbeats"
+                : null;
+    }
+
+    private LinkMeter getLink(int peerId) {
+        return links.computeIfAbsent(peerId, unused -> new LinkMeter());
+    }
+
+    private static <T> long[] sortValues(List<T> elements, ToLongFunction<T> getter) {
+        long[] values = new long[elements.size()];
+        Arrays.setAll(values, index -> getter.applyAsLong(elements.get(index)));
+        Arrays.sort(values);
+        return values;
+    }
+}
