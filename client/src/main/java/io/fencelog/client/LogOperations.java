@@ -36,6 +36,8 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
 
     final IoLoop loop;
 
+    private final PageGenerations pageGenerations = new PageGenerations();
+
     LogOperations(IoLoop loop) {
         this.loop = loop;
     }
@@ -68,7 +70,7 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
      * fails with {@link io.fencelog.api.OffsetTrimmedException}.
      */
     public final CompletableFuture<RecordPage> read(int shard, long fromOffset, int maxRecords) {
-        return read(shard, fromOffset, maxRecords, Generation.UNSPECIFIED);
+        return read(shard, fromOffset, maxRecords, pageGenerations.findGeneration(shard, fromOffset));
     }
 
     /**
@@ -81,7 +83,7 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
 
     /** Like {@link #read}, but waits up to a second for a record, may miss the newest, and returns up to about 256 KiB. */
     public final CompletableFuture<RecordPage> poll(int shard, long fromOffset, int maxRecords) {
-        return poll(shard, fromOffset, maxRecords, Generation.UNSPECIFIED);
+        return poll(shard, fromOffset, maxRecords, pageGenerations.findGeneration(shard, fromOffset));
     }
 
     /** Continues after a page of {@code generation}, as {@link #read(int, long, int, long)} does. */
@@ -95,7 +97,7 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
      * The listener gets one non-empty page at a time on the callback executor; the next is fetched when it returns.
      */
     public final Subscription subscribe(int shard, long fromOffset, Consumer<RecordPage> listener) {
-        return subscribe(shard, fromOffset, Generation.UNSPECIFIED, listener);
+        return subscribe(shard, fromOffset, pageGenerations.findGeneration(shard, fromOffset), listener);
     }
 
     /** Continues after a page of {@code generation}, as {@link #read(int, long, int, long)} does. */
@@ -164,7 +166,7 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
 
     /** Registers or moves a consumer's checkpoint. No trim deletes the records from {@code offset} on. */
     public final CompletableFuture<ShardDescription> setCheckpoint(String consumer, int shard, long offset) {
-        return setCheckpoint(consumer, shard, offset, Generation.UNSPECIFIED);
+        return setCheckpoint(consumer, shard, offset, pageGenerations.findGeneration(shard, offset));
     }
 
     /** Saves the end of a page of {@code generation}. Fails as {@link #read(int, long, int, long)} does. */
@@ -211,8 +213,11 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
         Limits.checkRange("maxRecords", maxRecords, 1, Integer.MAX_VALUE);
         int recordLimit = Math.min(maxRecords, MAX_PAGE_RECORDS);
         Request request = new Request.Read(fromOffset, recordLimit, MAX_PAGE_BYTES, waitMillis, generation);
-        Function<Reply, RecordPage> decoder =
-                reply -> RecordPages.decodePage(shard, fromOffset, recordLimit, (Reply.Entries) reply);
+        Function<Reply, RecordPage> decoder = reply -> {
+            RecordPage page = RecordPages.decodePage(shard, fromOffset, recordLimit, (Reply.Entries) reply);
+            pageGenerations.addPage(shard, page);
+            return page;
+        };
         return (core, call) -> sendRead(core, shard, request, call.decodeReply(decoder));
     }
 

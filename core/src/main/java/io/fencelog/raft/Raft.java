@@ -218,6 +218,32 @@ public final class Raft {
                 && getDiskTrust().isTrusted();
     }
 
+    /** Returns null unless the log ends with such a tail, or continues it only with a forced membership. */
+    public @Nullable UnacknowledgedTail findUnacknowledgedTail() {
+        UnacknowledgedTail tail = roles.unacknowledgedTail;
+        long endIndex = log.getLastIndex() - (endsWithForcedMembership() ? 1 : 0);
+        return tail != null
+                        && endIndex > log.getCommitIndex()
+                        && endIndex >= tail.firstIndex()
+                        && log.getTerm(endIndex) == tail.term()
+                ? tail
+                : null;
+    }
+
+    public void restoreUnacknowledgedTail(UnacknowledgedTail tail) {
+        roles.unacknowledgedTail = tail;
+    }
+
+    /** Removes entries that the lost majority may have answered with never. Requires {@link #endsWithForcedMembership}. */
+    public void discardUnacknowledgedTail() {
+        UnacknowledgedTail tail = findUnacknowledgedTail();
+        if (tail != null) {
+            LogEntry forced = log.getEntry(log.getLastIndex());
+            long index = Math.max(tail.firstIndex(), log.getCommitIndex() + 1);
+            log.merge(List.of(new LogEntry(index, forced.term(), forced.kind(), forced.data())));
+        }
+    }
+
     /** Requires {@link #endsWithForcedMembership}. */
     public void appendAfterForcedMembership(byte[] commands) {
         log.append(new LogEntry(log.getLastIndex() + 1, log.getLastTerm(), LogEntry.Kind.COMMANDS, commands));

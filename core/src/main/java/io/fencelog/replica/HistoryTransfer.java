@@ -84,9 +84,11 @@ final class HistoryTransfer {
         if (pendingExportCount == MAX_PENDING_EXPORTS) {
             return;
         }
-        // The receiver cannot compare these entries with any of its own, so a lost history must not be offered.
+        // The receiver cannot compare these entries with any of its own, so neither a lost history
+        // nor the results of a replica that may have diverged are offered.
         if (fetch.generation() != replica.getState().getLostGeneration()
-                || !replica.getRaft().hasCurrentHistory()) {
+                || !replica.getRaft().hasCurrentHistory()
+                || replica.getHaltReason() != null) {
             sendChunks(receiverId, fetch, new ShardStore.ExportedHistory(List.of(), 0));
             return;
         }

@@ -20,6 +20,7 @@ import io.fencelog.raft.LogStatus;
 import io.fencelog.raft.PeerProbes;
 import io.fencelog.raft.Raft;
 import io.fencelog.raft.RaftLog;
+import io.fencelog.raft.UnacknowledgedTail;
 import io.fencelog.replica.messages.MessageCommands;
 import io.fencelog.replica.state.EntryBuilder;
 import io.fencelog.replica.state.RecordReader;
@@ -271,6 +272,15 @@ public final class Replica {
         raft.restoreCommitIndex(index, term);
     }
 
+    /** See {@link Raft#findUnacknowledgedTail}. */
+    public @Nullable UnacknowledgedTail findUnacknowledgedTail() {
+        return raft.findUnacknowledgedTail();
+    }
+
+    public void restoreUnacknowledgedTail(long firstIndex, long term) {
+        raft.restoreUnacknowledgedTail(new UnacknowledgedTail(firstIndex, term));
+    }
+
     public boolean isLogEmpty() {
         return log.getLastIndex() == 0;
     }
@@ -413,6 +423,7 @@ public final class Replica {
     /** Precedes the election of a chosen replica, whose term fence commits its whole log. */
     private void markUncommittedRecords() {
         if (raft.endsWithForcedMembership()) {
+            raft.discardUnacknowledgedTail();
             raft.appendAfterForcedMembership(EntryBuilder.encode(
                     0,
                     List.of(

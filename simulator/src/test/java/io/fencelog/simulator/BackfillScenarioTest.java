@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.Committed;
 import io.fencelog.api.Never;
+import io.fencelog.protocol.Command;
+import io.fencelog.replica.Replica;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -66,6 +69,19 @@ class BackfillScenarioTest extends MessageScenario {
 
         outage.heal();
         awaitCredits(2, 5, 10_000);
+    }
+
+    @Test
+    void upgradeRemovesOnlyTheCheckpointOfTheRelay() {
+        commitTransfers(1, 3);
+        callWithRetries(new Command.SetCheckpoint("reports", 2), SHARD);
+        ALL_NODE_IDS.forEach(
+                nodeId -> cluster.getNode(nodeId).findReplica(SHARD).ifPresent(Replica::saveSnapshot));
+        events.runFor(1000);
+
+        new RollingUpgrade(simulation).finishUpgrade();
+
+        assertThat(getSourceState().describe().checkpoints()).isEqualTo(Map.of("reports", 2L));
     }
 
     private void relayCredits(int destination, int firstNumber, int lastNumber) {

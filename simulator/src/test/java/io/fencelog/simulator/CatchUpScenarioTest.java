@@ -106,6 +106,7 @@ class CatchUpScenarioTest extends Scenario {
         simulation.waitUntil("evicted-entries-arrive", () -> getLog(5).getLastIndex() >= baseIndex);
 
         assertThat(sendCountsByIndex.values()).allMatch(sendCount -> sendCount >= 2);
+        awaitCatchUp();
         assertThat(getCount(ReplicaMetrics.Event.SNAPSHOTS_INSTALLED)).isOne();
     }
 

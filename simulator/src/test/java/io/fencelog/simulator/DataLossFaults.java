@@ -48,7 +48,9 @@ final class DataLossFaults {
     }
 
     ActiveFault restoreCopy(SimulatedNode node) {
-        return replaceDirectory(node, getBackupFiles(node).copy(false));
+        MemoryDisk copy = node.disk.getFiles().createEmptyDirectory();
+        RestoreTool.CP.restore(getBackupFiles(node), copy);
+        return replaceDirectory(node, copy);
     }
 
     /** Restores an earlier backup at once, or takes one of the stopped node and restores it when the fault ends. */

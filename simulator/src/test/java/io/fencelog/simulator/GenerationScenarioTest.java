@@ -3,6 +3,7 @@ package io.fencelog.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fencelog.api.ErrorCode;
 import io.fencelog.api.RequestId;
 import io.fencelog.api.Sharding;
 import io.fencelog.client.core.ClientEpoch;
@@ -12,8 +13,10 @@ import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.RecordBatch;
+import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
+import io.fencelog.protocol.SessionId;
 import io.fencelog.protocol.Setting;
 import io.fencelog.protocol.admin.MetadataChange;
 import io.fencelog.protocol.codec.MetadataCodec;
@@ -75,7 +78,7 @@ class GenerationScenarioTest {
     @EnumSource
     void choosesTheLaterTermOverTheLongerLog(Access access) {
         startCluster(Profile.createFixed(1));
-        Set<RequestId> savedIds = leaveLongTailOnFirstNode();
+        Set<RequestId> savedIds = leaveLongTailOnFirstNode(false);
         stopNodes(List.of(3, 4, 5));
         // Otherwise node 1 could copy the better log before the command runs.
         cluster.network.dropPackets(
@@ -97,7 +100,7 @@ class GenerationScenarioTest {
     @EnumSource
     void subscriberLearnsThatAnUncommittedTailTookItsOffsets(Access access) {
         startCluster(Profile.createFixed(1));
-        Set<RequestId> savedIds = leaveLongTailOnFirstNode();
+        Set<RequestId> savedIds = leaveLongTailOnFirstNode(true);
         stopNodes(List.of(2, 3, 4, 5));
 
         startGeneration(access, createDecision(2, 3, 4, 5));
@@ -105,6 +108,28 @@ class GenerationScenarioTest {
         assertThat(getLeader().getState().getEndOffset()).isGreaterThan(savedIds.size());
         auditHistory(Set.of());
         assertThat(checker.getLostIds()).isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void deposedLeaderAsSoleSurvivorReversesNoNeverVerdict(Access access) {
+        startCluster(Profile.createFixed(1));
+        leaveLongTailOnFirstNode(false);
+        ActiveFault partition = cluster.network.partitionNodes(List.of(1));
+        Request resolve = new Command.Resolve(new SessionId("ghost", 1), 1, 40);
+        assertThat(((Reply.Verdicts) checker.awaitReply(SHARD, resolve)).verdicts())
+                .allMatch(verdict -> verdict.status() == RecordVerdict.Status.NEVER);
+        stopNodes(List.of(2, 3, 4, 5));
+        partition.heal();
+
+        startGeneration(access, createDecision(2, 3, 4, 5));
+
+        assertThat(checker.awaitReply(SHARD, resolve))
+                .isInstanceOfSatisfying(
+                        Reply.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.HISTORY_LOST));
+        assertThat(getLeader().getState().getEndOffset()).isOne();
+        auditHistory(Set.of());
     }
 
     @ParameterizedTest
@@ -197,7 +222,7 @@ class GenerationScenarioTest {
     }
 
     /** Node 1 is partitioned until this returns, and gets 40 uncommitted entries. Returns the requests that were acknowledged. */
-    private Set<RequestId> leaveLongTailOnFirstNode() {
+    private Set<RequestId> leaveLongTailOnFirstNode(boolean crashesAsLeader) {
         Replica oldLeader = cluster.getNode(1).findReplica(SHARD).orElseThrow();
         simulation.pollUntil("preferred-leader", oldLeader::isServing);
         ClientEpoch ghost = connectClient("ghost");
@@ -209,6 +234,9 @@ class GenerationScenarioTest {
                     ghost.getSessionId(), sequence, List.of(Payment.createDeposit(simulation.context, SHARD, 0)));
             cluster.getNode(1).getProcess().submit(node -> oldLeader.serve(new Command.Append(batch), reply -> {}));
             simulation.context.events().runFor(1);
+        }
+        if (crashesAsLeader) {
+            restartFirstNode();
         }
         savedIds.addAll(commitDeposits(epoch, SHARD, 3));
         simulation.context.events().runFor(6000);
@@ -239,6 +267,11 @@ class GenerationScenarioTest {
 
     private void stopNodes(List<Integer> nodeIds) {
         nodeIds.forEach(nodeId -> cluster.getNode(nodeId).crash(SimulatedNode.CrashMode.KILL));
+    }
+
+    private void restartFirstNode() {
+        stopNodes(List.of(1));
+        cluster.getNode(1).start();
     }
 
     private ClientEpoch connectClient(String clientId) {

@@ -171,7 +171,7 @@ final class GenerationSchedule {
                 survivingIds.addAll(backups.get(node.id).appliedIds());
                 node.start();
             } else if (disaster == Disaster.WIPE_MAJORITY) {
-                node.replaceDirectory(new MemoryDisk());
+                node.replaceDirectory(node.disk.getFiles().createEmptyDirectory());
                 node.start();
             } else {
                 node.crash(SimulatedNode.CrashMode.POWER_LOSS);
@@ -180,7 +180,7 @@ final class GenerationSchedule {
         return survivingIds;
     }
 
-    /** A restart may interrupt the command, which the operator then repeats. */
+    /** A restart may interrupt the command, which the operator then repeats. A copy that lacks records opens only with one voter. */
     private void recoverCluster(boolean wholeCopy) {
         Set<Integer> stoppedIds = cluster.getNodes().stream()
                 .filter(node -> !node.isRunning())
@@ -191,7 +191,10 @@ final class GenerationSchedule {
             Trace.LOG.info(
                     "{}: {}",
                     access,
-                    operator.startGeneration(access, new GenerationPlanner.Decision(Set.of(), stoppedIds, wholeCopy)));
+                    operator.startGeneration(
+                            access,
+                            new GenerationPlanner.Decision(
+                                    Set.of(), stoppedIds, wholeCopy && (count == 0 || incompleteShards.isEmpty()))));
             SimulatedNode node = context.drawElement(cluster.getNodes());
             if (count == 0 && node.isRunning() && context.drawChance(0.3)) {
                 context.events().runFor(context.drawDelay(200));

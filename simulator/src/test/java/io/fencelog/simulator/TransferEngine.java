@@ -160,7 +160,8 @@ final class TransferEngine {
 
                 @Override
                 public void onFailure(Reply.Failure failure) {
-                    if (failure.code() != ErrorCode.DISK_FULL) {
+                    if (failure.code() != ErrorCode.DISK_FULL
+                            || context.coverage().getCount(RareState.DISK_FULL_REFUSAL) == 0) {
                         throw new Violation("valid-request-accepted", "requestId=" + id + " ended with " + failure);
                     }
                     diskFullCount++;
