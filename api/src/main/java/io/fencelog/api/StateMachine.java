@@ -55,8 +55,8 @@ public interface StateMachine {
     byte[] apply(RecordView record);
 
     /**
-     * Announces a record that is about to be applied, so that the cache misses of several records can overlap. It must
-     * not change state, and it is not called for every record.
+     * Announces a record that is likely to be applied soon, so that the cache misses of several records can overlap. It must
+     * not change state. The record may turn out to be a duplicate, so its offset is an estimate.
      */
     default void prefetch(RecordView record) {}
 

@@ -32,7 +32,7 @@ record LostHistoryPrinter(Output output, RecordFormat recordFormat) {
             fields.put("shard", shard);
             fields.put("index", applied.entry().index());
             fields.put("command", type.name());
-            if (type.decodeBody(applied.entry().data(), cursor.getBodyIndex(), cursor.getBodyLength())
+            if (type.decodeBody(cursor.getData(), cursor.getBodyIndex(), cursor.getBodyLength())
                     instanceof Command.Resolve resolve) {
                 RequestId firstId = new RequestId(
                         resolve.session().clientId(), shard, resolve.session().epoch(), resolve.firstSequence());

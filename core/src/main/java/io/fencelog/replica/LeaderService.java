@@ -36,7 +36,7 @@ final class LeaderService {
         state = applied.state;
         validator = new RequestValidator(
                 replica.getShard(), context.host().getMetadata().shardCount());
-        proposals = new ProposalQueue(context, leader, log, applied.state.getTimestampMillis());
+        proposals = new ProposalQueue(context, leader, log, state);
         checkpoints = new CheckpointRequests(applied.state, proposals);
         reads = new ReadQueue(context, applied, leader, log);
         deferredAppends = new DeferredAppends(context, state);

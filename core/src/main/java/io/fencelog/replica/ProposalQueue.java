@@ -5,13 +5,16 @@ import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.CommandCursor;
 import io.fencelog.protocol.CommandType;
+import io.fencelog.protocol.EntryCompression;
 import io.fencelog.protocol.RecordBatch;
+import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.protocol.Reply;
 import io.fencelog.raft.Leader;
 import io.fencelog.raft.RaftLog;
 import io.fencelog.replica.messages.MessageCommands;
 import io.fencelog.replica.state.EntryBuilder;
 import io.fencelog.replica.state.EntryBuilder.EncodedCommand;
+import io.fencelog.replica.state.ShardState;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,10 +29,14 @@ final class ProposalQueue {
     private static final byte[] NO_BYTES = new byte[0];
     private static final int MIN_CONTROL_BYTES = 128;
 
+    /** Where an entry's commands are cut, and also its messages, so that both with their last element can be compressed. */
+    private static final int COMPRESSIBLE_PART_BYTES = EntryCompression.MAX_ORIGINAL_BYTES / 3;
+
     private final ReplicaContext context;
     private final Leader leader;
     private final RecordBatch batch = new RecordBatch();
     private final RaftLog log;
+    private final ShardState state;
     private final Queue<Proposal> queued = new ArrayDeque<>();
     /** In log order. Every command entry after the term fence comes from here. */
     private final Queue<Proposal> proposed = new ArrayDeque<>();
@@ -65,11 +72,12 @@ final class ProposalQueue {
     /** The size of the message commands in the entry at {@code index}. */
     private record MessageShare(long index, int bytes) {}
 
-    ProposalQueue(ReplicaContext context, Leader leader, RaftLog log, long timestampMillis) {
+    ProposalQueue(ReplicaContext context, Leader leader, RaftLog log, ShardState state) {
         this.context = context;
         this.leader = leader;
         this.log = log;
-        this.timestampMillis = timestampMillis;
+        this.state = state;
+        timestampMillis = state.getTimestampMillis();
     }
 
     void add(Command command, Completion completion) {
@@ -124,7 +132,7 @@ final class ProposalQueue {
         CommandCursor messages = new CommandCursor(messageBytes);
         for (int messageIndex = 0; !queued.isEmpty() || messageIndex < messageBytes.length; ) {
             int startIndex = messageIndex;
-            while (messageIndex - startIndex < context.tuning().chunkBytes() && messages.next()) {
+            while (messageIndex - startIndex < getPartBytes() && messages.next()) {
                 messageIndex = messages.getBodyIndex() + messages.getBodyLength();
             }
             proposeEntry(ByteBuffer.wrap(messageBytes, startIndex, messageIndex - startIndex));
@@ -135,7 +143,7 @@ final class ProposalQueue {
         List<EncodedCommand> commands = new ArrayList<>();
         // The limit on records bounds the entry's results, however small the records are.
         for (int bytes = 0, recordCount = 0;
-                !queued.isEmpty() && bytes < context.tuning().chunkBytes() && recordCount < RecordBatch.MAX_RECORDS; ) {
+                !queued.isEmpty() && bytes < getPartBytes() && recordCount < RecordBatch.MAX_RECORDS; ) {
             Proposal proposal = queued.remove();
             recordCount += proposal.recordCount();
             bytes += proposal.bytes();
@@ -143,11 +151,20 @@ final class ProposalQueue {
             proposed.add(proposal);
         }
         int messageBytes = messages.remaining();
-        long index = leader.propose(EntryBuilder.join(timestampMillis, commands, messages));
+        byte[] data = EntryBuilder.join(timestampMillis, commands, messages);
+        long index = leader.propose(canCompress() ? EntryCompression.compress(data) : data);
         if (messageBytes > 0) {
             proposedMessages.add(new MessageShare(index, messageBytes));
             addProposedMessageBytes(messageBytes);
         }
+    }
+
+    private boolean canCompress() {
+        return state.getFormatVersion() >= ReplicatedFormat.V2;
+    }
+
+    private int getPartBytes() {
+        return Math.min(context.tuning().chunkBytes(), canCompress() ? COMPRESSIBLE_PART_BYTES : Integer.MAX_VALUE);
     }
 
     /** Completes the commands of one applied entry, given one element of {@code replies} for each. */

@@ -1,8 +1,7 @@
 package io.fencelog.replica;
 
-import io.fencelog.protocol.CommandCursor;
+import io.fencelog.protocol.EntryCompression;
 import io.fencelog.protocol.LogEntry;
-import io.fencelog.protocol.RecordBatch;
 import io.fencelog.raft.RaftLog;
 
 /**
@@ -11,7 +10,6 @@ import io.fencelog.raft.RaftLog;
  */
 final class UncommittedRecordCounter {
     private final RaftLog log;
-    private final RecordBatch batch = new RecordBatch();
 
     // recordCount covers the entries after commitIndex through lastIndex, whose term is lastTerm.
     private long commitIndex;
@@ -42,10 +40,6 @@ final class UncommittedRecordCounter {
 
     private void addEntry(LogEntry entry) {
         lastTerm = entry.term();
-        for (CommandCursor commands = new CommandCursor(entry); commands.next(); ) {
-            if (commands.getType() == CommandCursor.BATCH_TYPE) {
-                recordCount += batch.wrap(entry.data(), commands.getBodyIndex()).getRecordCount();
-            }
-        }
+        recordCount += EntryCompression.countRecords(entry);
     }
 }

@@ -23,7 +23,7 @@ public final class AppliedRecordCursor {
                     return false;
                 }
                 if (commands.getType() == CommandCursor.BATCH_TYPE) {
-                    batch.wrap(applied.entry().data(), commands.getBodyIndex());
+                    batch.wrap(commands.getData(), commands.getBodyIndex());
                 }
             }
             resultIndex = resultEndIndex;

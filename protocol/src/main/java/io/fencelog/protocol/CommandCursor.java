@@ -8,25 +8,47 @@ package io.fencelog.protocol;
  * per command: int8 type, int32 bodyLength, body          (little-endian)
  * </pre>
  *
- * The body of a {@link #BATCH_TYPE} command is a {@link RecordBatch}. Other types are control commands.
+ * The body of a {@link #BATCH_TYPE} command is a {@link RecordBatch}. Other types are control commands. An entry may be
+ * {@linkplain EntryCompression compressed}, so every index refers to {@link #getData}.
  */
 public final class CommandCursor {
     public static final byte BATCH_TYPE = 0;
     public static final int COMMAND_HEADER_BYTES = 5;
 
+    private static final byte[] NO_BYTES = new byte[0];
+
     private final byte[] data;
+    private final int endIndex;
     private int commandIndex;
     private int nextIndex;
 
     /** Creates a cursor before the first command. An entry of another kind has no commands. */
     public CommandCursor(LogEntry entry) {
-        data = entry.data();
-        nextIndex = entry.kind() == LogEntry.Kind.COMMANDS ? Long.BYTES : data.length;
+        this(entry, NO_BYTES);
+    }
+
+    /** Decompresses {@code entry} into {@code buffer}, if it is compressed and fits. */
+    public CommandCursor(LogEntry entry, byte[] buffer) {
+        this(
+                EntryCompression.isCompressed(entry) ? EntryCompression.decompress(entry, buffer) : entry.data(),
+                entry.kind() == LogEntry.Kind.COMMANDS ? Long.BYTES : entry.data().length,
+                EntryCompression.getOriginalLength(entry));
     }
 
     /** Creates a cursor over bare commands, which have no timestamp. */
     public CommandCursor(byte[] commands) {
-        data = commands;
+        this(commands, 0, commands.length);
+    }
+
+    private CommandCursor(byte[] data, int nextIndex, int endIndex) {
+        this.data = data;
+        this.nextIndex = nextIndex;
+        this.endIndex = endIndex;
+    }
+
+    /** Returns an independent cursor before the next command. */
+    public CommandCursor copyRemaining() {
+        return new CommandCursor(data, nextIndex, endIndex);
     }
 
     public byte[] getData() {
@@ -35,7 +57,7 @@ public final class CommandCursor {
 
     /** Advances to the next command; returns false after the last. */
     public boolean next() {
-        if (nextIndex == data.length) {
+        if (nextIndex == endIndex) {
             return false;
         }
         commandIndex = nextIndex;

@@ -73,6 +73,16 @@ public sealed interface Reply {
         public Entries(long endOffset, List<AppliedEntry> entries) {
             this(endOffset, entries, 0);
         }
+
+        @Override
+        public Reply toWireVersion(int wireVersion) {
+            return wireVersion == WireVersion.V1
+                    ? new Entries(
+                            endOffset,
+                            entries.stream().map(EntryCompression::decompress).toList(),
+                            generation)
+                    : this;
+        }
     }
 
     /** Bytes from a state machine. */

@@ -126,7 +126,7 @@ final class RecordHistory {
     private void countSkippedBatches(AppliedEntry entry) {
         for (CommandCursor commands = new CommandCursor(entry.entry()); commands.next(); ) {
             if (commands.getType() == CommandCursor.BATCH_TYPE) {
-                RecordBatch batch = new RecordBatch().wrap(entry.entry().data(), commands.getBodyIndex());
+                RecordBatch batch = new RecordBatch().wrap(commands.getData(), commands.getBodyIndex());
                 RequestId id = new RequestId(
                         batch.decodeSession().clientId(), shard, batch.getEpoch(), batch.getFirstSequence());
                 if (!isApplied(id)) {

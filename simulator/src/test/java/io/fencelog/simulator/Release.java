@@ -2,6 +2,7 @@ package io.fencelog.simulator;
 
 import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.CommandCursor;
+import io.fencelog.protocol.EntryCompression;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.PeerMessage;
@@ -94,6 +95,12 @@ enum Release {
 
     /** Checks an entry after which its shard still has {@link ReplicatedFormat#V1}. */
     static void checkV1Entry(int shard, LogEntry entry) {
+        if (EntryCompression.isCompressed(entry)) {
+            throw new Violation(
+                    "replicated-format",
+                    "shard=%d committed a compressed entry at index=%d in formatVersion=1"
+                            .formatted(shard, entry.index()));
+        }
         for (CommandCursor cursor = new CommandCursor(entry); cursor.next(); ) {
             if (Byte.toUnsignedInt(cursor.getType()) > V1_MAX_COMMAND_TYPE) {
                 throw new Violation(
@@ -109,6 +116,9 @@ enum Release {
             return V1_REQUESTS.contains(call.request().getClass().getSimpleName());
         }
         if (message instanceof Message.CallReply callReply) {
+            if (callReply.reply() instanceof Reply.Entries page) {
+                return page.entries().stream().noneMatch(applied -> EntryCompression.isCompressed(applied.entry()));
+            }
             return callReply.reply() instanceof Reply.Failure failure
                     ? V1_ERROR_CODES.contains(failure.code())
                     : V1_REPLIES.contains(callReply.reply().getClass().getSimpleName());

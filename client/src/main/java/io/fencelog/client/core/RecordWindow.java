@@ -11,7 +11,12 @@ import org.jspecify.annotations.Nullable;
 final class RecordWindow {
     private static final int INITIAL_CAPACITY = 4;
 
-    private @Nullable Slot[] slots = new Slot[INITIAL_CAPACITY];
+    /**
+     * Not a {@code Slot[]}: before JDK 23, casts of one class to two interfaces in turn write to a cache in that class, which
+     * all I/O threads would contend for (JDK-8180450).
+     */
+    private @Nullable Object[] slots = new Object[INITIAL_CAPACITY];
+
     private long firstSequence;
     private long endSequence;
 
@@ -38,14 +43,17 @@ final class RecordWindow {
         if (sequence < firstSequence) {
             return Marker.SETTLED;
         }
-        Slot slot = sequence < endSequence ? slots[getIndex(sequence, slots.length)] : null;
-        return slot == null ? Marker.UNSENT : slot;
+        Object slot = sequence < endSequence ? slots[getIndex(sequence, slots.length)] : null;
+        if (slot instanceof PendingRecord record) {
+            return record;
+        }
+        return slot instanceof Marker marker ? marker : Marker.UNSENT;
     }
 
     /** Replaces the slot of a sequence that is not below {@link #getFirstSequence}. */
     void set(long sequence, Slot slot) {
         while (sequence - firstSequence >= slots.length) {
-            @Nullable Slot[] larger = new Slot[Math.multiplyExact(slots.length, 2)];
+            @Nullable Object[] larger = new Object[Math.multiplyExact(slots.length, 2)];
             for (long moved = firstSequence; moved < endSequence; moved++) {
                 larger[getIndex(moved, larger.length)] = slots[getIndex(moved, slots.length)];
             }

@@ -12,7 +12,7 @@ public final class MessageQueue {
     private static final int TIMESTAMP = 1;
     private static final int END_INDEX = 2;
     private static final int COLUMN_COUNT = 3;
-    private static final int ROW_BYTES = COLUMN_COUNT * Long.BYTES;
+    static final int ROW_BYTES = COLUMN_COUNT * Long.BYTES;
     private static final byte[] NO_RECORDS = new byte[0];
     private static final long[] NO_ROWS = new long[0];
 
@@ -39,20 +39,27 @@ public final class MessageQueue {
 
     /** Appends a message whose running hash is unknown. */
     public void add(byte[] key, int keyLength, byte[] payload, int payloadLength) {
-        int startIndex = getEndIndex(getLastNumber());
+        int startIndex = addRow(RecordBatch.RECORD_HEADER_BYTES + keyLength + payloadLength);
         int keyIndex = startIndex + RecordBatch.RECORD_HEADER_BYTES;
-        int endIndex = Math.addExact(keyIndex, keyLength + payloadLength);
-        if (endIndex > records.length) {
-            records = Arrays.copyOf(records, Math.max(endIndex, 2 * records.length));
-        }
-        if (messageCount * COLUMN_COUNT == rows.length) {
-            rows = Arrays.copyOf(rows, Math.max(COLUMN_COUNT, 2 * rows.length));
-        }
         LittleEndian.putShort(records, startIndex, (short) keyLength);
         LittleEndian.putInt(records, startIndex + Short.BYTES, payloadLength);
         System.arraycopy(key, 0, records, keyIndex, keyLength);
         System.arraycopy(payload, 0, records, keyIndex + keyLength, payloadLength);
-        rows[messageCount++ * COLUMN_COUNT + END_INDEX] = endIndex;
+    }
+
+    /** Appends message {@code number} of {@code source}, with its time and running hash. */
+    void addCopy(MessageQueue source, long number) {
+        int recordBytes = source.getRecordBytes(number, number);
+        int startIndex = addRow(recordBytes);
+        System.arraycopy(source.records, source.getEndIndex(number - 1), records, startIndex, recordBytes);
+        rows[getRow(getLastNumber()) + HASH] = source.getHash(number);
+        rows[getRow(getLastNumber()) + TIMESTAMP] = source.getTimestampMillis(number);
+    }
+
+    /** Removes all messages without advancing the first number, and keeps up to {@code maxRetainedBytes} of capacity. */
+    void clear(int maxRetainedBytes) {
+        messageCount = 0;
+        records = records.length > maxRetainedBytes ? NO_RECORDS : records;
     }
 
     /** Sets the time and the running hash of the last message, and returns that hash. */
@@ -133,6 +140,20 @@ public final class MessageQueue {
         rows = keptCount == 0 ? NO_ROWS : keptRows;
         firstNumber = number + 1;
         messageCount = keptCount;
+    }
+
+    /** Returns the index in {@link #records} of the new message. */
+    private int addRow(int recordBytes) {
+        int startIndex = getEndIndex(getLastNumber());
+        int endIndex = Math.addExact(startIndex, recordBytes);
+        if (endIndex > records.length) {
+            records = Arrays.copyOf(records, Math.max(endIndex, 2 * records.length));
+        }
+        if (messageCount * COLUMN_COUNT == rows.length) {
+            rows = Arrays.copyOf(rows, Math.max(COLUMN_COUNT, 2 * rows.length));
+        }
+        rows[messageCount++ * COLUMN_COUNT + END_INDEX] = endIndex;
+        return startIndex;
     }
 
     private int getRow(long number) {

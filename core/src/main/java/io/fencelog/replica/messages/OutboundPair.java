@@ -1,6 +1,7 @@
 package io.fencelog.replica.messages;
 
 import io.fencelog.api.MessageStream;
+import io.fencelog.protocol.RecordBatch;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -10,7 +11,6 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,13 +26,18 @@ public final class OutboundPair {
     private static final int CHUNK_HEAP_BYTES = 112;
 
     private final Outbox outbox;
-    private MessageQueue queue;
+    private final MessageQueue queue;
 
     // Both are empty in nearly all of a node's pairs, whose number is the square of the shard count.
     private NavigableMap<Long, SpilledChunk> chunksByLastNumber = Collections.emptyNavigableMap();
 
     /** The streams after that of generation 0. */
     private List<StreamStart> streams = List.of();
+
+    // These three include the messages in the outbox's SendBuffer, and spare a send the cache misses of the queue.
+    private long sentCount;
+    private long queuedBytes;
+    private long firstQueuedMillis;
 
     private long sentHash;
     private long droppedCount;
@@ -46,6 +51,7 @@ public final class OutboundPair {
         this.outbox = outbox;
         droppedCount = initialCount;
         queue = new MessageQueue(initialCount + 1);
+        readQueueTotals();
     }
 
     /** Reverses {@link #writeTo}. */
@@ -59,6 +65,7 @@ public final class OutboundPair {
         byte[] queueBytes = new byte[input.readInt()];
         input.readFully(queueBytes);
         queue = MessageQueue.decode(queueBytes, 0);
+        readQueueTotals();
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
             addStream(new StreamStart(input.readLong(), input.readLong()));
         }
@@ -69,7 +76,7 @@ public final class OutboundPair {
     }
 
     public long getSentCount() {
-        return queue.getLastNumber();
+        return sentCount;
     }
 
     public long getAcknowledgedCount() {
@@ -85,7 +92,11 @@ public final class OutboundPair {
         return destinationGeneration;
     }
 
+    /** Returns the queued messages, through the last one that was sent before this call. */
     public MessageQueue getQueue() {
+        if (queue.getLastNumber() < sentCount) {
+            outbox.getSendBuffer().flush();
+        }
         return queue;
     }
 
@@ -98,7 +109,7 @@ public final class OutboundPair {
     /** Returns about when message {@code number} was sent. It must not be dropped. */
     public long getTimestampMillis(long number) {
         SpilledChunk chunk = findChunk(number);
-        return chunk == null ? queue.getTimestampMillis(number) : chunk.timestampMillis();
+        return chunk == null ? getQueue().getTimestampMillis(number) : chunk.timestampMillis();
     }
 
     /** Returns the stream of message {@code number}. */
@@ -145,9 +156,11 @@ public final class OutboundPair {
         return hash == ownHash || hash == RunningHash.UNKNOWN || ownHash == RunningHash.UNKNOWN ? count : MISMATCH;
     }
 
-    long send(byte[] key, int keyLength, byte[] payload, int payloadLength, long timestampMillis, CRC32C checksum) {
-        queue.add(key, keyLength, payload, payloadLength);
-        sentHash = queue.sealLast(sentHash, timestampMillis, checksum);
+    long send(byte[] key, int keyLength, byte[] payload, int payloadLength, long timestampMillis) {
+        sentHash = outbox.getSendBuffer().add(queue, key, keyLength, payload, payloadLength, sentHash, timestampMillis);
+        sentCount++;
+        firstQueuedMillis = queuedBytes == 0 ? timestampMillis : firstQueuedMillis;
+        queuedBytes += MessageQueue.ROW_BYTES + RecordBatch.RECORD_HEADER_BYTES + keyLength + payloadLength;
         if (isClosed(streams.isEmpty() ? 0 : streams.get(streams.size() - 1).generation())) {
             addStream(new StreamStart(outbox.getGeneration(), getSentCount()));
         }
@@ -170,11 +183,12 @@ public final class OutboundPair {
 
     /** Moves about {@code maxBytes} of the oldest queued messages into a chunk, and returns what history must store. */
     byte[] spill(int maxBytes, long offset, int resultIndex) {
-        long lastNumber = queue.findBatchEnd(queue.getFirstNumber(), Long.MAX_VALUE, maxBytes);
+        long lastNumber = getQueue().findBatchEnd(queue.getFirstNumber(), Long.MAX_VALUE, maxBytes);
         long timestampMillis = queue.getTimestampMillis(queue.getFirstNumber());
         addChunk(new SpilledChunk(lastNumber, queue.getHash(lastNumber), timestampMillis, offset, resultIndex));
         byte[] bytes = queue.encodeThrough(lastNumber);
         queue.removeThrough(lastNumber);
+        readQueueTotals();
         return bytes;
     }
 
@@ -188,12 +202,21 @@ public final class OutboundPair {
                 : chunksByLastNumber.firstEntry().getValue().offset();
     }
 
+    long getQueuedBytes() {
+        return queuedBytes;
+    }
+
+    /** Returns the time of the oldest queued message, if there is one. */
+    long getFirstQueuedMillis() {
+        return firstQueuedMillis;
+    }
+
     long getSentHash() {
         return sentHash;
     }
 
     long getBacklogBytes() {
-        return queue.getUsedBytes() + (long) chunksByLastNumber.size() * CHUNK_HEAP_BYTES;
+        return queuedBytes + (long) chunksByLastNumber.size() * CHUNK_HEAP_BYTES;
     }
 
     void writeTo(DataOutput output) throws IOException {
@@ -202,7 +225,7 @@ public final class OutboundPair {
         output.writeLong(droppedHash);
         output.writeLong(acknowledgedCount);
         output.writeLong(destinationGeneration);
-        byte[] queueBytes = queue.encodeThrough(getSentCount());
+        byte[] queueBytes = getQueue().encodeThrough(getSentCount());
         output.writeInt(queueBytes.length);
         output.write(queueBytes);
         output.writeInt(streams.size());
@@ -244,7 +267,7 @@ public final class OutboundPair {
     }
 
     private long findHash(long number) {
-        if (queue.contains(number)) {
+        if (getQueue().contains(number)) {
             return queue.getHash(number);
         }
         if (number == droppedCount) {
@@ -270,11 +293,18 @@ public final class OutboundPair {
 
     private void dropThrough(long number) {
         dropChunks(chunk -> chunk.lastNumber() <= number);
-        if (queue.contains(number)) {
+        if (getQueue().contains(number)) {
             droppedCount = number;
             droppedHash = queue.getHash(number);
             queue.removeThrough(number);
+            readQueueTotals();
         }
+    }
+
+    private void readQueueTotals() {
+        sentCount = queue.getLastNumber();
+        queuedBytes = queue.getUsedBytes();
+        firstQueuedMillis = queuedBytes == 0 ? 0 : queue.getTimestampMillis(queue.getFirstNumber());
     }
 
     private void addStream(StreamStart stream) {

@@ -14,7 +14,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntConsumer;
-import java.util.zip.CRC32C;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +48,7 @@ public final class Outbox {
     private final Int2ObjectHashMap<OutboundPair> pairs = new Int2ObjectHashMap<>();
 
     private final OutboundPair unusedPair = new OutboundPair(this, 0);
-    private final CRC32C checksum = new CRC32C();
+    private final SendBuffer sendBuffer = new SendBuffer();
 
     /** The pairs that became due for spilling in the current entry. */
     private final Set<OutboundPair> spillCandidates = new LinkedHashSet<>();
@@ -74,9 +73,9 @@ public final class Outbox {
             pair = new OutboundPair(this, 0);
             pairs.put(destinationShard, pair);
         }
-        long previousBytes = pair.getQueue().getUsedBytes();
-        long number = pair.send(key, keyLength, payload, payloadLength, timestampMillis, checksum);
-        backlogBytes += pair.getQueue().getUsedBytes() - previousBytes;
+        long previousBytes = pair.getQueuedBytes();
+        long number = pair.send(key, keyLength, payload, payloadLength, timestampMillis);
+        backlogBytes += pair.getQueuedBytes() - previousBytes;
         contentHash = Hashing.combine(contentHash + destinationShard, pair.getSentHash());
         if (isSpillDue(pair, timestampMillis)) {
             spillCandidates.add(pair);
@@ -150,6 +149,10 @@ public final class Outbox {
         return new AppliedEntry(entry.entry(), entry.firstOffset(), entry.recordCount(), results.toByteArray());
     }
 
+    SendBuffer getSendBuffer() {
+        return sendBuffer;
+    }
+
     int getShard() {
         return shard;
     }
@@ -205,9 +208,8 @@ public final class Outbox {
     }
 
     private boolean isSpillDue(OutboundPair pair, long timestampMillis) {
-        MessageQueue queue = pair.getQueue();
-        return queue.getUsedBytes() >= Math.min(FULL_CHUNK_BYTES, FIRST_CHUNK_BYTES * (pair.getChunkCount() + 1))
+        return pair.getQueuedBytes() >= Math.min(FULL_CHUNK_BYTES, FIRST_CHUNK_BYTES * (pair.getChunkCount() + 1))
                 && (backlogBytes > SPILL_BACKLOG_BYTES
-                        || timestampMillis - queue.getTimestampMillis(queue.getFirstNumber()) >= SPILL_AGE_MILLIS);
+                        || timestampMillis - pair.getFirstQueuedMillis() >= SPILL_AGE_MILLIS);
     }
 }

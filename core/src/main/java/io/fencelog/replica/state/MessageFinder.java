@@ -36,7 +36,7 @@ public final class MessageFinder {
     /** Passes the results of {@link StateMachine#recoverMessages} for each record of {@code entry}. */
     public void recoverMessages(AppliedEntry entry, Consumer<ShardMessage> consumer) {
         for (AppliedRecordCursor records = new AppliedRecordCursor(entry); records.next(); ) {
-            view.setContext(entry.entry().data(), records.getTimestampMillis(), machineVersion);
+            view.setContext(records.getBatch().getArray(), records.getTimestampMillis(), machineVersion);
             machine.recoverMessages(view.setRecord(records.getOffset(), records.getBatch()), records.copyResult())
                     .forEach(consumer);
         }

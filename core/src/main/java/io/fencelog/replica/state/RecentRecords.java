@@ -5,27 +5,32 @@ import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.SessionId;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The latest applied entries, found by offset or by request ID. The index grows and shrinks by whole blocks, so it is
- * never rehashed and keeps nothing per session.
+ * The latest applied entries, found by offset or by request ID. Only a lookup by request ID extends the index, so a follower
+ * never builds one. It grows and shrinks by whole blocks, so it is never rehashed and keeps nothing per session.
  *
  * <p>Invariant: the cached records have dense offsets that end at {@code endOffset}.
  */
 final class RecentRecords {
+    /** Bounds the time of one lookup to a few milliseconds. It skips older entries, whose records the store finds. */
+    static final int MAX_INDEXED_BYTES_PER_LOOKUP = 2 << 20;
+
+    /** The cache misses of an entry take as long as indexing this many bytes. */
+    private static final int ENTRY_COST_BYTES = 384;
+
+    /** The elements before {@link #startPosition} are evicted, and null. */
+    private final List<@Nullable AppliedEntry> entries = new ArrayList<>();
+
     private final List<RunBlock> blocks = new ArrayList<>();
     private final SessionTable sessions;
-    private final RecordBatch batch = new RecordBatch();
-    private final Consumer<RecordRun> runAdder = this::addRun;
+    private int startPosition;
     private long endOffset;
+    private long indexedEndOffset;
     private long resultBytes;
-
-    // The runs of one batch share a client, which is looked up once.
-    private int currentBatchIndex;
-    private long clientRow;
 
     RecentRecords(SessionTable sessions) {
         this.sessions = sessions;
@@ -36,18 +41,25 @@ final class RecentRecords {
             return;
         }
         if (entry.firstOffset() != endOffset) {
-            blocks.clear();
-            resultBytes = 0;
+            evictThrough(Long.MAX_VALUE);
+            indexedEndOffset = 0;
         }
         resultBytes += entry.results().length;
         endOffset = entry.getEndOffset();
-        currentBatchIndex = -1;
-        RecordRun.splitEntry(entry, runAdder);
+        entries.add(entry);
     }
 
     void evictThrough(long index) {
+        while (startPosition < entries.size() && getEntry(startPosition).entry().index() <= index) {
+            resultBytes -= getEntry(startPosition).results().length;
+            entries.set(startPosition++, null);
+        }
+        if (startPosition > entries.size() / 2) {
+            entries.subList(0, startPosition).clear();
+            startPosition = 0;
+        }
         while (!blocks.isEmpty()) {
-            resultBytes -= blocks.get(0).evictThrough(index);
+            blocks.get(0).evictThrough(index);
             if (!blocks.get(0).isFullyEvicted()) {
                 return;
             }
@@ -61,25 +73,23 @@ final class RecentRecords {
 
     /** Passes the entries from the one that holds {@code offset} on, if that is cached, until {@code visitor} returns false. */
     void visitEntries(long offset, Predicate<AppliedEntry> visitor) {
-        if (blocks.isEmpty() || offset < blocks.get(0).getBaseOffset() || offset >= endOffset) {
+        if (entries.isEmpty() || offset < getEntry(startPosition).firstOffset() || offset >= endOffset) {
             return;
         }
-        int blockIndex =
-                FloorSearch.findIndex(blocks.size(), index -> blocks.get(index).getBaseOffset(), offset);
-        long nextOffset = offset;
-        for (RunBlock block : blocks.subList(blockIndex, blocks.size())) {
-            for (AppliedEntry entry : block.getEntriesFrom(nextOffset)) {
-                if (entry == null || (entry.getEndOffset() > nextOffset && !visitor.test(entry))) {
-                    return;
-                }
-                nextOffset = entry.getEndOffset();
-            }
+        int position = startPosition
+                + FloorSearch.findIndex(
+                        entries.size() - startPosition,
+                        index -> getEntry(startPosition + index).firstOffset(),
+                        offset);
+        while (position < entries.size() && visitor.test(getEntry(position))) {
+            position++;
         }
     }
 
-    /** Returns the run that holds {@code sequence}, or null. */
+    /** Returns the run that holds {@code sequence}, or null if it is not in the index. */
     @Nullable
     RecordRun findRun(SessionId session, long sequence) {
+        indexLatestEntries();
         long row = sessions.findLatestRow(session);
         RecordRun run = null;
         for (int index = blocks.size() - 1; index >= 0 && run == null; index--) {
@@ -88,15 +98,28 @@ final class RecentRecords {
         return run;
     }
 
-    private void addRun(RecordRun run) {
-        if (run.batchIndex() != currentBatchIndex) {
-            currentBatchIndex = run.batchIndex();
-            batch.wrap(run.entry().entry().data(), currentBatchIndex);
-            clientRow = sessions.findLatestRow(batch);
+    private void indexLatestEntries() {
+        int position = entries.size();
+        long byteCount = 0;
+        while (position > startPosition
+                && byteCount < MAX_INDEXED_BYTES_PER_LOOKUP
+                && getEntry(position - 1).firstOffset() >= indexedEndOffset) {
+            byteCount += ENTRY_COST_BYTES + getEntry(--position).entry().data().length;
         }
+        for (; position < entries.size(); position++) {
+            RecordRun.splitEntry(getEntry(position), this::addRun);
+        }
+        indexedEndOffset = endOffset;
+    }
+
+    private AppliedEntry getEntry(int position) {
+        return Objects.requireNonNull(entries.get(position));
+    }
+
+    private void addRun(RecordRun run, RecordBatch batch) {
         if (blocks.isEmpty() || blocks.get(blocks.size() - 1).isFull()) {
             blocks.add(new RunBlock());
         }
-        blocks.get(blocks.size() - 1).addRun(clientRow, batch.getEpoch(), run);
+        blocks.get(blocks.size() - 1).addRun(sessions.findLatestRow(batch), batch.getEpoch(), run);
     }
 }

@@ -2,6 +2,7 @@ package io.fencelog.replica.state;
 
 import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.AppliedEntry;
+import io.fencelog.protocol.EntryCompression;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.SessionId;
 import io.fencelog.storage.ShardStore;
@@ -62,7 +63,8 @@ public final class RecordReader {
         MutableLong byteCount = new MutableLong();
         recent.visitEntries(fromOffset, entry -> {
             entries.add(entry);
-            return byteCount.addAndGet(entry.entry().data().length + entry.results().length) < maxBytes
+            return byteCount.addAndGet(EntryCompression.getOriginalLength(entry.entry()) + entry.results().length)
+                            < maxBytes
                     && entry.getEndOffset() - fromOffset < maxRecords;
         });
         if (entries.isEmpty() && fromOffset >= state.getTrimOffset() && fromOffset < state.getEndOffset()) {
@@ -131,8 +133,8 @@ public final class RecordReader {
     private static Reply createVerdicts(
             SessionId session, VerdictCollector collector, List<AppliedEntry> entries, boolean absenceProvesTrim) {
         for (AppliedEntry entry : entries) {
-            RecordRun.splitEntry(entry, run -> {
-                if (run.openBatch().hasSession(session)) {
+            RecordRun.splitEntry(entry, (run, batch) -> {
+                if (batch.hasSession(session)) {
                     collector.collectRun(run);
                 }
             });

@@ -26,6 +26,8 @@ final class RowTable {
     static final long NONE = 0;
 
     private static final int MAP_ENTRY_BYTES = 88;
+    private static final int CACHE_SLOTS_PER_ROW = 4;
+    private static final int MAX_CACHE_SLOTS = 8192;
 
     private final int columnCount;
     private final ToLongFunction<RowKey> hashFunction;
@@ -36,6 +38,9 @@ final class RowTable {
     private SparseArena arena = new SparseArena();
     private RowIndex index;
     private long indexHash;
+
+    /** The last row found for each value of a hash's low bits. A hit saves the three or more cache misses of {@link #index}. */
+    private int[] cachedRows = new int[1];
 
     RowTable(int columnCount) {
         this(columnCount, RowKey::computeHash);
@@ -50,9 +55,15 @@ final class RowTable {
 
     /** Returns the address of the row's first column, or {@link #NONE}. */
     long findRow(RowKey key) {
-        for (long hash = hashFunction.applyAsLong(key); ; hash++) {
+        long ownHash = hashFunction.applyAsLong(key);
+        int slot = (int) ownHash & (cachedRows.length - 1);
+        if (cachedRows[slot] != NONE && hasKey(cachedRows[slot], key)) {
+            return cachedRows[slot];
+        }
+        for (long hash = ownHash; ; hash++) {
             long row = findRowByHash(hash);
             if (row == NONE || hasKey(row, key)) {
+                cachedRows[slot] = (int) row;
                 return row;
             }
         }
@@ -153,6 +164,9 @@ final class RowTable {
             displacedRows.put(hash, row);
         }
         indexHash += Hashing.hashChange(hash, NONE, row);
+        if (cachedRows.length < Math.min(MAX_CACHE_SLOTS, CACHE_SLOTS_PER_ROW * index.getRowCount())) {
+            cachedRows = new int[2 * cachedRows.length];
+        }
     }
 
     private long findRowByHash(long hash) {

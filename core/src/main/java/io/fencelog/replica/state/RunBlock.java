@@ -2,8 +2,6 @@ package io.fencelog.replica.state;
 
 import io.fencelog.api.table.Hashing;
 import io.fencelog.protocol.AppliedEntry;
-import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -54,15 +52,11 @@ final class RunBlock {
         bucketHeads[bucket] = (char) ++endPosition;
     }
 
-    /** Releases the entries through {@code index}, and returns the result bytes of those whose first run is in this block. */
-    long evictThrough(long index) {
-        long resultBytes = 0;
+    /** Releases the entries through {@code index}. */
+    void evictThrough(long index) {
         while (startPosition < endPosition && getEntry(startPosition).entry().index() <= index) {
-            AppliedEntry entry = getEntry(startPosition);
-            resultBytes += getFirstOffset(startPosition) == entry.firstOffset() ? entry.results().length : 0;
             entries[startPosition++] = null;
         }
-        return resultBytes;
     }
 
     boolean isFullyEvicted() {
@@ -92,17 +86,6 @@ final class RunBlock {
             }
         }
         return null;
-    }
-
-    /** Returns the offset of the first run that was added, even if it is evicted. */
-    long getBaseOffset() {
-        return getFirstOffset(0);
-    }
-
-    /** Returns the entry of each run from the last that starts at or before {@code offset}; null for an evicted run. */
-    List<@Nullable AppliedEntry> getEntriesFrom(long offset) {
-        return Arrays.<@Nullable AppliedEntry>asList(entries)
-                .subList(FloorSearch.findIndex(endPosition, this::getFirstOffset, offset), endPosition);
     }
 
     private long getFirstOffset(int position) {

@@ -10,6 +10,7 @@ import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.CommandCursor;
 import io.fencelog.protocol.CommandType;
+import io.fencelog.protocol.EntryCompression;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.ReplicatedFormat;
@@ -29,7 +30,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Everything that the committed log of one shard determines. Two replicas at one index have equal states. */
 public final class ShardState {
-    private static final int PREFETCH_RECORDS = 64;
 
     static {
         // Links the lambdas of snapshot() during start-up. Otherwise the first snapshot stalls the event loop for 5 ms.
@@ -57,9 +57,10 @@ public final class ShardState {
     private long machineBytes;
 
     private int lastCommandCount;
+    private byte[] decompressionBuffer = new byte[0];
 
     private final RecordBatch batch = new RecordBatch();
-    private final RecordBatch lookahead = new RecordBatch();
+
     private final MutableRecordView view = new MutableRecordView();
     private final ResultBuffer results = new ResultBuffer();
     private final CRC32C checksum = new CRC32C();
@@ -124,17 +125,21 @@ public final class ShardState {
         long firstOffset = endOffset;
         retention.beginEntry(entry.index());
         view.setOutbox(messages.getOutbox());
-        CommandCursor commands = new CommandCursor(entry);
+        CommandCursor commands = new CommandCursor(entry, decompressionBuffer);
+        if (EntryCompression.isCompressed(entry)) {
+            decompressionBuffer = commands.getData();
+        }
+        RecordPrefetcher prefetcher = new RecordPrefetcher(machine, view, commands.copyRemaining());
         for (lastCommandCount = 0; commands.next(); lastCommandCount++) {
             timestampMillis = Math.max(timestampMillis, commands.getTimestampMillis());
             if (hasMessages() && MessageCommands.isMessageCommand(commands)) {
-                applyMessageCommand(commands);
+                applyMessageCommand(commands, prefetcher);
             } else if (commands.getType() == CommandCursor.BATCH_TYPE) {
-                int newCount = sessions.commitBatch(batch.wrap(entry.data(), commands.getBodyIndex()));
-                applyBatch(entry.data(), commands.getBodyIndex(), newCount, replies);
+                int newCount = sessions.commitBatch(batch.wrap(commands.getData(), commands.getBodyIndex()));
+                applyBatch(commands, prefetcher, newCount, replies);
             } else {
                 Command command = CommandType.ofId(commands.getType())
-                        .decodeBody(entry.data(), commands.getBodyIndex(), commands.getBodyLength());
+                        .decodeBody(commands.getData(), commands.getBodyIndex(), commands.getBodyLength());
                 Reply reply = applyControl(command, entry);
                 if (replies != null) {
                     replies.add(reply);
@@ -326,30 +331,28 @@ public final class ShardState {
                 : sessions.findCommitted(session, firstSequence, count);
     }
 
-    private void applyMessageCommand(CommandCursor command) {
+    private void applyMessageCommand(CommandCursor command, RecordPrefetcher prefetcher) {
         int newCount = messages.apply(command);
         if (command.getType() == CommandCursor.BATCH_TYPE) {
-            applyBatch(command.getData(), command.getBodyIndex(), newCount, null);
+            applyBatch(command, prefetcher, newCount, null);
         }
     }
 
     /** Applies the last {@code newCount} records of a batch, and skips the others. */
-    private void applyBatch(byte[] data, int batchIndex, int newCount, @Nullable List<@Nullable Reply> replies) {
+    private void applyBatch(
+            CommandCursor command, RecordPrefetcher prefetcher, int newCount, @Nullable List<@Nullable Reply> replies) {
         long firstOffset = endOffset;
         int resultIndex = results.getLength();
-        batch.wrap(data, batchIndex);
+        batch.wrap(command.getData(), command.getBodyIndex());
+        view.setContext(command.getData(), timestampMillis, versions.getMachineVersion());
         int skippedCount = batch.getRecordCount() - newCount;
         for (int index = 0; index < skippedCount; index++) {
             batch.next();
+            prefetcher.advanceRecord(endOffset);
             results.addSkipped();
         }
-        view.setContext(data, timestampMillis, versions.getMachineVersion());
-        boolean prefetching = skippedCount == 0 && batch.getRecordCount() > 1;
-        lookahead.wrap(data, batchIndex);
-        for (int index = 0; batch.next(); index++) {
-            if (prefetching && index % PREFETCH_RECORDS == 0) {
-                prefetchRecords();
-            }
+        while (batch.next()) {
+            prefetcher.advanceRecord(endOffset);
             results.addResult(machine.apply(view.setRecord(endOffset++, batch)));
         }
         if (endOffset > firstOffset) {
@@ -357,12 +360,6 @@ public final class ShardState {
         }
         if (replies != null) {
             replies.add(skippedCount == 0 ? new Reply.Applied(firstOffset, results.copyFrom(resultIndex)) : null);
-        }
-    }
-
-    private void prefetchRecords() {
-        for (int index = 0; index < PREFETCH_RECORDS && lookahead.next(); index++) {
-            machine.prefetch(view.setRecord(endOffset + index, lookahead));
         }
     }
 

@@ -1,5 +1,7 @@
 package io.fencelog.replica.state;
 
+import io.fencelog.protocol.CommandCursor;
+import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.RecordVerdict.Status;
@@ -35,6 +37,7 @@ final class VerdictCollector {
     /** A cursor over the stored batch last compared. Its later runs reuse it, so a comparison takes linear time. */
     private final RecordBatch stored = new RecordBatch();
 
+    private long storedEntryIndex = -1;
     private int storedBatchIndex;
 
     VerdictCollector(
@@ -114,17 +117,18 @@ final class VerdictCollector {
     }
 
     private boolean matchesAttempt(RecordBatch sent, RecordRun run, long sequence) {
-        byte[] data = run.entry().entry().data();
-        if (stored.getArray() != data || storedBatchIndex != run.batchIndex()) {
+        LogEntry entry = run.entry().entry();
+        if (storedEntryIndex != entry.index() || storedBatchIndex != run.batchIndex()) {
             storedBatchIndex = run.batchIndex();
-            stored.wrap(data, storedBatchIndex);
+            storedEntryIndex = entry.index();
+            stored.wrap(new CommandCursor(entry).getData(), storedBatchIndex);
         }
         seekSequence(stored, storedBatchIndex, sequence);
         seekSequence(sent, 0, sequence);
         // A payload directly follows its key, so one comparison covers both.
         return stored.getKeyLength() == sent.getKeyLength()
                 && Arrays.equals(
-                        data,
+                        stored.getArray(),
                         stored.getKeyIndex(),
                         stored.getPayloadIndex() + stored.getPayloadLength(),
                         sent.getArray(),

@@ -174,4 +174,23 @@ class RecordReaderTest {
     private Reply read(long fromOffset, int maxRecords, int maxBytes) {
         return shard.awaitReply(callback -> shard.reader.read(fromOffset, maxRecords, maxBytes, callback));
     }
+
+    @Test
+    void firstLookupIndexesOnlyTheLatestEntriesAndFindsTheOthersInTheStore() {
+        TestShard follower = new TestShard(record -> new byte[0]);
+        SessionId session = new SessionId("late", 1);
+        follower.apply(new Command.Open(session));
+        for (int sequence = 1; sequence <= 8; sequence++) {
+            follower.apply(TestShard.createAppend(
+                    session, sequence, "x".repeat(RecentRecords.MAX_INDEXED_BYTES_PER_LOOKUP / 4)));
+        }
+        List<Reply> replies = new ArrayList<>();
+
+        follower.reader.findVerdicts(session, 4, 2, null, Long.MAX_VALUE, replies::add);
+        follower.reader.findVerdicts(session, 8, 1, null, Long.MAX_VALUE, replies::add);
+        follower.completeReads();
+
+        assertThat(replies.stream().map(TestShard::formatVerdicts))
+                .containsExactly(List.of("DUPLICATE 7 "), List.of("DUPLICATE 3 ", "DUPLICATE 4 "));
+    }
 }
