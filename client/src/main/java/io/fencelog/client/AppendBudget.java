@@ -2,6 +2,7 @@ package io.fencelog.client;
 
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.FencelogException;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -18,21 +19,41 @@ final class AppendBudget {
         this.maxBytes = maxBytes;
     }
 
-    void checkCapacity(int recordBytes) {
+    static long computeCharge(int recordBytes) {
+        return (long) recordBytes + RECORD_OVERHEAD_BYTES;
+    }
+
+    static long computeCharge(List<BatchRecord> records) {
+        return records.stream()
+                .mapToLong(record -> computeCharge(record.getByteCount()))
+                .sum();
+    }
+
+    /** Throws {@link IllegalArgumentException} for a batch that would not fit even into the empty buffer. */
+    void checkBatchCapacity(List<BatchRecord> records) {
+        long chargeBytes = computeCharge(records);
+        if (chargeBytes > maxBytes) {
+            throw new IllegalArgumentException(
+                    "a batch that takes " + chargeBytes + " bytes exceeds maxBufferedBytes=" + maxBytes + "; split it");
+        }
+        checkCapacity(chargeBytes);
+    }
+
+    void checkCapacity(long chargeBytes) {
         long used = usedBytes.get();
-        if (recordBytes + RECORD_OVERHEAD_BYTES > maxBytes - used) {
-            throw new BufferFullException("a record of " + recordBytes + " bytes and " + used
+        if (chargeBytes > maxBytes - used) {
+            throw new BufferFullException("a request that takes " + chargeBytes + " bytes and " + used
                     + " bytes of unsettled appends exceed maxBufferedBytes=" + maxBytes
                     + "; no request ID was used");
         }
     }
 
-    void charge(int recordBytes) {
-        usedBytes.addAndGet(recordBytes + RECORD_OVERHEAD_BYTES);
+    void charge(long chargeBytes) {
+        usedBytes.addAndGet(chargeBytes);
     }
 
-    void release(int recordBytes) {
-        usedBytes.addAndGet(-(recordBytes + RECORD_OVERHEAD_BYTES));
+    void release(long chargeBytes) {
+        usedBytes.addAndGet(-chargeBytes);
     }
 
     /** Has no stack trace, which would make a refusal cost more than an append while the application is overloaded. */

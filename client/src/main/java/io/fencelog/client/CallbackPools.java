@@ -9,6 +9,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -89,16 +90,19 @@ final class CallbackPools {
                 TimeUnit.MINUTES);
 
         private final Deque<Runnable> tasks = new ConcurrentLinkedDeque<>();
+
+        /** Whether {@link #threads} has a call of {@link #drainTasks} that has not started. */
+        private final AtomicBoolean drainRequested = new AtomicBoolean();
+
         private volatile boolean progressed = true;
         private long progressMillis;
         private int spareCount;
 
         void addTask(Runnable task) {
             tasks.add(task);
-            try {
-                threads.execute(this::runOldestTask);
-            } catch (RejectedExecutionException e) {
-                runOldestTask();
+            requestDrain();
+            if (threads.isShutdown() && tasks.removeLastOccurrence(task)) {
+                task.run();
             }
         }
 
@@ -116,14 +120,32 @@ final class CallbackPools {
             }
         }
 
-        private void runOldestTask() {
+        private void requestDrain() {
+            if (!drainRequested.get() && !drainRequested.getAndSet(true)) {
+                try {
+                    threads.execute(this::drainTasks);
+                } catch (RejectedExecutionException e) {
+                    // The flag stays set, which ends the recursion. Later tasks see the shutdown, and run in addTask.
+                    runAllTasks(tasks::pollFirst);
+                }
+            }
+        }
+
+        private void drainTasks() {
+            drainRequested.set(false);
+            runAllTasks(this::takeOldestTask);
+        }
+
+        /** The task may block, so another thread is requested for those behind it. */
+        private @Nullable Runnable takeOldestTask() {
             if (!progressed) {
                 progressed = true;
             }
             Runnable task = tasks.pollFirst();
-            if (task != null) {
-                task.run();
+            if (task != null && !drainRequested.get() && !tasks.isEmpty()) {
+                requestDrain();
             }
+            return task;
         }
 
         private static void runAllTasks(Supplier<@Nullable Runnable> source) {

@@ -9,7 +9,11 @@ import io.fencelog.client.core.ClientEpoch;
 import io.fencelog.client.core.Replies;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -58,13 +62,8 @@ public final class FencelogClient extends LogOperations implements AutoCloseable
      */
     public PreparedAppend prepare(byte[] key, byte[] payload) {
         Limits.checkRecord(key.length, payload.length);
-        if (closed || loop.isStopped()) {
-            throw new IllegalStateException("the client with clientId=" + getClientId() + " is closed");
-        }
-        if (epoch.isFenced()) {
-            throw Replies.toException(epoch.createFencedFailure());
-        }
-        loop.getBudget().checkCapacity(key.length + payload.length);
+        checkWritable();
+        loop.getBudget().checkCapacity(AppendBudget.computeCharge(key.length + payload.length));
         byte[] keyCopy = key.clone();
         byte[] payloadCopy = payload.clone();
         RequestId id = epoch.allocateRequestId(Sharding.getShard(keyCopy, shardCount));
@@ -74,6 +73,38 @@ public final class FencelogClient extends LogOperations implements AutoCloseable
     /** Calls {@link #prepare} and {@link PreparedAppend#send}. */
     public CompletableFuture<Outcome> append(byte[] key, byte[] payload) {
         return prepare(key, payload).send();
+    }
+
+    /**
+     * Prepares up to {@link PreparedBatch#MAX_RECORDS} records for any shards, in order. It throws as {@link #prepare} does,
+     * and then no record has used a request ID.
+     */
+    public PreparedBatch<Outcome> prepareBatch(List<BatchRecord> records) {
+        return prepareBatch(records, (outcome, payload) -> outcome);
+    }
+
+    /** For typed clients: {@code decoder} converts each outcome, given the record's payload, on the callback executor. */
+    public <T> PreparedBatch<T> prepareBatch(List<BatchRecord> records, BiFunction<Outcome, byte[], T> decoder) {
+        Objects.requireNonNull(decoder, "decoder");
+        Limits.checkRange("record count", records.size(), 0, PreparedBatch.MAX_RECORDS);
+        List<BatchRecord> copies = new ArrayList<>(records.size());
+        for (BatchRecord record : records) {
+            Limits.checkRecord(record.key().length, record.payload().length);
+        }
+        checkWritable();
+        loop.getBudget().checkBatchCapacity(records);
+        for (BatchRecord record : records) {
+            copies.add(new BatchRecord(record.key().clone(), record.payload().clone()));
+        }
+        List<RequestId> ids = copies.stream()
+                .map(record -> epoch.allocateRequestId(Sharding.getShard(record.key(), shardCount)))
+                .toList();
+        return new PreparedBatch<>(loop, epoch, ids, copies, decoder);
+    }
+
+    /** Calls {@link #prepareBatch(List)} and {@link PreparedBatch#send}. */
+    public CompletableFuture<List<BatchResult<Outcome>>> appendBatch(List<BatchRecord> records) {
+        return prepareBatch(records).send();
     }
 
     /**
@@ -106,5 +137,14 @@ public final class FencelogClient extends LogOperations implements AutoCloseable
     @Override
     void sendRead(ClientCore core, int shard, Request request, Consumer<Reply> callback) {
         epoch.read(shard, request, callback);
+    }
+
+    private void checkWritable() {
+        if (closed || loop.isStopped()) {
+            throw new IllegalStateException("the client with clientId=" + getClientId() + " is closed");
+        }
+        if (epoch.isFenced()) {
+            throw Replies.toException(epoch.createFencedFailure());
+        }
     }
 }

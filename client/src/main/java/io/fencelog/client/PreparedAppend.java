@@ -10,13 +10,10 @@ import io.fencelog.client.core.Replies;
 import io.fencelog.protocol.Reply;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import java.util.function.Consumer;
 
 /** A record that has its request ID and has not necessarily been sent. */
-public final class PreparedAppend {
-    private static final AtomicReferenceFieldUpdater<PreparedAppend, State> STATE =
-            AtomicReferenceFieldUpdater.newUpdater(PreparedAppend.class, State.class, "state");
+public final class PreparedAppend extends PreparedRequest {
 
     private final IoLoop loop;
     private final ClientEpoch epoch;
@@ -24,7 +21,6 @@ public final class PreparedAppend {
     private final byte[] key;
     private final byte[] payload;
     private final CompletableFuture<Outcome> future = new CompletableFuture<>();
-    private volatile State state = State.PREPARED;
 
     PreparedAppend(IoLoop loop, ClientEpoch epoch, RequestId id, byte[] key, byte[] payload) {
         this.loop = loop;
@@ -46,29 +42,26 @@ public final class PreparedAppend {
      * @throws IllegalStateException if the request was cancelled
      */
     public CompletableFuture<Outcome> send() {
-        if (STATE.compareAndSet(this, State.PREPARED, State.SENT)) {
-            loop.getBudget().charge(key.length + payload.length);
+        if (tryMarkSent()) {
+            loop.getBudget().charge(AppendBudget.computeCharge(key.length + payload.length));
             Submission submission = new Submission();
             if (!loop.submit(submission)) {
                 submission.onAbandoned();
             }
-        } else if (state == State.CANCELLED) {
-            throw new IllegalStateException("requestId=" + id + " was cancelled");
         }
         return future;
     }
 
     /** Cancels a request that has not been sent, so that later ones need not wait. After {@link #send} it does nothing. */
     public void cancel() {
-        if (STATE.compareAndSet(this, State.PREPARED, State.CANCELLED)) {
+        if (tryMarkCancelled()) {
             loop.submit(core -> epoch.cancel(id));
         }
     }
 
-    private enum State {
-        PREPARED,
-        SENT,
-        CANCELLED
+    @Override
+    String describeRequest() {
+        return "requestId=" + id;
     }
 
     /** Runs on the I/O thread. The budget is released on the executor, so that it bounds that queue too. */
@@ -110,7 +103,7 @@ public final class PreparedAppend {
         }
 
         private void releaseBudget() {
-            loop.getBudget().release(key.length + payload.length);
+            loop.getBudget().release(AppendBudget.computeCharge(key.length + payload.length));
         }
     }
 }

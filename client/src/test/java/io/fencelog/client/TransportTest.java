@@ -14,6 +14,7 @@ import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
@@ -94,6 +95,51 @@ class TransportTest {
             assertThat(client.append(KEY, PAYLOAD).join().requestId().sequence())
                     .isEqualTo(4);
         }
+    }
+
+    @Test
+    void refusesAWholeBatchWithoutUsingASequenceAndReleasesItsBudget() {
+        BatchRecord record = new BatchRecord(KEY, PAYLOAD);
+        try (FencelogClient client = builder.maxBufferedBytes(3000)
+                .requestTimeout(Duration.ofSeconds(10))
+                .connect()) {
+            assertThatThrownBy(() -> client.appendBatch(List.of(record, new BatchRecord(new byte[1025], KEY))))
+                    .hasMessage("key length=1025 exceeds the limit of 1024");
+            assertThatThrownBy(() -> client.appendBatch(Collections.nCopies(10_001, record)))
+                    .hasMessage("record count=10001 exceeds the limit of 10000");
+            assertThatThrownBy(() -> client.appendBatch(Collections.nCopies(4, record)))
+                    .hasMessageContaining("split it");
+            PreparedBatch<Outcome> first = client.prepareBatch(List.of(record));
+            CompletableFuture<?> held = client.appendBatch(List.of(record, record));
+            assertThatThrownBy(() -> client.appendBatch(List.of(record, record)))
+                    .hasMessageContaining("OVERLOADED");
+            CompletableFuture.allOf(first.send(), held).join();
+
+            assertThat(client.appendBatch(Collections.nCopies(3, record)).join())
+                    .map(result -> ((Committed) result.getOrThrow()).offset())
+                    .containsExactly(3L, 4L, 5L);
+            assertThat(client.appendBatch(List.of()).join()).isEmpty();
+        }
+    }
+
+    @Test
+    void unknownRecordsOfABatchKeepTheirBudgetUntilTheyAreSettled() {
+        List<BatchRecord> records = Collections.nCopies(2, new BatchRecord(KEY, PAYLOAD));
+        FencelogClient client = builder.maxBufferedBytes(2000)
+                .requestTimeout(Duration.ofMillis(200))
+                .deadline(Duration.ofSeconds(3))
+                .connect();
+        PreparedBatch<Outcome> unanswered = client.prepareBatch(records);
+        PreparedBatch<Outcome> unsent = client.prepareBatch(records);
+        node.ignoringCalls = true;
+
+        assertThat(unanswered.send().join())
+                .map(BatchResult::getOrThrow)
+                .containsExactlyElementsOf(
+                        unanswered.getIds().stream().map(Unknown::new).toList());
+        assertThatThrownBy(() -> client.append(KEY, KEY)).hasMessageContaining("OVERLOADED");
+        client.abandon();
+        assertThat(unsent.send().join()).map(BatchResult::getOrThrow).hasSize(2).hasOnlyElementsOfType(Unknown.class);
     }
 
     @Test

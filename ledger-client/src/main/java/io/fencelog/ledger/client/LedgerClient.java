@@ -5,8 +5,10 @@ import io.fencelog.api.ErrorCode;
 import io.fencelog.api.FencelogException;
 import io.fencelog.api.RequestId;
 import io.fencelog.api.internal.Futures;
+import io.fencelog.client.BatchResult;
 import io.fencelog.client.FencelogClient;
 import io.fencelog.client.LogOperations;
+import io.fencelog.client.PreparedBatch;
 import io.fencelog.ledger.Accounts;
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.ledger.LedgerOperation.Credit;
@@ -14,6 +16,7 @@ import io.fencelog.ledger.LedgerQuery;
 import io.fencelog.ledger.LedgerResult;
 import io.fencelog.ledger.LedgerStatus;
 import io.fencelog.protocol.Generation;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +76,17 @@ public final class LedgerClient {
 
     public CompletableFuture<LedgerOutcome> transfer(long debitAccount, long creditAccount, long amount, byte[] memo) {
         return prepareTransfer(debitAccount, creditAccount, amount, memo).send();
+    }
+
+    /** Gives each posting a request ID. They are not atomic, and only those on one shard apply in their order. */
+    public PreparedBatch<LedgerOutcome> prepareBatch(List<LedgerPosting> postings) {
+        return client.prepareBatch(
+                postings.stream().map(LedgerPosting::toRecord).toList(), LedgerRecords::toLedgerOutcome);
+    }
+
+    /** Calls {@link #prepareBatch} and {@link PreparedBatch#send}. Like {@link #transfer}, it waits for no credit. */
+    public CompletableFuture<List<BatchResult<LedgerOutcome>>> postBatch(List<LedgerPosting> postings) {
+        return prepareBatch(postings).send();
     }
 
     /** Calls {@link #transfer} and then {@link #postCredit}, so that after {@code Posted} both balances show it. */

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fencelog.api.Committed;
 import io.fencelog.api.RequestId;
+import io.fencelog.client.BatchResult;
 import io.fencelog.client.FencelogClient;
 import io.fencelog.client.FencelogTransport;
+import io.fencelog.client.PreparedBatch;
 import io.fencelog.ledger.Accounts;
 import io.fencelog.ledger.CreditOrigin;
 import io.fencelog.ledger.LedgerOperation;
@@ -20,6 +22,7 @@ import io.fencelog.testkit.Polling;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -76,6 +79,31 @@ class LedgerClientTest {
         Polling.waitUntil(
                 TIMEOUT, () -> "the trim", () -> client.trim(0, 3).join().trimOffset() == 3);
         assertThat(ledger.resolve(refused.requestId()).join()).isInstanceOf(LedgerOutcome.DetailsTrimmed.class);
+    }
+
+    @Test
+    void postsEachRecordOfABatchOnceAcrossALeaderCrash() {
+        PreparedBatch<LedgerOutcome> cancelled = ledger.prepareBatch(List.of(LedgerPosting.ofDeposit(PAYER, 1)));
+        cancelled.cancel();
+        List<LedgerPosting> postings = new ArrayList<>(List.of(
+                LedgerPosting.ofTransfer(OTHER_PAYEE, PAYER, 1),
+                LedgerPosting.ofDeposit(OTHER_PAYEE, 5).withMemo(new byte[] {42})));
+        postings.addAll(Collections.nCopies(5000, LedgerPosting.ofTransfer(PAYER, PAYEE, 1)));
+        PreparedBatch<LedgerOutcome> batch = ledger.prepareBatch(postings);
+
+        CompletableFuture<List<BatchResult<LedgerOutcome>>> future = batch.send();
+        cluster.crashLeader(0);
+
+        List<LedgerOutcome> outcomes =
+                future.join().stream().map(BatchResult::getOrThrow).toList();
+        assertThat(outcomes).map(LedgerOutcome::requestId).isEqualTo(batch.getIds());
+        assertThat(outcomes.get(0)).isInstanceOf(Refused.class);
+        assertThat(outcomes.subList(1, 5002)).hasOnlyElementsOfType(Posted.class);
+        ledger.postCredit((Posted) outcomes.get(5001)).join();
+        assertThat(ledger.getBalance(PAYEE).join()).isEqualTo(5000);
+        assertThat(ledger.getBalance(PAYER).join()).isEqualTo(FUNDS - 5000);
+        assertThat(client.read(2, 1, 1).join().records().get(0).payload()).endsWith(42);
+        assertThatThrownBy(cancelled::send).hasMessage("the batch of 1 records was cancelled");
     }
 
     @Test

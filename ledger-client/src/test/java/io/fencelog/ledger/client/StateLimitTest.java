@@ -7,6 +7,7 @@ import io.fencelog.api.Committed;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.FencelogException;
 import io.fencelog.api.Never;
+import io.fencelog.client.BatchResult;
 import io.fencelog.client.FencelogClient;
 import io.fencelog.client.FencelogTransport;
 import io.fencelog.ledger.Accounts;
@@ -63,6 +64,12 @@ class StateLimitTest {
                     new LedgerClient(transport.connectClient("newcomer").join());
             assertThat(newcomer.deposit(0, 1).join()).isInstanceOf(LedgerOutcome.Posted.class);
             assertRefused(newcomer.deposit(Long.MAX_VALUE, 1), "records that add state");
+
+            List<BatchResult<LedgerOutcome>> results = newcomer.postBatch(
+                            List.of(LedgerPosting.ofDeposit(Long.MAX_VALUE, 1), LedgerPosting.ofDeposit(0, 1)))
+                    .join();
+            assertThatThrownBy(results.get(0)::getOrThrow).hasMessageContaining("STATE_FULL");
+            assertThat(results.get(1).getOrThrow()).isInstanceOf(LedgerOutcome.Posted.class);
         }
     }
 

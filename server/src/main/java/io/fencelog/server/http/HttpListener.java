@@ -98,6 +98,7 @@ public final class HttpListener implements AutoCloseable {
     static List<Route> listRoutes(StatusRoutes statusRoutes, AdminRoutes adminRoutes) throws IOException {
         return Stream.of(
                         LedgerRoutes.ROUTES,
+                        BatchRoutes.ROUTES,
                         LogRoutes.ROUTES,
                         RetentionRoutes.ROUTES,
                         MessageRoutes.ROUTES,

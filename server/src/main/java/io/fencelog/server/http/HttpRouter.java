@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -42,8 +43,13 @@ final class HttpRouter {
 
     /** Returns a future that never fails. {@code request} is not used after this method returns. */
     CompletableFuture<Response> dispatch(FullHttpRequest request, Gateway gateway) {
+        return catchFailures(() -> invokeHandler(request, gateway));
+    }
+
+    /** Returns the response of {@code handler}, or the error response for what it throws or fails with. */
+    static CompletableFuture<Response> catchFailures(Supplier<CompletableFuture<Response>> handler) {
         try {
-            return invokeHandler(request, gateway).exceptionally(HttpRouter::toErrorResponse);
+            return handler.get().exceptionally(HttpRouter::toErrorResponse);
         } catch (RuntimeException e) {
             return completedFuture(toErrorResponse(e));
         }

@@ -4,6 +4,7 @@ import io.fencelog.api.Limits;
 import io.fencelog.api.RequestId;
 import java.util.Base64;
 import java.util.List;
+import java.util.stream.IntStream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
@@ -17,8 +18,8 @@ import tools.jackson.databind.json.JsonMapper;
  * the wrong amount. Every method throws {@link IllegalArgumentException} with the field and its value.
  */
 final class JsonBody {
-    /** No call has more than ten fields. The limit bounds the tree that a body of the maximum size can expand to. */
-    private static final int MAX_TOKEN_COUNT = 4096;
+    /** Fits a full batch, and bounds the tree that a body of the maximum size can expand to. */
+    private static final int MAX_TOKEN_COUNT = 20 * BatchRoutes.MAX_REQUESTS;
 
     private final JsonNode fields;
 
@@ -47,8 +48,12 @@ final class JsonBody {
         } catch (JacksonException e) {
             throw new IllegalArgumentException("body is not valid JSON: " + e.getOriginalMessage(), e);
         }
+        return ofObject("body", root, knownFields);
+    }
+
+    private static JsonBody ofObject(String objectName, JsonNode root, List<String> knownFields) {
         if (!root.isObject()) {
-            throw createTypeError("body", root, "a JSON object");
+            throw createTypeError(objectName, root, "a JSON object");
         }
         for (String name : root.propertyNames()) {
             if (!knownFields.contains(name)) {
@@ -57,6 +62,18 @@ final class JsonBody {
             }
         }
         return new JsonBody(root);
+    }
+
+    /** Returns an array of up to {@code maxCount} objects that have no field outside {@code knownFields}. */
+    List<JsonBody> getObjects(String name, List<String> knownFields, int maxCount) {
+        JsonNode array = getField(name);
+        if (!array.isArray()) {
+            throw createTypeError(name, array, "an array");
+        }
+        Limits.checkRange(name + " length", array.size(), 0, maxCount);
+        return IntStream.range(0, array.size())
+                .mapToObj(index -> ofObject(name + "[" + index + "]", array.get(index), knownFields))
+                .toList();
     }
 
     boolean hasField(String name) {

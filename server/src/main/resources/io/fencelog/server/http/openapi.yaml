@@ -370,6 +370,69 @@ paths:
             application/json:
               schema: {$ref: '#/components/schemas/LedgerVerdict'}
         default: {$ref: '#/components/responses/Error'}
+  /v1/append/batch:
+    post:
+      operationId: appendRecords
+      tags: [log]
+      summary: Makes several calls of /v1/append, which are not atomic
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [requests]
+              properties:
+                requests:
+                  type: array
+                  maxItems: 1000
+                  items: {$ref: '#/paths/~1v1~1append/post/requestBody/content/application~1json/schema'}
+      responses:
+        '200': {$ref: '#/components/responses/Batch'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/ledger/transfers/batch:
+    post:
+      operationId: postTransfers
+      tags: [ledger]
+      summary: Makes several calls of /v1/ledger/transfers, which are not atomic
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [requests]
+              properties:
+                requests:
+                  type: array
+                  maxItems: 1000
+                  items: {$ref: '#/paths/~1v1~1ledger~1transfers/post/requestBody/content/application~1json/schema'}
+      responses:
+        '200': {$ref: '#/components/responses/Batch'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/ledger/deposits/batch:
+    post:
+      operationId: postDeposits
+      tags: [ledger]
+      summary: Makes several calls of /v1/ledger/deposits, which are not atomic
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [requests]
+              properties:
+                requests:
+                  type: array
+                  maxItems: 1000
+                  items: {$ref: '#/paths/~1v1~1ledger~1deposits/post/requestBody/content/application~1json/schema'}
+      responses:
+        '200': {$ref: '#/components/responses/Batch'}
+        default: {$ref: '#/components/responses/Error'}
   /v1/ledger/missing-credits:
     post:
       operationId: postMissingCredit
@@ -887,6 +950,22 @@ components:
       description: A request to resolve before the read; the reply then has its outcome
       schema: {$ref: '#/components/schemas/RequestId'}
   responses:
+    Batch:
+      description: For each request, in order, the status and body with which it would have been answered alone
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [responses]
+            properties:
+              responses:
+                type: array
+                items:
+                  type: object
+                  required: [status, body]
+                  properties:
+                    status: {type: integer}
+                    body: {type: object, description: A verdict if status is 200; otherwise an error}
     MessagePairs:
       description: One pair for each shard, in shard order
       content:

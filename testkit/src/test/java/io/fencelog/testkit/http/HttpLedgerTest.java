@@ -9,9 +9,13 @@ import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
 class HttpLedgerTest {
     /** Of two shards, account 1 is on shard 1 and account 4 on shard 0. */
@@ -104,5 +108,61 @@ class HttpLedgerTest {
 
     private static String fetchResult(JsonClient node, String methodAndPath, String body) throws InterruptedException {
         return node.call(methodAndPath, body).assertSuccess().get("result").asString();
+    }
+
+    @Test
+    void answersEachRequestOfABatchAsIfItCameAlone() throws Exception {
+        try (EmbeddedCluster cluster = EmbeddedCluster.builder()
+                .nodes(1)
+                .shards(2)
+                .stateMachine("ledger")
+                .start()) {
+            JsonClient node = JsonClient.of(cluster, 1);
+            node.openFirstSession("a");
+            String path = "POST /v1/ledger/deposits/batch";
+            String deposit = "{'requestId':'a:1:1:%d','account':1,'amount':1}";
+            assertThat(node.call(path, createBatch(deposit, 1, 1001))
+                            .assertError(400, "INVALID_REQUEST")
+                            .toString())
+                    .contains("requests length=1001 exceeds the limit of 1000");
+            for (String invalidElement : List.of("7", "{'acount':1}")) {
+                node.call(path, "{'requests':[%s,%s]}".formatted(deposit.formatted(1), invalidElement))
+                        .assertError(400, "INVALID_REQUEST");
+            }
+            node.call(path, "{'requests':{}}").assertError(400, "INVALID_REQUEST");
+            node.call("POST /v1/append/batch", "{'requests':[]}").assertBody("{'responses':[]}");
+            node.call("GET /v1/ledger/accounts/1").assertBody("{'account':1,'balance':0}");
+
+            Predicate<JsonClient.JsonResponse> isFinal =
+                    response -> !response.body().findValuesAsString("status").contains("503");
+            node.callUntil(path, createBatch(deposit, 1, 1000), isFinal).assertSuccess();
+            String transfers = createBatch(
+                    "{'requestId':'a:1:1:%d','debitAccount':1,'creditAccount':4,'amount':1,'memo':'','waitForCredit':false}",
+                    1001, 2000);
+            assertThat(node.callUntil("POST /v1/ledger/transfers/batch", transfers, isFinal)
+                            .assertSuccess()
+                            .findValuesAsString("result"))
+                    .hasSize(1000)
+                    .containsOnly("ok");
+            node.awaitBalance(4, 1000);
+
+            JsonNode mixed = node.callUntil(
+                            path,
+                            "{'requests':[%s,%s,{}]}"
+                                    .formatted(
+                                            deposit.formatted(2),
+                                            deposit.formatted(3).replace("1}", "2}")),
+                            isFinal)
+                    .assertSuccess();
+            assertThat(mixed.findValuesAsString("status")).containsExactly("200", "409", "400");
+            assertThat(mixed.at("/responses/0/body/offset").asLong()).isEqualTo(1);
+            node.call("GET /v1/ledger/accounts/1").assertBody("{'account':1,'balance':0}");
+        }
+    }
+
+    private static String createBatch(String template, int firstSequence, int lastSequence) {
+        return IntStream.rangeClosed(firstSequence, lastSequence)
+                .mapToObj(template::formatted)
+                .collect(Collectors.joining(",", "{'requests':[", "]}"));
     }
 }

@@ -1,0 +1,50 @@
+package io.fencelog.server.http;
+
+import io.fencelog.api.internal.Futures;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.util.RawValue;
+
+/** Calls that carry several writes of one kind. Each write gets the response that it would get alone. */
+final class BatchRoutes {
+    static final int MAX_REQUESTS = 1000;
+
+    private static final Set<String> WRITE_PATHS = Set.of("/v1/append", "/v1/ledger/transfers", "/v1/ledger/deposits");
+
+    static final List<Route> ROUTES = Stream.concat(LogRoutes.ROUTES.stream(), LedgerRoutes.ROUTES.stream())
+            .filter(route -> WRITE_PATHS.contains(getPath(route)))
+            .map(route ->
+                    Route.of("POST " + getPath(route) + "/batch", exchange -> handleBatch(exchange, route), "requests"))
+            .toList();
+
+    private BatchRoutes() {}
+
+    private static String getPath(Route route) {
+        return String.join("/", route.segments());
+    }
+
+    private static CompletableFuture<Response> handleBatch(Exchange exchange, Route route) {
+        List<JsonBody> requests = exchange.body().getObjects("requests", route.bodyFields(), MAX_REQUESTS);
+        return Futures.collectResults(requests.stream()
+                        .map(request -> HttpRouter.catchFailures(() -> route.handler()
+                                .handle(new Exchange(exchange.gateway(), exchange.parameters(), request))))
+                        .toList())
+                .thenApply(BatchRoutes::joinResponses);
+    }
+
+    private static Response joinResponses(List<Response> responses) {
+        ObjectNode json = Response.createObject();
+        ArrayNode elements = json.putArray("responses");
+        for (Response response : responses) {
+            elements.addObject()
+                    .put("status", response.status().code())
+                    .putRawValue("body", new RawValue(new String(response.body(), StandardCharsets.UTF_8)));
+        }
+        return Response.ofJson(json);
+    }
+}
