@@ -62,7 +62,7 @@ final class CallHandler {
         long limit = (call.request() instanceof Command.Resolve ? 2L : 1L) * node.tuning.maxWaitingCalls();
         // Calls that wait for a leader or a quorum round hold their payloads without being proposals.
         long maxWaitingBytes = 4 * node.tuning.maxUncommittedBytes();
-        int payloadBytes = getPayloadBytes(call.request());
+        int payloadBytes = call.request().getPayloadBytes();
         waitingBytes += payloadBytes;
         waitingCount++;
         if (isLongPoll(call.request()) && ++longPollCount > limit / 2) {
@@ -91,19 +91,12 @@ final class CallHandler {
         return request instanceof Request.Read read && read.waitMillis() > 0;
     }
 
-    private static int getPayloadBytes(Request request) {
-        if (request instanceof Command.Append append) {
-            return append.batch().length;
-        }
-        return request instanceof Request.Query query ? query.query().length : 0;
-    }
-
     private Message.CallReply finish(Message.Call call, Reply reply) {
         waitingCount--;
         if (isLongPoll(call.request())) {
             longPollCount--;
         }
-        waitingBytes -= getPayloadBytes(call.request());
+        waitingBytes -= call.request().getPayloadBytes();
         if (reply instanceof Reply.Failure) {
             node.environment.metrics().count(ReplicaMetrics.Event.REFUSED_CALLS, 1);
         }

@@ -3,7 +3,9 @@ package io.fencelog.replica;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.Membership;
 import io.fencelog.protocol.Reply;
+import io.fencelog.raft.RaftLog;
 import io.fencelog.storage.Storage;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Bounds the memory that the writes of all shards of a node occupy. */
@@ -56,6 +58,16 @@ public final class Admission {
                     "the disk is " + storage.getBacklogBytes() + " bytes behind; the limit is " + 3 * maxBytes);
         }
         return null;
+    }
+
+    /** Returns the size of the entries of {@code replicas} that wait for this node's disk. */
+    public static long countUnsyncedBytes(List<Replica> replicas) {
+        long byteCount = 0;
+        for (Replica replica : replicas) {
+            RaftLog log = replica.getRaft().getLog();
+            byteCount += log.getBytesBetween(Math.max(log.getBaseIndex(), log.getDurableIndex()), log.getLastIndex());
+        }
+        return byteCount;
     }
 
     /** Returns whether a follower must drop entries, which its leader sends again later. */

@@ -16,6 +16,14 @@ public sealed interface Request
         return WireVersion.V1;
     }
 
+    /** Returns the size of the records or the query that this request carries. */
+    default int getPayloadBytes() {
+        if (this instanceof Command.Append append) {
+            return append.batch().length;
+        }
+        return this instanceof Query query ? query.query().length : 0;
+    }
+
     /**
      * Reads the entries that hold records from {@code fromOffset} on; answered with {@link Reply.Entries}. With {@code
      * waitMillis == 0} the read is linearizable. Otherwise it waits up to that long for a record, with no quorum round.

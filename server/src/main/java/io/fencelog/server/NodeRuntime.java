@@ -12,11 +12,13 @@ import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.TimeSource;
 import io.fencelog.protocol.transport.TlsContexts;
+import io.fencelog.replica.Admission;
 import io.fencelog.replica.ReplicaMetrics;
 import io.fencelog.replica.Tuning;
 import io.fencelog.server.config.ClusterConfig;
 import io.fencelog.server.config.NodeConfig;
 import io.fencelog.server.net.CallAdmission;
+import io.fencelog.server.net.CallScheduler;
 import io.fencelog.server.net.ClientTransport;
 import io.fencelog.server.net.ConnectionLimit;
 import io.fencelog.server.net.InProcessCalls;
@@ -98,7 +100,11 @@ final class NodeRuntime implements NodeService {
                         peerBufferBytes,
                         4 * tuning.quorumTimeoutMillis(),
                         PEER_IDLE_TIMEOUT_MILLIS + tuning.heartbeatMillis()));
-        CallAdmission admission = new CallAdmission(config, TimeSource.SYSTEM, auditLog, loop);
+        CallScheduler scheduler = new CallScheduler(
+                System::nanoTime,
+                () -> Admission.countUnsyncedBytes(driver.getNode().getReplicas()),
+                tuning.maxUncommittedBytes());
+        CallAdmission admission = new CallAdmission(config, TimeSource.SYSTEM, auditLog, loop, scheduler);
         clients = new ClientTransport(sockets, driver, admission, config, options.replyFilter());
         inProcessCalls = new InProcessCalls(loop, driver, admission, config);
     }

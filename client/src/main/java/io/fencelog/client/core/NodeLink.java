@@ -24,7 +24,7 @@ final class NodeLink {
     private final int nodeId;
     private final ClientNetwork network;
     private final long requestTimeoutMillis;
-    private final EarlyResender resender;
+    private final ReplyListener replyListener;
     private final SilenceDetector silence = new SilenceDetector();
 
     /** By call ID, in sending order, which is also the order of their timeouts. */
@@ -40,8 +40,8 @@ final class NodeLink {
     private boolean ready = true;
     private long slowStartEndMillis = Long.MIN_VALUE;
 
-    NodeLink(int nodeId, ClientNetwork network, long requestTimeoutMillis, EarlyResender resender) {
-        this.resender = resender;
+    NodeLink(int nodeId, ClientNetwork network, long requestTimeoutMillis, ReplyListener replyListener) {
+        this.replyListener = replyListener;
         this.nodeId = nodeId;
         this.network = network;
         this.requestTimeoutMillis = requestTimeoutMillis;
@@ -186,12 +186,18 @@ final class NodeLink {
     }
 
     private void completeAttempt(Attempt attempt, Reply reply, long nowMillis) {
-        resender.onReply(attempt, reply, nowMillis);
+        replyListener.onReply(attempt, reply, nowMillis);
         attempt.onReply(reply);
     }
 
     private void beginSlowStart(long nowMillis) {
         slowStartEndMillis = nowMillis + (long) SLOW_START_MILLIS;
+    }
+
+    /** Sees the reply or failure of every attempt before the attempt does. */
+    @FunctionalInterface
+    interface ReplyListener {
+        void onReply(Attempt attempt, Reply reply, long nowMillis);
     }
 
     private enum State {

@@ -73,7 +73,9 @@ abstract class RoutedTask implements Runnable {
     /** Returns the link for the next attempt. After null, {@link #advance} is called when there may be one. */
     final @Nullable NodeLink acquireLink(long nowMillis) {
         NodeLink link =
-                awaitTime(backoffEndMillis, nowMillis) ? context.router().selectLink(shard, avoidedLink) : null;
+                awaitTime(backoffEndMillis, nowMillis) && context.router().tryAcquireAttempt(shard, nowMillis)
+                        ? context.router().selectLink(shard, avoidedLink)
+                        : null;
         if (link == null) {
             waiting = true;
             context.router().addWaitingTask(this);

@@ -5,14 +5,13 @@ import io.fencelog.protocol.ClientMessage;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.NodeInfo;
+import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.ShardLeader;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -116,16 +115,22 @@ final class Router {
 
     void send(Request request, Attempt attempt) {
         resender.onSent(attempt, request, attempt.link.getNodeId() != getRoute(attempt.shard).leaderId);
+        getRoute(attempt.shard).waitingTasks.onAttemptSent();
         attempt.link.send(++lastCallId, request, attempt);
     }
 
     /** Resumes {@code task} when its shard gets a new leader or a node becomes usable. */
     void addWaitingTask(RoutedTask task) {
-        getRoute(task.shard).waitingTasks.add(task);
+        getRoute(task.shard).waitingTasks.addTask(task);
     }
 
     void removeWaitingTask(RoutedTask task) {
-        getRoute(task.shard).waitingTasks.remove(task);
+        getRoute(task.shard).waitingTasks.removeTask(task);
+    }
+
+    /** Returns false while {@code shard} has no majority and no probe is due. */
+    boolean tryAcquireAttempt(int shard, long nowMillis) {
+        return getRoute(shard).waitingTasks.tryAcquireAttempt(nowMillis);
     }
 
     void onConnected(int nodeId) {
@@ -182,6 +187,9 @@ final class Router {
         for (NodeLink link : links.values()) {
             link.tick(nowMillis, elapsedMillis);
         }
+        for (Route route : routes.values()) {
+            route.waitingTasks.resumeDueTasks(nowMillis);
+        }
         // After a pause of this process, the replies may be in its sockets.
         if (elapsedMillis < EarlyResender.MIN_DELAY_MILLIS) {
             resender.resendLateAttempts(nowMillis, this::resendToLeader);
@@ -197,7 +205,7 @@ final class Router {
             link.disconnect(scheduler.getNowMillis());
         }
         links.clear();
-        resumeAllTasks();
+        routes.values().forEach(route -> route.waitingTasks.releaseTasks());
     }
 
     private boolean resendToLeader(Attempt attempt) {
@@ -224,17 +232,23 @@ final class Router {
                 link.rerouteShards(shard -> shard == leader.shard());
             }
         }
-        route.resumeTasks();
+        route.waitingTasks.endOutage();
     }
 
     private void resumeAllTasks() {
         for (Route route : routes.values()) {
-            route.resumeTasks();
+            route.waitingTasks.resumeTasks();
         }
     }
 
     private NodeLink getLink(int nodeId) {
-        return links.computeIfAbsent(nodeId, id -> new NodeLink(id, network, options.requestTimeoutMillis(), resender));
+        return links.computeIfAbsent(
+                nodeId, id -> new NodeLink(id, network, options.requestTimeoutMillis(), this::onAttemptEnded));
+    }
+
+    private void onAttemptEnded(Attempt attempt, Reply reply, long nowMillis) {
+        resender.onReply(attempt, reply, nowMillis);
+        getRoute(attempt.shard).waitingTasks.onReply(reply, nowMillis);
     }
 
     private Route getRoute(int shard) {
@@ -242,15 +256,11 @@ final class Router {
     }
 
     private static final class Route {
-        final Set<RoutedTask> waitingTasks = new LinkedHashSet<>();
+        final WaitingTasks waitingTasks = new WaitingTasks();
         long term = -1;
         int leaderId = NodeInfo.NO_NODE;
 
         /** The late attempts that the next flush sends to the leader. */
         int resendCount;
-
-        void resumeTasks() {
-            waitingTasks.forEach(RoutedTask::resume);
-        }
     }
 }

@@ -6,10 +6,12 @@ import io.fencelog.protocol.EntryCompression;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.SessionId;
 import io.fencelog.storage.ShardStore;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.Consumer;
 import org.agrona.collections.MutableLong;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,9 @@ public final class RecordReader {
     /** A longer queue outlasts the clients' timeouts, so the node would read only for calls that nobody awaits. */
     static final int MAX_PENDING_SEQUENCE_READS = 256;
 
+    /** All shards share one reader thread. Further pages wait here, so that verdict lookups do not wait behind them. */
+    static final int MAX_ACTIVE_PAGE_READS = 2;
+
     private final ShardState state;
     private final ShardStore store;
     private final RecentRecords recent;
@@ -31,6 +36,9 @@ public final class RecordReader {
      * would lengthen the queue, and once that exceeds the clients' timeout, every answer would arrive too late.
      */
     private final Map<SequenceRange, List<Attempt>> attemptsByRead = new HashMap<>();
+
+    private final Queue<Runnable> waitingPageReads = new ArrayDeque<>();
+    private int activePageReadCount;
 
     private record SequenceRange(SessionId session, long firstSequence, int count) {}
 
@@ -68,8 +76,12 @@ public final class RecordReader {
                     && entry.getEndOffset() - fromOffset < maxRecords;
         });
         if (entries.isEmpty() && fromOffset >= state.getTrimOffset() && fromOffset < state.getEndOffset()) {
-            store.readByOffset(
-                    fromOffset, maxRecords, maxBytes, stored -> callback.accept(createReadReply(fromOffset, stored)));
+            waitingPageReads.add(() -> store.readByOffset(fromOffset, maxRecords, maxBytes, stored -> {
+                activePageReadCount--;
+                startPageRead();
+                callback.accept(createReadReply(fromOffset, stored));
+            }));
+            startPageRead();
         } else {
             callback.accept(createReadReply(fromOffset, entries));
         }
@@ -99,6 +111,13 @@ public final class RecordReader {
             }
         }
         callback.accept(collector.createReply());
+    }
+
+    private void startPageRead() {
+        if (activePageReadCount < MAX_ACTIVE_PAGE_READS && !waitingPageReads.isEmpty()) {
+            activePageReadCount++;
+            waitingPageReads.remove().run();
+        }
     }
 
     private void collectFromStore(SessionId session, VerdictCollector collector, Consumer<Reply> callback) {

@@ -31,7 +31,7 @@ class JvmOptionsTest {
 
     @Test
     void disablesC2OnlyWithFewerProcessorsThanNodes() {
-        assertThat(fiveNodes.createJvmOptions(4)).contains("-XX:TieredStopAtLevel=1");
-        assertThat(fiveNodes.createJvmOptions(5)).doesNotContain("-XX:TieredStopAtLevel=1");
+        assertThat(fiveNodes.createJvmOptions(9)).contains("-XX:TieredStopAtLevel=1");
+        assertThat(fiveNodes.createJvmOptions(10)).doesNotContain("-XX:TieredStopAtLevel=1");
     }
 }

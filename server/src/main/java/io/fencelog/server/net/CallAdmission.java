@@ -24,17 +24,28 @@ public final class CallAdmission {
     private final NodeLoop loop;
 
     private final TimeSource time;
+    private final CallScheduler scheduler;
+    private final int shardCount;
     private final int maxNewSessionsPerSecond;
     private final int maxReadBytes;
     private final Map<String, Integer> newSessionsByIdentity = new HashMap<>();
     private long currentSecond;
 
-    public CallAdmission(ClusterConfig config, TimeSource time, AuditLog auditLog, NodeLoop loop) {
+    public CallAdmission(
+            ClusterConfig config, TimeSource time, AuditLog auditLog, NodeLoop loop, CallScheduler scheduler) {
+        this.scheduler = scheduler;
+        shardCount = config.shards();
+        loop.setCallScheduler(scheduler);
         this.auditLog = auditLog;
         this.loop = loop;
         this.time = time;
         maxNewSessionsPerSecond = config.getLimit(Limit.MAX_NEW_SESSIONS_PER_SECOND);
         maxReadBytes = config.getLimit(Limit.MAX_READ_BYTES);
+    }
+
+    /** Returns the queue in which the calls of a new connection wait for their turn. */
+    ConnectionQueue createQueue() {
+        return new ConnectionQueue(scheduler, shardCount);
     }
 
     /** Passes the call to the node, or answers it with a failure. Forwarding happens later, so it needs no check. */

@@ -3,7 +3,6 @@ package io.fencelog.server.net;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.node.ClientConnection;
 import io.fencelog.protocol.ClientMessage;
-import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.Message.Call;
 import io.fencelog.protocol.Message.CallReply;
@@ -18,6 +17,7 @@ import io.fencelog.server.security.LimitedLogger;
 import io.netty.channel.Channel;
 import io.netty.channel.WriteBufferWaterMark;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -28,11 +28,8 @@ import org.slf4j.LoggerFactory;
 final class ClientSocket extends Connection implements ClientConnection {
     private static final LimitedLogger LOG = new LimitedLogger(LoggerFactory.getLogger(ClientSocket.class)::info);
 
-    /**
-     * The calls other than appends that are taken from one connection per loop iteration. One socket read can hold
-     * thousands, and serving them all would delay every hop of every commit. See journal/other-paths.md.
-     */
-    static final int MAX_LOOKUPS_PER_ITERATION = 128;
+    /** The calls that are decoded from one connection per loop iteration. One socket read can hold ten times as many. */
+    static final int MAX_CALLS_PER_ITERATION = 1024;
 
     /** A subscriber's page while other polls wait. It takes about one slice to send. */
     static final int CONTENDED_PAGE_BYTES = 80 << 10;
@@ -40,6 +37,8 @@ final class ClientSocket extends Connection implements ClientConnection {
     private final ClientTransport transport;
     private final NodeInput input;
     private final CallAdmission admission;
+    private final ConnectionQueue queue;
+    private final BiConsumer<Call, ClientConnection> starter = this::submitCall;
     private final int maxCalls;
     private final int maxReads;
     private final int maxBufferBytes;
@@ -50,7 +49,7 @@ final class ClientSocket extends Connection implements ClientConnection {
     private @Nullable Caller caller;
     private int callCount;
     private int readCount;
-    private int iterationLookupCount;
+    private int iterationCallCount;
     private long accountedBufferBytes;
     private boolean paused;
     private long silentMillis;
@@ -61,6 +60,7 @@ final class ClientSocket extends Connection implements ClientConnection {
         this.transport = transport;
         this.input = input;
         this.admission = admission;
+        queue = admission.createQueue();
         maxCalls = config.getLimit(Limit.MAX_CALLS_IN_FLIGHT);
         maxReads = config.getLimit(Limit.MAX_READS_IN_FLIGHT);
         maxBufferBytes = config.getLimit(Limit.MAX_CONNECTION_BUFFER_BYTES);
@@ -121,7 +121,7 @@ final class ClientSocket extends Connection implements ClientConnection {
     @Override
     void flush() {
         super.flush();
-        iterationLookupCount = 0;
+        iterationCallCount = 0;
         if (paused && !isSaturated()) {
             paused = false;
             // A separate task, because resuming delivers calls and the node has already been flushed.
@@ -143,6 +143,7 @@ final class ClientSocket extends Connection implements ClientConnection {
     @Override
     public void onClosed(String reason) {
         transport.removeConnection(this);
+        queue.dropCalls();
         if (caller != null) {
             input.onClientDisconnected(this);
             input.onClientDisconnected(readConnection);
@@ -174,14 +175,12 @@ final class ClientSocket extends Connection implements ClientConnection {
 
     private void receiveCall(Call call) {
         callCount++;
-        if (!(call.request() instanceof Command.Append)) {
-            iterationLookupCount++;
-            scheduleFlush();
-        }
+        iterationCallCount++;
+        scheduleFlush();
         if (call.request() instanceof Request.Read read) {
             receiveRead(call, read);
         } else {
-            submitCall(call, this);
+            queue.addCall(call, this, starter);
         }
     }
 
@@ -194,7 +193,7 @@ final class ClientSocket extends Connection implements ClientConnection {
         }
         readCount++;
         if (read.waitMillis() == 0) {
-            submitCall(call, readConnection);
+            queue.addCall(call, readConnection, starter);
         } else {
             loop.getDeferredTasks().addTask(() -> submitPoll(call));
         }
@@ -231,7 +230,7 @@ final class ClientSocket extends Connection implements ClientConnection {
     }
 
     private boolean isSaturated() {
-        return callCount >= maxCalls || iterationLookupCount >= MAX_LOOKUPS_PER_ITERATION || isBufferFull();
+        return callCount >= maxCalls || iterationCallCount >= MAX_CALLS_PER_ITERATION || isBufferFull();
     }
 
     private boolean isBufferFull() {

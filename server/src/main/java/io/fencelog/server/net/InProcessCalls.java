@@ -15,6 +15,7 @@ public final class InProcessCalls {
     private final NodeLoop loop;
     private final NodeInput input;
     private final CallAdmission admission;
+    private final ConnectionQueue queue;
     private final ClusterConfig config;
     private final AtomicInteger readCount = new AtomicInteger();
     private final AtomicInteger otherCallCount = new AtomicInteger();
@@ -24,6 +25,7 @@ public final class InProcessCalls {
         this.input = input;
         this.admission = admission;
         this.config = config;
+        queue = admission.createQueue();
     }
 
     /** Calls back once, unless the node stops first. */
@@ -42,6 +44,9 @@ public final class InProcessCalls {
                 callback.accept(reply.reply());
             }
         };
-        loop.executeGuarded(() -> admission.submitCall(caller, new Message.Call(0, shard, request), connection, input));
+        loop.executeGuarded(() -> queue.addCall(
+                new Message.Call(0, shard, request),
+                connection,
+                (call, replyConnection) -> admission.submitCall(caller, call, replyConnection, input)));
     }
 }

@@ -8,10 +8,12 @@ import java.util.ArrayDeque;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The one thread that owns a node and its sockets. An iteration reads the ready sockets, runs the queued tasks, flushes
- * the node, and then writes once to each socket that has output. A slice of {@link DeferredTasks} follows.
+ * The one thread that owns a node and its sockets. An iteration reads the ready sockets, runs the queued tasks, starts
+ * a slice of calls, flushes the node, and then writes once to each socket that has output.
+ * A slice of {@link DeferredTasks} follows.
  *
  * <p>Netty logs a task's exception and continues. A node that threw may have broken an invariant, so its work runs
  * through {@link #runGuarded}, and after a failure nothing more reaches the node or a socket.
@@ -25,6 +27,7 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
     private final DeferredTasks deferredTasks = new DeferredTasks(System::nanoTime, this::flushIteration);
     private Runnable nodeFlush = () -> {};
     private final SpinPolicy spinPolicy = new SpinPolicy();
+    private volatile @Nullable CallScheduler callScheduler;
     private boolean polling;
     private volatile boolean halted;
 
@@ -93,6 +96,11 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
         return deferredTasks;
     }
 
+    /** Must precede the first call. */
+    void setCallScheduler(CallScheduler scheduler) {
+        callScheduler = scheduler;
+    }
+
     void scheduleFlush(Connection connection) {
         connectionsToFlush.add(connection);
     }
@@ -112,13 +120,18 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
     }
 
     private boolean hasQueuedWork() {
-        return super.hasTasks() || (!deferredTasks.isEmpty() && !halted);
+        return super.hasTasks()
+                || (!halted
+                        && (!deferredTasks.isEmpty() || (callScheduler != null && callScheduler.hasRunnableCalls())));
     }
 
     /** Netty calls this at the end of every iteration, also when it ran no task. */
     @Override
     protected void afterRunningAllTasks() {
         super.afterRunningAllTasks();
+        if (callScheduler != null) {
+            runGuarded(callScheduler::runSlice);
+        }
         runGuarded(this::flushIteration);
         runGuarded(deferredTasks::runSlice);
     }

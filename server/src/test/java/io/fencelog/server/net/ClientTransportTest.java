@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fencelog.api.ErrorCode;
-import io.fencelog.node.ClientConnection;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.Message.Call;
@@ -134,7 +133,9 @@ class ClientTransportTest {
                 BlockingConnection client = openClient(node)) {
             client.send(repeatCall(60_000));
             client.assertResponsive();
-            assertThat(node.calls).hasSize(60_000);
+            for (int index = 0; index < 60_000; index++) {
+                assertThat(takeNext(node.calls).call()).isEqualTo(DESCRIBE);
+            }
         }
     }
 
@@ -149,7 +150,7 @@ class ClientTransportTest {
             node.loop.stop();
 
             assertThat(callCounts.stream().mapToInt(Integer::intValue).sum()).isEqualTo(5000);
-            assertThat(Collections.max(callCounts)).isEqualTo(ClientSocket.MAX_LOOKUPS_PER_ITERATION);
+            assertThat(Collections.max(callCounts)).isEqualTo(ClientSocket.MAX_CALLS_PER_ITERATION);
         }
     }
 
@@ -213,11 +214,13 @@ class ClientTransportTest {
                 BlockingConnection slow = openClient(node);
                 BlockingConnection other = openClient(node)) {
             slow.send(repeatCall(100));
-            ClientConnection slowConnection = takeNext(node.calls).connection();
-            for (int index = 1; index < 100; index++) {
+            for (int index = 0; index < 100; index++) {
                 node.sendReply(takeNext(node.calls), LARGE_REPLY);
             }
-            assertThat(takeNext(node.disconnectedClients)).isSameAs(slowConnection);
+            assertThat(((ClientSocket) takeNext(node.disconnectedClients))
+                            .getSocket()
+                            .isOpen())
+                    .isFalse();
             other.assertResponsive();
         }
     }

@@ -72,7 +72,8 @@ final class TestNode implements NodeInput, AutoCloseable {
                                 config,
                                 new StoppedClock(),
                                 new AuditLog(unusedNode.dataDirectory(), Runnable::run),
-                                loop),
+                                loop,
+                                new CallScheduler(() -> 0, () -> 0, 32 << 20)),
                         config,
                         reply -> true)
                 .listen(ANY_PORT);
