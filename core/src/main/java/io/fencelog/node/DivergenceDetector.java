@@ -6,8 +6,10 @@ import io.fencelog.protocol.StateDigest;
 import io.fencelog.protocol.TrafficClass;
 import io.fencelog.replica.PeerNetwork;
 import io.fencelog.replica.Replica;
+import io.fencelog.storage.Storage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -36,6 +38,7 @@ final class DivergenceDetector {
     private final int ownId;
     private final ReplicaSet replicas;
     private final PeerNetwork network;
+    private final OutvotedReplicas outvoted;
     private final Interval reportInterval = new Interval(REPORT_INTERVAL_MILLIS);
 
     /** Newest first. */
@@ -44,10 +47,11 @@ final class DivergenceDetector {
     private final Map<Integer, StateDigest> confirmedDigestsByShard = new HashMap<>();
     private final List<String> problems = new ArrayList<>();
 
-    DivergenceDetector(int ownId, ReplicaSet replicas, PeerNetwork network) {
+    DivergenceDetector(int ownId, ReplicaSet replicas, PeerNetwork network, Storage storage) {
         this.ownId = ownId;
         this.replicas = replicas;
         this.network = network;
+        outvoted = new OutvotedReplicas(storage, replicas);
     }
 
     void onReport(int senderId, PeerMessage.HashReport report) {
@@ -64,6 +68,7 @@ final class DivergenceDetector {
     }
 
     void tick(long nowMillis, Set<Integer> peerIds) {
+        outvoted.tick();
         if (!reportInterval.tryRestart(nowMillis)) {
             return;
         }
@@ -115,6 +120,12 @@ final class DivergenceDetector {
                     + " check that the state machine is deterministic, then restart this node on an empty directory";
             LOG.error("{}", reason);
             replica.halt(reason);
+            // Without a majority that agrees, every replica may halt, and a restart must be able to repair the shard.
+            if (otherHashesByNode.values().stream()
+                    .anyMatch(hash ->
+                            Collections.frequency(otherHashesByNode.values(), hash) >= membership.getMajority())) {
+                outvoted.addShard(shard);
+            }
         } else if (equalCount >= membership.getMajority()) {
             confirmedDigestsByShard.put(shard, digest);
         } else if (!otherHashesByNode.isEmpty()

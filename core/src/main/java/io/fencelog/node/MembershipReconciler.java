@@ -1,10 +1,12 @@
 package io.fencelog.node;
 
+import io.fencelog.protocol.ClusterIdentity;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.Membership;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.RaftMessage;
+import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.raft.Leadership;
 import io.fencelog.replica.Replica;
 import java.util.ArrayList;
@@ -88,8 +90,11 @@ final class MembershipReconciler {
     /** Such a replica would halt, so the change waits until its node is upgraded. */
     private boolean lacksFormat(int nodeId, Replica replica) {
         PeerMessage.Heartbeat heartbeat = node.peers.getHeartbeat(nodeId);
+        // The heartbeat may predate the upgrade: a node sends none to a leader that is outside the placement.
+        boolean enrolled = ClusterIdentity.getEnrolledDirectoryId(node.getMetadata(), nodeId) != 0;
         return heartbeat != null
-                && heartbeat.formatVersion() < replica.getState().getFormatVersion();
+                && Math.max(heartbeat.formatVersion(), enrolled ? ReplicatedFormat.V2 : ReplicatedFormat.V1)
+                        < replica.getState().getFormatVersion();
     }
 
     /** The leader itself is a learner if it was elected before its removal committed, and was then placed again. */

@@ -45,7 +45,7 @@ final class NodeState {
         slowness = new SlownessDetector(environment.time(), loop, tuning.heartbeatMillis(), peers::getHeartbeat);
         diskLimit = new DiskLimit(nodeId, environment.storage(), peers);
         clusterClock = new ClusterClock(nodeId, environment.time(), clock);
-        divergence = new DivergenceDetector(nodeId, replicas, environment.network());
+        divergence = new DivergenceDetector(nodeId, replicas, environment.network(), environment.storage());
         stateLimit = new StateLimit(nodeId, tuning.maxStateBytes(), replicas, peers);
         metadata = loadMetadata(environment.storage(), seedMetadata);
         enrollment = new Enrollment(this);

@@ -22,6 +22,13 @@ import java.util.List;
  */
 final class MarkerFile {
     private static final int INTERVAL_MILLIS = 1000;
+
+    /** The file is also renamed at both ends of a pause of the writes, so that a light load leaves no write uncovered. */
+    private static final int PAUSE_MILLIS = 20;
+
+    /** The most renames beyond one per interval. Each takes an fsync of the directory. */
+    private static final int MAX_BURST_RENAMES = 128;
+
     private static final FileName FIRST_NAME = getNextName(0, 1);
 
     private final StorageContext context;
@@ -39,6 +46,12 @@ final class MarkerFile {
     private long coveredWriteId;
 
     private long nextRenameMillis;
+
+    /** Each rename adds an interval, and an early one requires that this time has passed. */
+    private long budgetMillis = Long.MIN_VALUE;
+
+    private long observedWriteId;
+    private long observedWriteMillis;
 
     /** Adopts the newest of the {@code stored} markers, or creates one. Blocks; the caller syncs the directory. */
     MarkerFile(StorageContext context, WriteAheadLog wal, int generation, List<FileName> stored) throws IOException {
@@ -85,10 +98,19 @@ final class MarkerFile {
 
     void tick(long nowMillis) {
         long durableWriteId = wal.getProgress().durableWriteId();
-        if (nowMillis >= nextRenameMillis
+        boolean isEarlyRenameDue = nowMillis - observedWriteMillis >= PAUSE_MILLIS
+                && nowMillis >= budgetMillis
+                && nextRenameMillis != Long.MAX_VALUE;
+        if (wal.getLastReplicaWriteId() > observedWriteId) {
+            observedWriteId = wal.getLastReplicaWriteId();
+            observedWriteMillis = nowMillis;
+        }
+        if ((isEarlyRenameDue || nowMillis >= nextRenameMillis)
                 && wal.getLastReplicaWriteId() > coveredWriteId
                 && durableWriteId >= recordWriteId) {
             nextRenameMillis = Long.MAX_VALUE;
+            budgetMillis =
+                    Math.max(budgetMillis, nowMillis - (long) MAX_BURST_RENAMES * INTERVAL_MILLIS) + INTERVAL_MILLIS;
             FileName source = name;
             context.reader.submit(() -> renameFile(source), target -> finishRename(target, durableWriteId));
         }

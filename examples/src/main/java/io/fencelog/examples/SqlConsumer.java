@@ -13,7 +13,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Keeps a SQLite table {@code latest} in step with the log: each key's last payload and its number of records. A page
- * and the offset after it are stored in one transaction, so every record counts once across restarts.
+ * and the offset after it are stored in one transaction, so every record counts once across restarts. With the
+ * page's generation, the consumer stops if a recovery has removed records that the table includes.
  */
 public final class SqlConsumer {
     static final String CONSUMER_NAME = "sql-consumer";
@@ -29,6 +30,8 @@ public final class SqlConsumer {
                 "CREATE TABLE IF NOT EXISTS latest (key BLOB PRIMARY KEY, payload BLOB, record_count INTEGER)");
         Sql.executeUpdate(
                 database, "CREATE TABLE IF NOT EXISTS offsets (shard INTEGER PRIMARY KEY, next_offset INTEGER)");
+        Sql.executeUpdate(
+                database, "CREATE TABLE IF NOT EXISTS generations (shard INTEGER PRIMARY KEY, generation INTEGER)");
         database.setAutoCommit(false);
     }
 
@@ -49,23 +52,23 @@ public final class SqlConsumer {
     }
 
     private Subscription followShard(int shard) throws SQLException {
-        long offset = loadOffset(shard);
+        long offset = loadNumber("SELECT next_offset FROM offsets WHERE shard = ?", shard);
+        long generation = loadNumber("SELECT generation FROM generations WHERE shard = ?", shard);
         // The checkpoint only holds back trimming. The offset to resume from is the one in the database.
-        log.setCheckpoint(CONSUMER_NAME, shard, offset).join();
-        return log.subscribe(shard, offset, page -> {
+        log.setCheckpoint(CONSUMER_NAME, shard, offset, generation).join();
+        return log.subscribe(shard, offset, generation, page -> {
             try {
                 storePage(shard, page);
             } catch (SQLException e) {
                 throw new IllegalStateException("cannot store a page of shard=" + shard, e);
             }
             System.out.println("shard " + shard + " stored before offset " + page.nextOffset());
-            log.setCheckpoint(CONSUMER_NAME, shard, page.nextOffset());
+            log.setCheckpoint(CONSUMER_NAME, shard, page.nextOffset(), page.generation());
         });
     }
 
-    private synchronized long loadOffset(int shard) throws SQLException {
-        try (PreparedStatement query =
-                        Sql.prepareStatement(database, "SELECT next_offset FROM offsets WHERE shard = ?", shard);
+    private synchronized long loadNumber(String sql, int shard) throws SQLException {
+        try (PreparedStatement query = Sql.prepareStatement(database, sql, shard);
                 ResultSet rows = query.executeQuery()) {
             return rows.next() ? rows.getLong(1) : 0;
         }
@@ -79,6 +82,7 @@ public final class SqlConsumer {
                         ON CONFLICT (key) DO UPDATE SET payload = excluded.payload, record_count = record_count + 1""", record.key(), record.payload());
             }
             Sql.executeUpdate(database, "REPLACE INTO offsets VALUES (?, ?)", shard, page.nextOffset());
+            Sql.executeUpdate(database, "REPLACE INTO generations VALUES (?, ?)", shard, page.generation());
             database.commit();
         } catch (SQLException e) {
             database.rollback();

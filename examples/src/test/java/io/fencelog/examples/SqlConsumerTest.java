@@ -1,12 +1,15 @@
 package io.fencelog.examples;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fencelog.api.Committed;
 import io.fencelog.api.ShardDescription;
 import io.fencelog.api.internal.Futures;
 import io.fencelog.client.FencelogClient;
+import io.fencelog.client.FencelogTransport;
 import io.fencelog.testkit.EmbeddedCluster;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -62,6 +65,47 @@ class SqlConsumerTest {
                                 new byte[] {ROUND_COUNT})
                         .executeQuery()) {
             assertThat(rows.getInt(1)).isEqualTo(KEY_COUNT);
+        }
+    }
+
+    @Test
+    void restartedConsumerStopsIfTheShardLostRecordsThatItStored() throws Exception {
+        try (EmbeddedCluster cluster = EmbeddedCluster.builder().shards(1).start();
+                FencelogTransport transport =
+                        FencelogClient.builder().servers(cluster.getServers()).connectTransport()) {
+            String[] arguments = {
+                SqlConsumer.class.getName(),
+                cluster.getServers(),
+                directory.resolve("latest.db").toString()
+            };
+            cluster.stopNode(1);
+            appendRecords(transport, 1);
+            try (JavaProcess consumer = new JavaProcess(directory, arguments)) {
+                awaitStoredPage(consumer);
+            }
+            cluster.crashNode(2);
+            cluster.crashNode(3);
+            cluster.startNode(1);
+            cluster.recoverUnsafely();
+            appendRecords(transport, 2);
+
+            try (JavaProcess consumer = new JavaProcess(directory, arguments)) {
+                assertThatThrownBy(() -> awaitStoredPage(consumer)).hasMessageContaining("HISTORY_LOST");
+            }
+        }
+    }
+
+    private static void awaitStoredPage(JavaProcess consumer) throws IOException {
+        String line;
+        do {
+            line = consumer.readLine();
+        } while (!line.contains("stored before offset"));
+    }
+
+    private static void appendRecords(FencelogTransport transport, int count) {
+        try (FencelogClient client = transport.connectClient("test").join()) {
+            IntStream.range(0, count)
+                    .forEach(unused -> client.append(new byte[1], new byte[1]).join());
         }
     }
 

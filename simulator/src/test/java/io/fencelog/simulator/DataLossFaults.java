@@ -25,6 +25,9 @@ final class DataLossFaults {
     /** These stay damaged for the whole run, because a flipped bit or a bad sector is not noticed before something reads it. */
     private final Set<Integer> corruptedNodeIds = new TreeSet<>();
 
+    /** These stay damaged until {@link #repairDivergedNodes}. */
+    private final Set<Integer> divergedNodeIds = new TreeSet<>();
+
     DataLossFaults(SimulationContext context, SimulatedCluster cluster) {
         this.context = context;
         this.cluster = cluster;
@@ -39,8 +42,24 @@ final class DataLossFaults {
     /** Returns the nodes that have lost data and have not durably recovered from it. */
     Set<Integer> findDamagedNodeIds() {
         damagedNodeIds.removeIf(nodeId -> cluster.getNode(nodeId).isDecommissioned());
-        damagedNodeIds.removeIf(nodeId -> !corruptedNodeIds.contains(nodeId) && hasRecovered(cluster.getNode(nodeId)));
+        damagedNodeIds.removeIf(nodeId -> !corruptedNodeIds.contains(nodeId)
+                && !divergedNodeIds.contains(nodeId)
+                && hasRecovered(cluster.getNode(nodeId)));
         return damagedNodeIds;
+    }
+
+    boolean tryMarkDiverged(SimulatedNode node) {
+        return tryMarkDamaged(node) && divergedNodeIds.add(node.id);
+    }
+
+    void repairDivergedNodes() {
+        emptyRefusedDirectories();
+        divergedNodeIds.clear();
+    }
+
+    private static boolean isOutvoted(SimulatedNode node) {
+        return node.getReplicas().stream()
+                .anyMatch(replica -> String.valueOf(replica.getHaltReason()).contains("differs from the majority's"));
     }
 
     ActiveFault wipeDisk(SimulatedNode node) {
@@ -145,13 +164,14 @@ final class DataLossFaults {
         return true;
     }
 
-    /** Follows the advice in status: a directory that predates the enrolled one may be from another cluster. */
+    /** Follows the advice in status, for a diverged replica too: a directory that predates the enrolled one may be from another cluster. */
     private void emptyRefusedDirectories() {
         for (int nodeId : List.copyOf(damagedNodeIds)) {
             SimulatedNode node = cluster.getNode(nodeId);
             if (node.isRunning()
-                    && node.getProcess().getNode().getStatus().problems().stream()
-                            .anyMatch(problem -> problem.contains("node " + nodeId + " has directoryId="))) {
+                    && (isOutvoted(node)
+                            || node.getProcess().getNode().getStatus().problems().stream()
+                                    .anyMatch(problem -> problem.contains("node " + nodeId + " has directoryId=")))) {
                 wipeDisk(node).heal();
             }
         }

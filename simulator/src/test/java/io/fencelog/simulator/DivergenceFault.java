@@ -4,12 +4,14 @@ import io.fencelog.replica.Replica;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Makes one replica at a time diverge, requires that it halts, and then restarts its node. */
+/** Makes one replica at a time diverge, requires that it halts, and then restarts its node on an empty directory. */
 final class DivergenceFault {
     private final Simulation simulation;
+    private final DataLossFaults dataLoss;
     private @Nullable SimulatedNode divergedNode;
 
-    DivergenceFault(Simulation simulation) {
+    DivergenceFault(Simulation simulation, DataLossFaults dataLoss) {
+        this.dataLoss = dataLoss;
         this.simulation = simulation;
     }
 
@@ -19,19 +21,15 @@ final class DivergenceFault {
         // Nodes of the previous release report no hashes.
         boolean upgraded =
                 simulation.cluster.getNodes().stream().allMatch(peer -> peer.getRelease() == Release.CURRENT);
-        if (divergedNode == null && upgraded && profile.getToleratedFailures() > 0 && replica.isPresent()) {
+        if (divergedNode == null && upgraded && replica.isPresent() && dataLoss.tryMarkDiverged(node)) {
             divergedNode = node;
             DivergentMachine.injectError(replica.get(), 1);
         }
         return ActiveFault.NONE;
     }
 
-    /**
-     * Requires that all other faults are healed, and that the workload runs.
-     *
-     * @param isOnlyFault whether no node has lost data, so that the other replicas must serve without the halted one
-     */
-    void awaitHaltAndRestart(boolean isOnlyFault) {
+    /** Requires that all other faults are healed, and that the workload runs. */
+    void awaitHaltAndRestart() {
         if (findDivergedReplica().isPresent()) {
             simulation.pollUntil(
                     "diverged-replica-halts",
@@ -41,12 +39,9 @@ final class DivergenceFault {
         }
         if (findDivergedReplica().isPresent()) {
             simulation.context.coverage().count(RareState.DIVERGED_REPLICA_HALTED);
-            if (isOnlyFault) {
-                simulation.checkWritesResume();
-            }
-            divergedNode.crash(SimulatedNode.CrashMode.KILL);
-            divergedNode.start();
+            simulation.checkWritesResume();
         }
+        dataLoss.repairDivergedNodes();
         divergedNode = null;
     }
 

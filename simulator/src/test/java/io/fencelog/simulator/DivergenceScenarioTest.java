@@ -2,10 +2,12 @@ package io.fencelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.StateDigest;
 import io.fencelog.storage.disk.MemoryDisk;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,7 +25,7 @@ class DivergenceScenarioTest extends Scenario {
         assertThat(getReplica(nodeId).getStatus().problem()).contains("differs from the majority's");
 
         commitPayments(3);
-        cluster.getNode(nodeId).replaceDirectory(new MemoryDisk());
+        wipeNodes(List.of(nodeId));
     }
 
     @Test
@@ -33,7 +35,7 @@ class DivergenceScenarioTest extends Scenario {
 
         assertThat(findHaltedNodeIds()).containsExactly(1, 2);
         commitPayments(1);
-        crashNodes(List.of(1, 2));
+        wipeNodes(List.of(1, 2));
     }
 
     @Test
@@ -49,7 +51,7 @@ class DivergenceScenarioTest extends Scenario {
         events.runFor(3000);
         assertThat(findHaltedNodeIds()).containsExactly(1);
         assertThat(getStatus(2).problems()).isEmpty();
-        crashNodes(List.of(1));
+        wipeNodes(List.of(1));
     }
 
     @Test
@@ -97,7 +99,47 @@ class DivergenceScenarioTest extends Scenario {
         DivergentMachine.injectError(getReplica(3), 1);
         events.runFor(7000);
         assertThat(findHaltedNodeIds()).containsExactly(3);
-        crashNodes(List.of(3));
+        wipeNodes(List.of(3));
+    }
+
+    @Test
+    void outvotedReplicaStaysHaltedAfterARestart() {
+        DivergentMachine.injectError(getReplica(1), 1);
+        writeAndCompareHashes();
+
+        crashNodes(ALL_NODE_IDS);
+        startNodes(ALL_NODE_IDS);
+        commitPayments(1);
+
+        assertThat(findHaltedNodeIds()).containsExactly(1);
+        assertThat(getReplica(1).getStatus().problem()).contains("differs from the majority's", "empty directory");
+        wipeNodes(List.of(1));
+    }
+
+    @Test
+    void outvotedReplicaGivesItsResultsToNoPeer() {
+        DivergentMachine.injectError(getReplica(3), 1);
+        writeAndCompareHashes();
+        List<CatchUpMessage.HistoryChunk> chunks = new ArrayList<>();
+        network.observePackets((packet, delivery) -> {
+            if (packet.message() instanceof CatchUpMessage.HistoryChunk chunk) {
+                chunks.add(chunk);
+            }
+        });
+
+        getReplica(3)
+                .onMessage(
+                        5,
+                        new CatchUpMessage.HistoryFetch(
+                                SHARD, 1, 1, getReplica(3).getAppliedIndex(), 0, 1, 0));
+        simulation.waitUntil("fetch-answered", () -> !chunks.isEmpty());
+
+        assertThat(chunks).allMatch(chunk -> chunk.bytes().length == 0);
+        wipeNodes(List.of(3));
+    }
+
+    private void wipeNodes(List<Integer> nodeIds) {
+        nodeIds.forEach(nodeId -> cluster.getNode(nodeId).replaceDirectory(new MemoryDisk()));
     }
 
     private void writeAndCompareHashes() {

@@ -30,7 +30,7 @@ final class FaultFactory {
     FaultFactory(Simulation simulation, Workload workload, DataLossFaults dataLoss) {
         this.workload = workload;
         this.dataLoss = dataLoss;
-        divergence = new DivergenceFault(simulation);
+        divergence = new DivergenceFault(simulation, dataLoss);
         context = simulation.context;
         cluster = simulation.cluster;
         operator = simulation.operator;

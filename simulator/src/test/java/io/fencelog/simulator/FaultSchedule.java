@@ -137,8 +137,7 @@ final class FaultSchedule {
         events.runFor(Math.max(0, lastHealMillis - events.getNowMillis()));
         events.runFor(Math.max(0, factory.getLastReplayMillis() - events.getNowMillis()));
         simulation.healAll();
-        factory.getDivergence()
-                .awaitHaltAndRestart(dataLoss.findDamagedNodeIds().isEmpty());
+        factory.getDivergence().awaitHaltAndRestart();
     }
 
     /** Prefers leaders, whose failures cause the most work. */

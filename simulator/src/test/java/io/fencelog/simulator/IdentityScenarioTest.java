@@ -8,10 +8,12 @@ import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.NodeInfo;
+import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.protocol.Request;
+import io.fencelog.protocol.Setting;
 import io.fencelog.protocol.admin.MetadataChange;
 import io.fencelog.raft.DiskTrust;
 import io.fencelog.storage.disk.MemoryDisk;
@@ -171,6 +173,36 @@ class IdentityScenarioTest extends Scenario {
         assertThat(log.getMembership().getMembers()).containsExactlyInAnyOrderElementsOf(voterIds);
         upgrade.finishUpgrade();
         old.checkConvergence();
+    }
+
+    @Test
+    void leaderThatLeavesThePlacementAddsANodeThatWasUpgradedSinceItsLastHeartbeat() {
+        Simulation old =
+                new Simulation(Profile.createFixed(1).withNodes(2, 2), new SplittableRandom(2), Release.PREVIOUS);
+        RollingUpgrade upgrade = new RollingUpgrade(old);
+        upgrade.finishUpgrade();
+        old.operator.setSetting(Setting.LEADER_BALANCING, 0);
+        old.context.events().runFor(1000);
+        int leaderId = old.cluster.findLeader(SHARD).orElseThrow().id;
+        for (int nodeId : List.of(3 - leaderId, leaderId)) {
+            old.operator.replaceNode(nodeId);
+            old.context.events().runFor(1000);
+        }
+        // With an empty log, node 3 sends heartbeats only to the placed nodes.
+        old.cluster.network.dropPackets(packet -> packet.senderId() == 3
+                && packet.message() instanceof PeerMessage.Heartbeat
+                && !old.cluster.getLog(SHARD).getMembership().getMembers().contains(3));
+        // The probes of a recovering replica keep its node alive for the leader.
+        NodeProcess leader = old.cluster.getNode(leaderId).getProcess();
+        old.context
+                .events()
+                .repeatWhile(
+                        () -> true, () -> 1, () -> leader.deliverPeerMessage(3, new RaftMessage.Probe(SHARD, 0, 0)));
+
+        upgrade.finishUpgrade();
+
+        old.checkConvergence();
+        assertThat(old.cluster.getLog(SHARD).getMembership().voters()).containsExactlyInAnyOrder(3, 4);
     }
 
     /** Starts a new cluster in which node 3 runs on {@code directory} from the first moment. */

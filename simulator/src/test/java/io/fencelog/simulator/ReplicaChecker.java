@@ -15,6 +15,7 @@ final class ReplicaChecker {
     private final Coverage coverage;
     private final BitSet damagedNodeIds = new BitSet();
     private final BitSet corruptedNodeIds = new BitSet();
+    private final Int2ObjectHashMap<BitSet> outvotedShardsByNode = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<Int2ObjectHashMap<Progress>> progressByNode = new Int2ObjectHashMap<>();
 
     private boolean disabled;
@@ -137,6 +138,12 @@ final class ReplicaChecker {
     private void checkReplica(int nodeId, Progress progress) {
         Replica replica = progress.replica;
         if (replica.getHaltReason() != null && DivergentMachine.hasDiverged(replica)) {
+            outvotedShardsByNode.computeIfAbsent(nodeId, unused -> new BitSet()).set(replica.getShard());
+            return;
+        }
+        if (replica.getHaltReason() != null
+                && replica.getHaltReason().contains("stored results")
+                && outvotedShardsByNode.getOrDefault(nodeId, new BitSet()).get(replica.getShard())) {
             return;
         }
         if (replica.getHaltReason() != null) {
