@@ -182,7 +182,7 @@ class Cluster:
         """An archive that is only prepared has no header. Files and the directory may be deleted concurrently."""
         min_write_time = time.time() - 1
         with suppress(FileNotFoundError):
-            for path in self._get_path(node, "data").glob("archive_*"):
+            for path in self._get_path(node, "data").glob("wal-data_*"):
                 with suppress(FileNotFoundError), path.open("rb", buffering=0) as archive:
                     if path.stat().st_mtime > min_write_time and archive.read(4) == b"FLOG":
                         return True

@@ -61,7 +61,7 @@ final class Checkpointer {
         double dueShare = Math.max(
                 (double) (progress.writtenBytes() - boundary.writtenBytes()) / intervalBytes,
                 (double) (nowMillis - startMillis) / MAX_DURATION_MILLIS);
-        double deferredCount = progress.spareFileCount() == 0 ? 0 : Math.max(0, 1 - dueShare) * shardCount;
+        double deferredCount = wal.isOutOfFiles() ? 0 : Math.max(0, 1 - dueShare) * shardCount;
         while (unvisitedShards.size() > deferredCount) {
             runningVisitCount++;
             unvisitedShards.remove().evacuateEntriesBefore(boundary.headFirstWriteId(), this::onShardVisited);

@@ -38,7 +38,6 @@ final class DirectoryScan {
     final List<String> damage;
     final List<StoredShard> shards = new ArrayList<>();
     final List<FileName> obsoleteFiles = new ArrayList<>();
-    final List<Long> releasedArchiveIds = new ArrayList<>();
 
     /** The limit that this scan has applied to the trust of every shard. */
     final DiskTrust trust;
@@ -154,9 +153,6 @@ final class DirectoryScan {
                         .add(name);
             } else if (name.kind() == FileName.Kind.ALLOCATING) {
                 obsoleteFiles.add(name);
-            } else if (name.kind() == FileName.Kind.ARCHIVE
-                    && !layout.liveFiles().containsValue(name)) {
-                releasedArchiveIds.add(name.getFileId());
             }
         }
         if (layout.liveFiles().isEmpty() && !filesByShard.isEmpty()) {

@@ -70,7 +70,7 @@ final class DiskShardStore implements ShardStore {
         log = new ShardLog(wal, stored);
         snapshotWriter = new SnapshotWriter(context, replica);
         history = new ShardHistory(
-                resources, replica, stored.files().isEmpty(), log::findArchivingIndex, this::onHistorySynced);
+                resources, replica, stored.files().isEmpty(), log::findUnlocatedIndex, this::onHistorySynced);
     }
 
     @Override
@@ -208,7 +208,7 @@ final class DiskShardStore implements ShardStore {
 
     @Override
     public boolean needsSnapshot() {
-        return space.isWorthRewriting(history) && history.isSnapshotBelowTrimOffset();
+        return history.isWorthRewriting(space.selectPolicy(false)) && history.isSnapshotBelowTrimOffset();
     }
 
     @Override

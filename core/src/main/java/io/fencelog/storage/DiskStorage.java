@@ -5,13 +5,19 @@ import io.fencelog.raft.DiskTrust;
 import io.fencelog.raft.HardState;
 import io.fencelog.raft.InvariantViolationError;
 import io.fencelog.storage.disk.Disk;
+import io.fencelog.storage.file.EntryLocation;
 import io.fencelog.storage.file.FileHeader;
 import io.fencelog.storage.file.FileIds;
 import io.fencelog.storage.file.FileName;
 import io.fencelog.storage.file.StorageContext;
+import io.fencelog.storage.segment.Compactor;
 import io.fencelog.storage.segment.SegmentResources;
 import io.fencelog.storage.segment.SyncPoint;
+import io.fencelog.storage.wal.WalFilePool;
+import io.fencelog.storage.wal.WalFiles;
+import io.fencelog.storage.wal.WalListener;
 import io.fencelog.storage.wal.WalRecord;
+import io.fencelog.storage.wal.WalWriter;
 import io.fencelog.storage.wal.WriteAheadLog;
 import java.io.Closeable;
 import java.io.IOException;
@@ -41,6 +47,8 @@ public final class DiskStorage implements Storage, AutoCloseable {
     private final MarkerFile marker;
     private final LeftoverFiles leftoverFiles;
     private final WriteAheadLog wal;
+    private final WalFilePool pool;
+    private final Compactor compactor;
     private final SegmentResources segmentResources;
     final NavigableMap<Integer, DiskShardStore> shards = new TreeMap<>();
     private final SortedMap<Integer, byte[]> nodeValues;
@@ -61,8 +69,19 @@ public final class DiskStorage implements Storage, AutoCloseable {
         directoryId = identity.getDirectoryId();
 
         segmentResources = new SegmentResources(context);
-        space = new SpaceManager(context, segmentResources, shards);
-        wal = new WriteAheadLog(context, identity.getFrameFormat(), identity.generation(), scan.layout, space);
+        compactor = new Compactor(segmentResources, this::addUnusedFile);
+        space = new SpaceManager(context.disk, context.reader, context.options, compactor, shards::size);
+        WalFiles walFiles = new WalFiles(context.disk, context.fileIds, context.openFiles, context.options);
+        WalWriter walWriter = new WalWriter(
+                walFiles,
+                scan.layout,
+                identity.getFrameFormat(),
+                identity.generation(),
+                context.options,
+                context.time,
+                context.pacer);
+        wal = new WriteAheadLog(walWriter, context.walWriter, context.time, new WalEvents());
+        pool = new WalFilePool(wal, walFiles, context.reader, context.deleter, context.pacer, context.options);
         // The old generation in the identity files is what tells the leftover files, so they are renamed first.
         leftoverFiles = new LeftoverFiles(context, shards.values(), scan.leftoverFiles);
         marker = new MarkerFile(context, wal, identity.generation(), scan.markers);
@@ -107,7 +126,7 @@ public final class DiskStorage implements Storage, AutoCloseable {
         } catch (IOException | RuntimeException e) {
             try (lock) {
                 if (context != null) {
-                    context.closeAllFiles();
+                    context.openFiles.close();
                 }
             }
             throw e;
@@ -153,8 +172,8 @@ public final class DiskStorage implements Storage, AutoCloseable {
         }
         List<FileName> obsoleteFiles = scan.obsoleteFiles;
         wal.runWhenDurable(() -> obsoleteFiles.forEach(context.deleter::deleteLater));
-        List<Long> archiveIds = scan.releasedArchiveIds;
-        wal.runWhenDurable(() -> space.addStoredArchives(archiveIds));
+        List<FileName> releasedFiles = scan.layout.releasedFiles();
+        wal.runWhenDurable(() -> compactor.addStoredFiles(releasedFiles));
         if (wal.flushAtStartup()) {
             finishBoot(identity, scan.retainedIdentityCopy);
         }
@@ -242,6 +261,11 @@ public final class DiskStorage implements Storage, AutoCloseable {
     }
 
     @Override
+    public double getBackgroundShare() {
+        return context.pacer.getShare();
+    }
+
+    @Override
     public boolean isFull() {
         return space.isFull();
     }
@@ -258,10 +282,13 @@ public final class DiskStorage implements Storage, AutoCloseable {
         wal.tick(nowMillis);
         context.deleter.tick(nowMillis);
         for (Scrubber scrubber : scrubbers) {
-            scrubber.tick(nowMillis);
+            scrubber.tick(nowMillis, getBackgroundShare());
         }
         lostHistory.tick(nowMillis);
         space.tick(nowMillis);
+        pool.tick(nowMillis, space.isSpaceLow());
+        compactor.tick(nowMillis, space.selectPolicy(pool.isLoadHeavy()));
+        segmentResources.tick();
         wal.flush();
     }
 
@@ -280,7 +307,7 @@ public final class DiskStorage implements Storage, AutoCloseable {
                 context.segmentWriter.stop(() -> {}),
                 context.snapshotWriter.stop(() -> {}),
                 context.reader.stop(() -> {}));
-        Closeable files = context::closeAllFiles;
+        Closeable files = context.openFiles;
         try (lock;
                 files) {
             runOfflineTasks();
@@ -322,5 +349,28 @@ public final class DiskStorage implements Storage, AutoCloseable {
     private void releaseWalFilesBefore(long sequence) {
         rewriteNodeState();
         wal.append(WalRecord.ofNumber(WalRecord.Type.RELEASE, 0, sequence));
+    }
+
+    private void addUnusedFile(FileName name) {
+        pool.addUnusedFile(name);
+    }
+
+    private final class WalEvents implements WalListener {
+        @Override
+        public void onEntryLocated(EntryLocation location) {
+            DiskShardStore store = shards.get(location.shard());
+            if (store != null) {
+                store.history.appender.addLocation(location);
+            }
+        }
+
+        @Override
+        public void onFileReleased(FileName name) {
+            if (name.isReferable()) {
+                compactor.addReleasedFile(name);
+            } else {
+                addUnusedFile(name);
+            }
+        }
     }
 }

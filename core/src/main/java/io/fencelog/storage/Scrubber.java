@@ -38,8 +38,9 @@ final class Scrubber {
                 new Scrubber(shards, intervalMillis, (store, callback) -> store.history.reader.scrub(callback)));
     }
 
-    void tick(long nowMillis) {
-        if (isRunning || shards.isEmpty() || nowMillis - lastStepMillis < intervalMillis) {
+    /** {@code share} is the fraction of the full rate. */
+    void tick(long nowMillis, double share) {
+        if (isRunning || shards.isEmpty() || nowMillis - lastStepMillis < intervalMillis / share) {
             return;
         }
         Map.Entry<Integer, DiskShardStore> shard =

@@ -47,12 +47,12 @@ final class ShardLog {
         return tail.stream().map(element -> element.entry).toList();
     }
 
-    /** Returns the index from which entries are still being written to an archive, or {@link Long#MAX_VALUE}. */
-    long findArchivingIndex() {
+    /** Returns the index from which entries are still being written to a WAL file, or {@link Long#MAX_VALUE}. */
+    long findUnlocatedIndex() {
         WalProgress progress = wal.getProgress();
         long index = Long.MAX_VALUE;
         for (Iterator<TailEntry> elements = tail.descendingIterator();
-                progress.isHeadArchive() && elements.hasNext(); ) {
+                progress.isHeadReferable() && elements.hasNext(); ) {
             TailEntry element = elements.next();
             if (element.writeId <= progress.durableWriteId()) {
                 break;

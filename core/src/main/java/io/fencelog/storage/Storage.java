@@ -42,6 +42,9 @@ public interface Storage {
     /** Returns the age of the oldest write that is not durable, or 0. */
     long getLagMillis();
 
+    /** Returns the fraction of its full rate at which background work leaves the disk to commits; above 0. */
+    double getBackgroundShare();
+
     /** Returns whether free space is below the reserve. */
     boolean isFull();
 

@@ -9,8 +9,8 @@ import java.util.function.LongConsumer;
  *
  * @param walFileBytes the size of a write-ahead log file
  * @param walRetainedBytes the length of the write-ahead log above which its oldest file is recycled; start-up reads it
- * @param archiveFrameBytes the average entry data per fsync from which write-ahead log files are kept as archives,
- *     so that segments need not copy the data
+ * @param denseFrameBytes the average entry data per fsync from which segments refer to the write-ahead log,
+ *     instead of holding a compacted copy
  * @param segmentBytes the size at which a segment is sealed
  * @param blockBytes the size at which a block, the unit of checksums, indexes and reads in a segment, is cut
  * @param ioBytes the size of one background write, which bounds how long it can delay a write-ahead log write
@@ -21,7 +21,7 @@ import java.util.function.LongConsumer;
 public record StorageOptions(
         int walFileBytes,
         long walRetainedBytes,
-        int archiveFrameBytes,
+        int denseFrameBytes,
         int segmentBytes,
         int blockBytes,
         int ioBytes,
@@ -35,7 +35,7 @@ public record StorageOptions(
         checkPageMultiple("walFileBytes", walFileBytes, 4);
         checkPageMultiple("ioBytes", ioBytes, 1);
         Limits.checkRange("walRetainedBytes", walRetainedBytes, walFileBytes, Long.MAX_VALUE);
-        Limits.checkRange("archiveFrameBytes", archiveFrameBytes, 1, Integer.MAX_VALUE);
+        Limits.checkRange("denseFrameBytes", denseFrameBytes, 1, Integer.MAX_VALUE);
         Limits.checkRange("segmentBytes", segmentBytes, 1, MAX_FILE_BYTES);
         Limits.checkRange("blockBytes", blockBytes, 1, segmentBytes);
         Limits.checkRange("reserveBytes", reserveBytes, 0, Long.MAX_VALUE);
@@ -61,7 +61,7 @@ public record StorageOptions(
         return new StorageOptions(
                 walFileBytes,
                 walRetainedBytes,
-                archiveFrameBytes,
+                denseFrameBytes,
                 segmentBytes,
                 blockBytes,
                 ioBytes,
@@ -70,7 +70,7 @@ public record StorageOptions(
                 listener);
     }
 
-    /** Returns the size of the smallest entry that a segment leaves in an archive, which bounds the reads per block. */
+    /** Returns the size of the smallest entry that a segment leaves in the write-ahead log, which bounds the reads per block. */
     public int getMinReferencedBytes() {
         return Math.max(1, blockBytes / MAX_REFERENCES_PER_BLOCK);
     }

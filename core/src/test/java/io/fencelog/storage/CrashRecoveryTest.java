@@ -15,9 +15,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CrashRecoveryTest {
     @ParameterizedTest
     @ValueSource(ints = {1, Integer.MAX_VALUE})
-    void recoversPrefixOfWritesAfterCrashBeforeEveryDiskOperation(int archiveFrameBytes) throws IOException {
+    void recoversPrefixOfWritesAfterCrashBeforeEveryDiskOperation(int denseFrameBytes) throws IOException {
         int operationCount = 0;
-        while (crashesAt(operationCount, StorageFixture.createOptions(archiveFrameBytes, 8 << 10))) {
+        while (crashesAt(operationCount, StorageFixture.createOptions(denseFrameBytes, 8 << 10))) {
             operationCount++;
         }
         assertThat(operationCount).isGreaterThan(400);
@@ -32,14 +32,14 @@ class CrashRecoveryTest {
     }
 
     @Property(tries = 150, seed = "1", shrinking = ShrinkingMode.OFF)
-    void recoversArchivedWritesAfterRepeatedCrashes(
+    void recoversReferencedWritesAfterRepeatedCrashes(
             @ForAll long seed,
             @ForAll @IntRange(min = 25, max = 1000) int meanOperationCount,
-            @ForAll @IntRange(min = 1, max = 300) int archiveFrameBytes,
+            @ForAll @IntRange(min = 1, max = 300) int denseFrameBytes,
             @ForAll @IntRange(min = 4 << 10, max = 64 << 10) int segmentBytes)
             throws IOException {
         RandomGenerator random = new SplittableRandom(seed);
-        StorageOptions options = StorageFixture.createOptions(archiveFrameBytes, segmentBytes);
+        StorageOptions options = StorageFixture.createOptions(denseFrameBytes, segmentBytes);
         new CrashWorkload(seed, options, operation -> random.nextInt(meanOperationCount) == 0).runSteps(800);
     }
 

@@ -25,7 +25,7 @@ class DiskSpaceTest {
         idle.appendEntry(TestEntries.createApplied(1, 9).entry());
         node.storage.putNodeValue(4, new byte[] {7});
         node.applyEntries(101, 1000);
-        assertThat(node.listFiles("wal")).hasSizeLessThan(9);
+        assertThat(node.countPoolFiles()).isLessThan(9);
 
         node.stop();
         node.start();
@@ -127,7 +127,7 @@ class DiskSpaceTest {
         node.disk.setCapacityBytes(Long.MAX_VALUE);
         node.waitUntilDurable(writeId);
         node.applyEntries(101, 1500);
-        assertThat(node.listFiles("wal")).as("surplus files are deleted").hasSizeLessThan(12);
+        assertThat(node.countPoolFiles()).as("surplus files are deleted").isLessThan(12);
     }
 
     @Test

@@ -9,7 +9,9 @@ import io.fencelog.storage.disk.RestoreTool;
 import io.fencelog.storage.file.FileHeader;
 import io.fencelog.storage.file.StorageContext;
 import io.fencelog.storage.segment.SyncPoint;
+import io.fencelog.storage.wal.WalFiles;
 import io.fencelog.storage.wal.WalRecord;
+import io.fencelog.storage.wal.WalWriter;
 import io.fencelog.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.util.concurrent.Executor;
@@ -66,8 +68,16 @@ class FormatUpgradeTest {
                 new StorageFixture(disk, 0),
                 FileHeader.of(identity.clusterId()),
                 1);
-        WriteAheadLog wal = new WriteAheadLog(
-                context, identity.getFrameFormat(), 1, new DirectoryScan(disk, identity).layout, null);
+        WalFiles files = new WalFiles(disk, context.fileIds, context.openFiles, context.options);
+        WalWriter writer = new WalWriter(
+                files,
+                new DirectoryScan(disk, identity).layout,
+                identity.getFrameFormat(),
+                1,
+                context.options,
+                context.time,
+                context.pacer);
+        WriteAheadLog wal = new WriteAheadLog(writer, context.walWriter, context.time, null);
         Manifest manifest = new Manifest(
                 context.fileIds.allocateId(), new HardState(1, 1, DiskTrust.INTACT), 0, SyncPoint.EMPTY, 0);
         wal.append(WalRecord.ofBytes(WalRecord.Type.RESET, 0, manifest.encode()));

@@ -94,7 +94,7 @@ class LocalDirectoryTest {
     @EnumSource
     void recognizesRestoreOverDirectory(RestoreTool tool, @TempDir Path backup) throws Exception {
         // rsync compares modification times in whole seconds.
-        runShell("touch -d yesterday \"$0\"/identity_* \"$0\"/wal_* && cp -a \"$0\"/. \"$1\"", directory, backup);
+        runShell("touch -d yesterday \"$0\"/identity_* \"$0\"/wal* && cp -a \"$0\"/. \"$1\"", directory, backup);
         try (DiskStorage storage = DiskStorage.openOffline(new LocalDisk(directory), "east", 1)) {
             storage.getShards()
                     .get(0)

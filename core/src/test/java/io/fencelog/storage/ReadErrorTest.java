@@ -15,8 +15,8 @@ class ReadErrorTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, Integer.MAX_VALUE})
-    void unreadableSuffixOfAnyFileIsHarmlessOrReported(int archiveFrameBytes) throws IOException {
-        restartAndWrite(archiveFrameBytes);
+    void unreadableSuffixOfAnyFileIsHarmlessOrReported(int denseFrameBytes) throws IOException {
+        restartAndWrite(denseFrameBytes);
         for (int lastIndex = 71; lastIndex <= 72; lastIndex++) {
             node.applyEntries(lastIndex, lastIndex);
             assertUnreadableSuffixesAreHarmlessOrReported(lastIndex);
@@ -43,9 +43,9 @@ class ReadErrorTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"segment", "open", "archive", "snapshot"})
+    @ValueSource(strings = {"segment", "open", "wal-data", "snapshot"})
     void scrubFindsBadSectorBehindPageCache(String fileKind) throws IOException {
-        restartAndWrite(fileKind.equals("archive") ? 1 : Integer.MAX_VALUE);
+        restartAndWrite(fileKind.equals("wal-data") ? 1 : Integer.MAX_VALUE);
         node.applyEntries(71, 150);
         node.runMillis(1000);
         assertThat(node.listFiles(fileKind)).isNotEmpty();
@@ -56,10 +56,10 @@ class ReadErrorTest {
                 : !node.getStore().getGaps().isEmpty());
     }
 
-    private void restartAndWrite(int archiveFrameBytes) throws IOException {
+    private void restartAndWrite(int denseFrameBytes) throws IOException {
         node.saveSnapshot(40);
         node.stop();
-        node.options = StorageFixture.createOptions(archiveFrameBytes, 8 << 10);
+        node.options = StorageFixture.createOptions(denseFrameBytes, 8 << 10);
         node.start();
         node.applyEntries(41, 70);
     }

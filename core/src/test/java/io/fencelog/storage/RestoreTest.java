@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Backups that are written over a directory which has advanced since. Shard 0 starts with 100 entries. */
 class RestoreTest {
-    private static final StorageOptions ARCHIVING = StorageFixture.createOptions(1, 8 << 10);
+    private static final StorageOptions REFERENCING = StorageFixture.createOptions(1, 8 << 10);
 
     private final StorageFixture node = StorageFixture.createWithEntries(100);
 
@@ -56,7 +56,7 @@ class RestoreTest {
     @ParameterizedTest
     @EnumSource
     void newerFilesNeitherReappearNorDisplaceLaterWrites(RestoreTool tool) throws IOException {
-        restore(tool, takeBackupAndWriteArchives());
+        restore(tool, takeBackupAndWriteNewFiles());
 
         StorageFixture.Recovered recovered = node.start();
         assertThat(recovered.hardState().trust()).isEqualTo(DiskTrust.COPIED);
@@ -67,7 +67,7 @@ class RestoreTest {
     @ParameterizedTest
     @EnumSource
     void backupOfRunningNodeOpensWithoutLaterFilesOfItsBoot(RestoreTool tool) throws IOException {
-        node.options = ARCHIVING;
+        node.options = REFERENCING;
         takeBackupAndRestart();
         MemoryDisk backup = node.disk.copy(false);
         node.applyEntries(101, 400);
@@ -115,14 +115,14 @@ class RestoreTest {
 
     @Test
     void newerFilesStayExcludedThroughCrashAtEveryPointOfBoot() throws IOException {
-        restore(RestoreTool.RSYNC, takeBackupAndWriteArchives());
+        restore(RestoreTool.RSYNC, takeBackupAndWriteNewFiles());
 
         assertOpensAtIndex100AfterBootCrashes(node.disk);
     }
 
     @Test
     void newerFilesAreKeptUntilTheReplicasAreTrusted() throws IOException {
-        restore(RestoreTool.TAR, takeBackupAndWriteArchives());
+        restore(RestoreTool.TAR, takeBackupAndWriteNewFiles());
         node.start();
         node.runMillis(10_000);
         assertThat(node.disk.listFiles()).anyMatch(name -> name.startsWith("leftover_segment_"));
@@ -164,12 +164,12 @@ class RestoreTest {
         return backup;
     }
 
-    private MemoryDisk takeBackupAndWriteArchives() throws IOException {
-        node.options = ARCHIVING;
+    private MemoryDisk takeBackupAndWriteNewFiles() throws IOException {
+        node.options = REFERENCING;
         MemoryDisk backup = takeBackupAndRestart();
         node.applyEntries(101, 400);
         node.saveSnapshot(400);
-        assertThat(node.listFiles("archive")).isNotEmpty();
+        assertThat(node.listFiles("wal-data")).isNotEmpty();
         return backup;
     }
 

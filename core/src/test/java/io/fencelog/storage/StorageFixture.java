@@ -9,8 +9,10 @@ import io.fencelog.raft.DiskTrust;
 import io.fencelog.raft.HardState;
 import io.fencelog.raft.LogBase;
 import io.fencelog.storage.disk.MemoryDisk;
+import io.fencelog.storage.file.FileName;
 import io.fencelog.storage.file.TaskRunner;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -62,9 +64,9 @@ final class StorageFixture implements TimeSource {
         random = new SplittableRandom(seed);
     }
 
-    static StorageOptions createOptions(int archiveFrameBytes, int segmentBytes) {
+    static StorageOptions createOptions(int denseFrameBytes, int segmentBytes) {
         return new StorageOptions(
-                32 << 10, 64 << 10, archiveFrameBytes, segmentBytes, 400, 4 << 10, 64 << 10, 400 << 10, nanos -> {});
+                32 << 10, 64 << 10, denseFrameBytes, segmentBytes, 400, 4 << 10, 64 << 10, 400 << 10, nanos -> {});
     }
 
     /** Returns an open storage whose shard 0 is trusted and has applied {@code entryCount} entries of term 1. */
@@ -246,6 +248,20 @@ final class StorageFixture implements TimeSource {
 
     List<String> listFiles(String prefix) {
         return disk.listFiles().stream().filter(name -> name.startsWith(prefix)).toList();
+    }
+
+    int countPoolFiles() {
+        return listFiles("wal").size() + listFiles("free").size();
+    }
+
+    /** Returns the WAL files that are not part of the log any more. */
+    List<String> listReleasedFiles() {
+        try {
+            return new DirectoryScan(disk, Identity.readRequired(disk))
+                    .layout.releasedFiles().stream().map(FileName::toString).toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     <T> T awaitResult(Consumer<Consumer<T>> operation) {

@@ -19,10 +19,10 @@ enum RareState {
     CRASH_INSIDE_STORAGE_TASK,
     CRASH_DURING_START_UP,
     FAILED_FSYNC,
-    /** An archive was read after start-up, so through a segment's reference. */
-    ARCHIVED_ENTRY_READ,
-    ARCHIVE_REUSED,
-    ARCHIVE_DELETED,
+    /** A WAL file was read after start-up, so through a segment's reference. */
+    REFERENCED_ENTRY_READ,
+    WAL_FILE_REUSED,
+    WAL_FILE_DELETED,
     COPIED_DIRECTORY_RECOVERED,
     LOST_DISK_RECOVERED,
     FOREIGN_PEER_REFUSED,

@@ -92,25 +92,25 @@ final class SimulatedDisk {
         return triggeredFailure;
     }
 
-    private void countArchiveOperation(MemoryDisk.Operation operation) {
+    private void countWalOperation(MemoryDisk.Operation operation) {
         if (operation == MemoryDisk.Operation.READ && isNodeRunning.getAsBoolean()) {
-            coverage.count(RareState.ARCHIVED_ENTRY_READ);
+            coverage.count(RareState.REFERENCED_ENTRY_READ);
         } else if (operation == MemoryDisk.Operation.RENAME) {
-            coverage.count(RareState.ARCHIVE_REUSED);
+            coverage.count(RareState.WAL_FILE_REUSED);
         } else if (operation == MemoryDisk.Operation.DELETE) {
-            coverage.count(RareState.ARCHIVE_DELETED);
+            coverage.count(RareState.WAL_FILE_DELETED);
         }
     }
 
     private void beforeOperation(MemoryDisk.Operation operation, String name) throws IOException {
-        if (name.startsWith("archive")) {
-            countArchiveOperation(operation);
+        if (name.startsWith("wal-data")) {
+            countWalOperation(operation);
         }
         if (operation == MemoryDisk.Operation.READ) {
             return;
         }
         Trace.LOG.trace("disk {} {}", operation, name);
-        if (operation == MemoryDisk.Operation.WRITE && (name.startsWith("wal") || name.startsWith("archive"))) {
+        if (operation == MemoryDisk.Operation.WRITE && name.startsWith("wal")) {
             lastWalName = name;
         }
         boolean counted = operationsBeforeCrash != DISARMED && crashNameFilter.test(name);

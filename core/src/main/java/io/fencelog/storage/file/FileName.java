@@ -4,7 +4,6 @@ import io.fencelog.storage.disk.Disk;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -20,41 +19,41 @@ public record FileName(Kind kind, List<Long> fields) {
 
     /** What a file holds. */
     public enum Kind {
-        WAL(1),
-        /** A WAL file that is being filled with zeros. */
-        ALLOCATING(1),
-        /** A WAL file that is kept for as long as segments refer to the entries in it. */
-        ARCHIVE(1),
+        /** Part of the log, or kept because segments refer to the entries in it. */
+        WAL("wal-data", 1),
+        /** A WAL file to which no segment may refer, so that it is free as soon as the log releases it. */
+        RESERVE_WAL("wal-reserve", 1),
+        /** A fully allocated file that waits to become a WAL file. */
+        FREE("free", 1),
+        /** A free file that is being filled with zeros. */
+        ALLOCATING("allocating", 1),
+        /** Before format 3: a WAL file that was reused under its name, and to which no segment refers. */
+        RECYCLED_WAL("wal", 1),
+        /** Before format 3: a WAL file that may be sparse. */
+        ARCHIVE("archive", 1),
         /** An empty file that tells the directory from its copies. Its IDs are a sequence of their own. */
-        MARKER(1),
-        SNAPSHOT(3),
+        MARKER("marker", 1),
+        SNAPSHOT("snapshot", 3),
         /** A segment that still grows. */
-        OPEN(3),
-        /** A sealed segment. Five more fields describe it, and three its archives, so that start-up need not open it. */
-        SEGMENT(8, 11),
+        OPEN("open", 3),
+        /** A sealed segment. Further fields describe it, so that start-up need not open it. */
+        SEGMENT("segment", 8, 11, 12),
         /** A segment that failed verification, kept until its entries have been fetched again. */
-        DAMAGED(3);
+        DAMAGED("damaged", 3);
 
-        private final int fieldCount;
-        private final int extendedFieldCount;
-        private final String prefix = name().toLowerCase(Locale.ROOT);
+        private final String prefix;
 
-        Kind(int fieldCount) {
-            this(fieldCount, fieldCount);
-        }
+        /** Has the bit of each valid number of fields. */
+        private final int fieldCountMask;
 
-        Kind(int fieldCount, int extendedFieldCount) {
-            this.fieldCount = fieldCount;
-            this.extendedFieldCount = extendedFieldCount;
+        Kind(String prefix, int... fieldCounts) {
+            this.prefix = prefix;
+            fieldCountMask = Arrays.stream(fieldCounts).map(count -> 1 << count).sum();
         }
     }
 
     public static FileName of(Kind kind, long... fields) {
         return new FileName(kind, Arrays.stream(fields).boxed().toList());
-    }
-
-    public static FileName ofArchive(long fileId) {
-        return of(Kind.ARCHIVE, fileId);
     }
 
     /** Returns null for a name that storage did not create; such a file is never touched. */
@@ -63,7 +62,8 @@ public record FileName(Kind kind, List<Long> fields) {
         Long[] fields = new Long[parts.length - 1];
         for (Kind kind : Kind.values()) {
             if (kind.prefix.equals(parts[0])
-                    && (fields.length == kind.fieldCount || fields.length == kind.extendedFieldCount)) {
+                    && fields.length < Integer.SIZE
+                    && (kind.fieldCountMask & (1 << fields.length)) != 0) {
                 try {
                     Arrays.setAll(fields, index -> Long.valueOf(parts[index + 1]));
                 } catch (NumberFormatException e) {
@@ -81,6 +81,11 @@ public record FileName(Kind kind, List<Long> fields) {
                 .map(FileName::parse)
                 .filter(Objects::nonNull)
                 .toList();
+    }
+
+    /** Returns whether segments may refer to the entries in this file. */
+    public boolean isReferable() {
+        return kind == Kind.WAL || kind == Kind.ARCHIVE;
     }
 
     public boolean isReplicaFile() {

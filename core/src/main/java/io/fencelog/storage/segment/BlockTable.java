@@ -1,7 +1,7 @@
 package io.fencelog.storage.segment;
 
-/** The sparse index of a segment by log index and offset: one row per entry block. */
-record BlockTable(IndexRows rows) {
+/** The sparse index of a segment by log index and offset: one row per entry block. Rows before {@code firstBlock} are cut off. */
+record BlockTable(IndexRows rows, int firstBlock) {
     private static final int FIRST_INDEX = 0;
     private static final int LAST_INDEX = 1;
     private static final int FIRST_OFFSET = 2;
@@ -11,7 +11,7 @@ record BlockTable(IndexRows rows) {
     private static final int END_SEQUENCE_ROW = 6;
 
     BlockTable() {
-        this(new IndexRows(END_SEQUENCE_ROW + 1));
+        this(new IndexRows(END_SEQUENCE_ROW + 1), 0);
     }
 
     void addBlock(Extent extent, long position, int length, int endSequenceRow) {
@@ -27,6 +27,11 @@ record BlockTable(IndexRows rows) {
 
     int getBlockCount() {
         return rows.getRowCount();
+    }
+
+    /** Returns the first block that ends at or after both {@code index} and {@code offset}. */
+    int findBlock(long index, long offset) {
+        return Math.max(firstBlock, Extent.findFirst(getBlockCount(), this::getExtent, index, offset));
     }
 
     Extent getExtent(int block) {

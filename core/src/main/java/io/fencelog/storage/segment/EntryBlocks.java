@@ -3,9 +3,9 @@ package io.fencelog.storage.segment;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.LittleEndian;
 import io.fencelog.protocol.LogEntry;
-import io.fencelog.storage.file.ArchivedEntry;
 import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.file.EntryKinds;
+import io.fencelog.storage.file.EntryLocation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * per entry: int64 term, int8 kind, int32 recordCount, int32 dataLength, int32 resultsLength, data, results
  * </pre>
  *
- * If {@code dataLength} is -1, an {@link ArchiveReference} replaces the data. Blocks sent to peers hold no references.
+ * If {@code dataLength} is -1, an {@link WalReference} replaces the data. Blocks sent to peers hold no references.
  */
 final class EntryBlocks {
     private static final int PREFIX_BYTES = 20;
@@ -32,11 +32,11 @@ final class EntryBlocks {
     /** Returns the data to which a block refers. */
     @FunctionalInterface
     interface ReferenceResolver<E extends IOException> {
-        byte[] readData(ArchiveReference reference) throws E;
+        byte[] readData(WalReference reference) throws E;
     }
 
     /** An entry as a block holds it: if {@code reference} is set, {@code applied} lacks its data. */
-    record StoredEntry(AppliedEntry applied, @Nullable ArchiveReference reference) {
+    record StoredEntry(AppliedEntry applied, @Nullable WalReference reference) {
         <E extends IOException> AppliedEntry loadEntry(ReferenceResolver<E> resolver) throws E {
             if (reference == null) {
                 return applied;
@@ -80,7 +80,7 @@ final class EntryBlocks {
     static ByteBuffer encode(
             int shard,
             List<AppliedEntry> entries,
-            Map<Long, ArchivedEntry> referencesByIndex,
+            Map<Long, EntryLocation> referencesByIndex,
             IntFunction<ByteBuffer> allocator) {
         int blockBytes = Blocks.OVERHEAD_BYTES + PREFIX_BYTES;
         for (AppliedEntry applied : entries) {
@@ -93,13 +93,13 @@ final class EntryBlocks {
         for (AppliedEntry applied : entries) {
             LogEntry entry = applied.entry();
             block.putLong(entry.term()).put(EntryKinds.encode(entry.kind())).putInt(applied.recordCount());
-            ArchivedEntry archived = referencesByIndex.get(entry.index());
-            block.putInt(archived == null ? entry.data().length : REFERENCE_MARKER)
+            EntryLocation located = referencesByIndex.get(entry.index());
+            block.putInt(located == null ? entry.data().length : REFERENCE_MARKER)
                     .putInt(applied.results().length);
-            if (archived == null) {
+            if (located == null) {
                 block.put(entry.data());
             } else {
-                ArchiveReference.of(archived).encode(block);
+                WalReference.of(located).encode(block);
             }
             block.put(applied.results());
         }
@@ -141,13 +141,13 @@ final class EntryBlocks {
             int recordCount = body.getInt();
             int storedLength = body.getInt();
             boolean isReference = storedLength == REFERENCE_MARKER;
-            int dataLength = isReference ? ArchiveReference.BYTES : storedLength;
+            int dataLength = isReference ? WalReference.BYTES : storedLength;
             int resultsLength = body.getInt();
             if ((recordCount | dataLength | resultsLength) < 0
                     || (long) dataLength + resultsLength > body.remaining()) {
                 throw new DamagedFileException("the entry at index=" + index + " exceeds its block");
             }
-            ArchiveReference reference = isReference ? ArchiveReference.decode(body) : null;
+            WalReference reference = isReference ? WalReference.decode(body) : null;
             LogEntry entry = new LogEntry(index++, term, kind, readBytes(body, isReference ? 0 : dataLength));
             byte[] results = readBytes(body, resultsLength);
             entries.add(new StoredEntry(new AppliedEntry(entry, offset, recordCount, results), reference));

@@ -3,6 +3,7 @@ package io.fencelog.storage.segment;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.storage.file.FileName;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /** Consecutive entries from {@code firstIndex} through {@code lastIndex}; {@code endOffset} is exclusive. */
 public record Extent(long firstIndex, long lastIndex, long firstOffset, long endOffset) {
@@ -23,5 +24,24 @@ public record Extent(long firstIndex, long lastIndex, long firstOffset, long end
     /** Returns whether these entries end before {@code index} or before {@code offset}. */
     boolean isBefore(long index, long offset) {
         return lastIndex < index || endOffset < offset;
+    }
+
+    /** Returns the first of {@code count} ordered extents that is not before {@code index} or {@code offset}. */
+    static int findFirst(int count, IntFunction<Extent> extents, long index, long offset) {
+        int low = 0;
+        int high = count;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (extents.apply(middle).isBefore(index, offset)) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    double getShareBefore(long offset) {
+        return (double) (offset - firstOffset) / Math.max(1, endOffset - firstOffset);
     }
 }

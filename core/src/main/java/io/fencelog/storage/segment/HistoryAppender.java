@@ -1,7 +1,7 @@
 package io.fencelog.storage.segment;
 
 import io.fencelog.protocol.AppliedEntry;
-import io.fencelog.storage.file.ArchivedEntry;
+import io.fencelog.storage.file.EntryLocation;
 import io.fencelog.storage.file.StorageContext;
 import io.fencelog.storage.file.TaskRunner;
 import java.util.ArrayList;
@@ -24,11 +24,11 @@ public final class HistoryAppender {
     private final HistoryCatalog catalog;
     private final SegmentTasks tasks;
     private final Quarantine quarantine;
-    private final LongSupplier archivingIndex;
+    private final LongSupplier unlocatedIndex;
     private final Consumer<SyncPoint> syncListener;
 
-    /** Where unwritten and unapplied entries lie in archives that the write-ahead log has not released. */
-    private final List<ArchivedEntry> archivedEntries = new ArrayList<>();
+    /** Where unwritten and unapplied entries lie in WAL files that the write-ahead log has not released. */
+    private final List<EntryLocation> locations = new ArrayList<>();
 
     private long unwrittenBytes;
     private long unsyncedBytes;
@@ -46,14 +46,14 @@ public final class HistoryAppender {
             HistoryCatalog catalog,
             SegmentTasks tasks,
             Quarantine quarantine,
-            LongSupplier archivingIndex,
+            LongSupplier unlocatedIndex,
             Consumer<SyncPoint> syncListener) {
         this.resources = resources;
         this.shard = shard;
         this.catalog = catalog;
         this.tasks = tasks;
         this.quarantine = quarantine;
-        this.archivingIndex = archivingIndex;
+        this.unlocatedIndex = unlocatedIndex;
         this.syncListener = syncListener;
         context = resources.context;
     }
@@ -67,12 +67,12 @@ public final class HistoryAppender {
         addUnsyncedBytes(bytes);
     }
 
-    public void addArchivedEntry(ArchivedEntry entry) {
-        archivedEntries.add(entry);
+    public void addLocation(EntryLocation entry) {
+        locations.add(entry);
     }
 
-    void removeArchivedEntries(long archiveId) {
-        archivedEntries.removeIf(entry -> entry.archiveId() == archiveId);
+    void removeLocations(long fileId) {
+        locations.removeIf(entry -> entry.fileId() == fileId);
     }
 
     public void tick(long nowMillis) {
@@ -93,7 +93,7 @@ public final class HistoryAppender {
     }
 
     /**
-     * Makes the applied entries durable, except those after {@code minIndex} that are still being written to an archive.
+     * Makes the applied entries durable, except those after {@code minIndex} that are still being written to a WAL file.
      * {@code callback} may run at once, and receives false if space ran out.
      */
     public void sync(long minIndex, Consumer<Boolean> callback) {
@@ -113,24 +113,24 @@ public final class HistoryAppender {
         }
     }
 
-    /** Entries that are being written to an archive wait for that, or their data would be written twice. */
+    /** Entries that are being written to a WAL file wait for that, or their data would be written twice. */
     private long getWritableIndex(long minIndex) {
-        return Math.min(catalog.appliedIndex, Math.max(minIndex, archivingIndex.getAsLong() - 1));
+        return Math.min(catalog.appliedIndex, Math.max(minIndex, unlocatedIndex.getAsLong() - 1));
     }
 
     /** Writes the unwritten entries through {@code index}, then runs {@code nextStep} in the same task. */
     private <T> void writeApplied(long index, TaskRunner.IoSupplier<T> nextStep, Consumer<Optional<T>> callback) {
         List<AppliedEntry> entries = new ArrayList<>(catalog.unwritten);
         entries.removeIf(applied -> applied.entry().index() > index);
-        List<ArchivedEntry> archived = new ArrayList<>(archivedEntries);
+        List<EntryLocation> located = new ArrayList<>(locations);
         long lastKeptIndex = entries.isEmpty() ? Long.MAX_VALUE : catalog.lastReadableIndex;
         runningWriteCount++;
         tasks.submitWrite(
                 () -> {
                     if (lastKeptIndex != Long.MAX_VALUE) {
-                        tasks.writer.removeEntriesAfter(lastKeptIndex);
+                        tasks.cutter.removeEntriesAfter(lastKeptIndex);
                     }
-                    tasks.writer.appendApplied(entries, archived);
+                    tasks.writer.appendApplied(entries, located);
                     return nextStep.get();
                 },
                 result -> {
@@ -138,7 +138,7 @@ public final class HistoryAppender {
                     if (result.isPresent()) {
                         if (lastKeptIndex != Long.MAX_VALUE) {
                             catalog.lastReadableIndex = Long.MAX_VALUE;
-                            resources.isArchivePlanStale = true;
+                            resources.isPlanStale = true;
                             catalog.updateGaps();
                         }
                         removeUnwrittenThrough(index);
@@ -150,7 +150,7 @@ public final class HistoryAppender {
     }
 
     void removeUnwrittenThrough(long index) {
-        archivedEntries.removeIf(entry -> entry.index() <= index);
+        locations.removeIf(entry -> entry.index() <= index);
         while (!catalog.unwritten.isEmpty()
                 && catalog.unwritten.element().entry().index() <= index) {
             unwrittenBytes -= EntryBlocks.getEncodedBytes(catalog.unwritten.remove());

@@ -36,7 +36,7 @@ public final class HistoryReader {
     }
 
     public void readByOffset(long fromOffset, int maxRecords, int maxBytes, Consumer<List<AppliedEntry>> callback) {
-        read(view -> view.readByOffset(fromOffset, maxRecords, maxBytes), callback);
+        scan(view -> view.readByOffset(fromOffset, maxRecords, maxBytes), callback);
     }
 
     public void readBySequence(
@@ -55,7 +55,7 @@ public final class HistoryReader {
             int chunkBytes,
             int chunkCount,
             Consumer<ShardStore.ExportedHistory> callback) {
-        read(view -> view.exportBlocks(fromIndex, toIndex, fromOffset, chunkBytes, chunkCount), callback);
+        scan(view -> view.exportBlocks(fromIndex, toIndex, fromOffset, chunkBytes, chunkCount), callback);
     }
 
     /** Verifies up to {@code ioBytes} more. {@code callback} receives true when a pass is complete. */
@@ -65,13 +65,9 @@ public final class HistoryReader {
                 context.uncachedFiles,
                 view -> {
                     List<Segment> remaining = view.getSegmentsFrom(fromIndex, 0);
-                    if (remaining.isEmpty()) {
-                        return 0L;
-                    }
-                    // Each reference is a separate read, so one block of them occupies the reader for long enough.
-                    Segment segment = remaining.get(0);
-                    return view.scrubSegment(
-                            segment, fromIndex, segment.archiveUsage().isEmpty() ? context.options.ioBytes() : 1);
+                    return remaining.isEmpty()
+                            ? 0L
+                            : view.scrubSegment(remaining.get(0), fromIndex, context.options.ioBytes());
                 },
                 nextIndex -> {
                     scrubIndex = nextIndex;
@@ -88,6 +84,13 @@ public final class HistoryReader {
                 segments,
                 new ArrayList<>(catalog.unwritten),
                 lastReadableIndex);
+    }
+
+    private <T> void scan(HistoryRead<T> read, Consumer<T> callback) {
+        resources.bulkReads.addRead(completion -> read(read, result -> {
+            completion.run();
+            callback.accept(result);
+        }));
     }
 
     private <T> void read(HistoryRead<T> read, Consumer<T> callback) {

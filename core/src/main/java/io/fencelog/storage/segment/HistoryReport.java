@@ -15,7 +15,7 @@ import java.util.List;
 /**
  * The verified segments of one replica.
  *
- * @param bytes the size of the segments and of the archived data to which they refer
+ * @param bytes the size of the segments and of the referenced data to which they refer
  * @param ranges the stored entries, with adjacent segments merged
  * @param damage one description per damaged segment
  */
@@ -33,7 +33,7 @@ public record HistoryReport(int segmentCount, long bytes, List<Extent> ranges, L
             });
             HistoryView view = new HistoryView(
                     disk,
-                    new ArchivePrefetcher(),
+                    new ChunkPrefetcher(),
                     header,
                     replica,
                     List.copyOf(stored.segments.values()),

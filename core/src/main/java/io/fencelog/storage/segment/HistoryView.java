@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 
 /**
  * An immutable view of a replica's history, and the blocking reads on it.
@@ -23,7 +22,7 @@ import java.util.function.IntFunction;
  */
 record HistoryView(
         FileSource disk,
-        ArchivePrefetcher prefetcher,
+        ChunkPrefetcher prefetcher,
         FileHeader header,
         ReplicaId replica,
         List<Segment> segments,
@@ -104,7 +103,7 @@ record HistoryView(
             BlockTable table = reader.readBlockTable();
             long nextIndex = fromIndex;
             long verifiedBytes = 0;
-            for (int block = findBlock(table, fromIndex, 0);
+            for (int block = table.findBlock(fromIndex, 0);
                     block < table.getBlockCount() && verifiedBytes < maxBytes;
                     block++) {
                 verifiedBytes += reader.verifyBlock(table, block);
@@ -140,7 +139,7 @@ record HistoryView(
     AppliedEntry readEntry(Segment segment, long index, boolean needsData) throws IOException {
         return readSegment(segment, reader -> {
             BlockTable table = reader.readBlockTable();
-            int block = findBlock(table, index, 0);
+            int block = table.findBlock(index, 0);
             EntryBlocks.StoredEntry stored = reader.readStoredEntries(table, block)
                     .get((int) (index - table.getExtent(block).firstIndex()));
             return needsData ? reader.loadEntry(stored) : stored.applied();
@@ -150,7 +149,7 @@ record HistoryView(
     /** Returns the segments that end at or after both {@code index} and {@code offset}. */
     List<Segment> getSegmentsFrom(long index, long offset) {
         return segments.subList(
-                findFirstExtent(
+                Extent.findFirst(
                         segments.size(), position -> segments.get(position).extent(), index, offset),
                 segments.size());
     }
@@ -159,7 +158,7 @@ record HistoryView(
         for (Segment segment : getSegmentsFrom(fromIndex, fromOffset)) {
             boolean shouldContinue = readSegment(segment, reader -> {
                 BlockTable table = reader.readBlockTable();
-                for (int block = findBlock(table, fromIndex, fromOffset); block < table.getBlockCount(); block++) {
+                for (int block = table.findBlock(fromIndex, fromOffset); block < table.getBlockCount(); block++) {
                     if (!visitor.visit(reader, table, block)) {
                         return false;
                     }
@@ -170,23 +169,5 @@ record HistoryView(
                 return;
             }
         }
-    }
-
-    private static int findBlock(BlockTable table, long index, long offset) {
-        return findFirstExtent(table.getBlockCount(), table::getExtent, index, offset);
-    }
-
-    private static int findFirstExtent(int count, IntFunction<Extent> extents, long index, long offset) {
-        int low = 0;
-        int high = count;
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            if (extents.apply(middle).isBefore(index, offset)) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        return low;
     }
 }

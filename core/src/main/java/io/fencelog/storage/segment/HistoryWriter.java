@@ -5,8 +5,8 @@ import io.fencelog.storage.ShardStore;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.DiskFile;
 import io.fencelog.storage.disk.DiskFullException;
-import io.fencelog.storage.file.ArchivedEntry;
 import io.fencelog.storage.file.DamagedFileException;
+import io.fencelog.storage.file.EntryLocation;
 import io.fencelog.storage.file.FileIds;
 import io.fencelog.storage.file.FileName;
 import io.fencelog.storage.file.ReplicaId;
@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +39,6 @@ final class HistoryWriter {
     private final Map<Source, SegmentWriter> writers = new EnumMap<>(Source.class);
     private final List<DiskFile> unusedHandles = new ArrayList<>();
     private final List<FileName> unusedFiles = new ArrayList<>();
-    private @Nullable SegmentRewrite rewrite;
     private boolean isDirectoryDirty;
 
     /** Whether this boot has applied an entry, so that no entries remain beyond the recovered log. */
@@ -77,72 +77,12 @@ final class HistoryWriter {
         return segments.values();
     }
 
-    /** {@code archivedEntries} may include entries that were truncated since. */
-    void appendApplied(List<AppliedEntry> entries, List<ArchivedEntry> archivedEntries) throws IOException {
+    /** {@code locations} may include entries that were truncated since. */
+    void appendApplied(List<AppliedEntry> entries, List<EntryLocation> locations) throws IOException {
         hasAppended |= !entries.isEmpty();
-        Map<Long, ArchivedEntry> archivedByIndex = new HashMap<>();
-        archivedEntries.forEach(archived -> archivedByIndex.put(archived.index(), archived));
-        writeEntries(Source.APPLIED, entries, archivedByIndex);
-    }
-
-    /**
-     * Runs the next step of replacing {@code planned} by a copy without references, and returns whether steps remain. The
-     * caller passes the same segment until then, or until this throws.
-     */
-    boolean continueRewrite(Segment planned) throws IOException {
-        return continueRewrite(planned, entry -> true);
-    }
-
-    /** Durably removes the entries after {@code lastIndex} that an earlier boot stored. */
-    void removeEntriesAfter(long lastIndex) throws IOException {
-        if (hasAppended) {
-            return;
-        }
-        deleteSegments(extent -> extent.firstIndex() > lastIndex);
-        if (!segments.isEmpty() && segments.lastEntry().getValue().extent().lastIndex() > lastIndex) {
-            Segment last = sealIfOpen(segments.lastEntry().getValue());
-            try {
-                Extent extent =
-                        last.extent().extendThrough(Extent.of(createView().readEntry(last, lastIndex, false)));
-                renameSegment(last, new Segment(last.fileId(), extent, last.fileBytes(), last.archiveUsage(), null));
-            } catch (DamagedSegmentException e) {
-                discardSegment(e);
-            }
-        }
-        deleteUnusedFiles();
-    }
-
-    /**
-     * Compares the last stored entry through {@code unverifiedIndex} with a peer's, and durably deletes all segments
-     * through that index if they differ. Returns false if {@code peerEntries} lacks that entry.
-     */
-    boolean verifyPrefix(long unverifiedIndex, List<AppliedEntry> peerEntries) throws IOException {
-        Segment last = segments.values().stream()
-                .filter(segment -> segment.extent().lastIndex() <= unverifiedIndex)
-                .reduce((earlier, later) -> later)
-                .orElse(null);
-        if (last == null) {
-            return true;
-        }
-        long index = last.extent().lastIndex();
-        List<AppliedEntry> expected = peerEntries.stream()
-                .filter(applied -> applied.entry().index() == index)
-                .toList();
-        if (expected.isEmpty()) {
-            return false;
-        }
-        try {
-            List<AppliedEntry> stored = List.of(createView().readEntry(last, index, true));
-            if (!EntryBlocks.encode(replica.shard(), stored).equals(EntryBlocks.encode(replica.shard(), expected))) {
-                deleteSegments(extent -> extent.lastIndex() <= index);
-            }
-            return true;
-        } catch (DamagedSegmentException e) {
-            discardSegment(e);
-            return false;
-        } finally {
-            deleteUnusedFiles();
-        }
+        Map<Long, EntryLocation> locationsByIndex = new HashMap<>();
+        locations.forEach(located -> locationsByIndex.put(located.index(), located));
+        writeEntries(Source.APPLIED, entries, locationsByIndex);
     }
 
     /** Keeps later entries out of the stored segments. */
@@ -150,11 +90,6 @@ final class HistoryWriter {
         sealSegment(Source.APPLIED);
         sealSegment(Source.IMPORTED);
         syncDirectory();
-    }
-
-    private void discardSegment(DamagedSegmentException damage) {
-        Quarantine.logDamage(damage.segment.getFileName(replica), damage.description);
-        deleteSegments(damage.segment.extent()::equals);
     }
 
     /** Deletes at once, and durably, the files that could otherwise displace later segments at start-up. */
@@ -167,13 +102,13 @@ final class HistoryWriter {
         syncDirectory();
     }
 
-    private HistoryView createView() {
+    HistoryView createView() {
         return new HistoryView(
                 context.disk, resources.prefetcher, context.header, replica, List.of(), List.of(), Long.MAX_VALUE);
     }
 
     /** A read that still uses the old name reports damage, which {@link #quarantineSegment} ignores, and is repeated. */
-    private void renameSegment(Segment source, Segment target) throws IOException {
+    void renameSegment(Segment source, Segment target) throws IOException {
         try {
             context.disk.rename(
                     source.getFileName(replica).toString(),
@@ -186,7 +121,7 @@ final class HistoryWriter {
         putSegment(target);
     }
 
-    private Segment sealIfOpen(Segment segment) throws IOException {
+    Segment sealIfOpen(Segment segment) throws IOException {
         for (Source source : Source.values()) {
             SegmentWriter writer = writers.get(source);
             if (writer != null && writer.getFileId() == segment.fileId()) {
@@ -196,66 +131,36 @@ final class HistoryWriter {
         return Objects.requireNonNull(findCurrent(segment));
     }
 
-    /** Like {@link #deleteSegments}, and also removes the leading entries of a segment, unless a rewrite is running. */
-    boolean tryRemoveLeadingEntries(Predicate<Extent> filter) throws IOException {
-        if (rewrite != null) {
-            return false;
-        }
-        int segmentCount = segments.size();
-        deleteSegments(filter);
-        if (segmentCount > 0 && segments.size() == segmentCount) {
-            rewriteSegment(segments.firstEntry().getValue(), filter.negate());
-        }
-        return true;
-    }
-
-    /** {@code filter} selects the entries to keep, which are consecutive and at least one. */
-    private void rewriteSegment(Segment segment, Predicate<Extent> filter) throws IOException {
-        // A step seals only the segment of applied entries.
-        sealSegment(Source.IMPORTED);
-        boolean isRunning = true;
-        while (isRunning) {
-            isRunning = continueRewrite(segment, filter);
-        }
-    }
-
-    private boolean continueRewrite(Segment planned, Predicate<Extent> filter) throws IOException {
-        boolean isRunning = false;
-        try {
-            isRunning = runRewriteStep(planned, filter);
-            return isRunning;
-        } finally {
-            if (!isRunning && rewrite != null) {
-                unusedHandles.add(rewrite.file);
-                // A complete copy no longer has this name.
-                unusedFiles.add(rewrite.name);
-                rewrite = null;
-            }
-        }
-    }
-
     /** The copy is durable under its sealed name before its source is deleted. */
-    private boolean runRewriteStep(Segment planned, Predicate<Extent> filter) throws IOException {
-        Segment source = findCurrent(planned);
-        if (source == null) {
-            return false;
-        }
-        if (source.open() != null) {
-            sealSegment(Source.APPLIED);
-            return true;
-        }
-        if (rewrite == null) {
-            rewrite = new SegmentRewrite(resources, replica, source);
-        }
-        if (!rewrite.copyNextBlocks(filter)) {
-            return true;
-        }
-        Segment copy = sealFile(rewrite.writer);
+    void replaceSegment(Segment source, SegmentWriter copy) throws IOException {
+        Segment sealed = sealFile(copy);
         removeSegment(source);
-        putSegment(copy);
+        putSegment(sealed);
         syncDirectory();
         unusedFiles.add(source.getFileName(replica));
-        return false;
+    }
+
+    /** Closes {@code copy}, and deletes it unless it is sealed. */
+    void releaseCopy(SegmentWriter copy) {
+        unusedHandles.add(copy.getFile());
+        unusedFiles.add(replica.getFileName(FileName.Kind.OPEN, copy.getFileId()));
+    }
+
+    SegmentWriter createWriter() throws IOException {
+        long fileId = context.fileIds.allocateStoredId(FileIds.Creator.SEGMENT_WRITER);
+        return new SegmentWriter(
+                fileId, context.openFiles.openFile(replica.getFileName(FileName.Kind.OPEN, fileId), Disk.Mode.WRITE));
+    }
+
+    boolean hasAppended() {
+        return hasAppended;
+    }
+
+    /** Returns the last segment that passes {@code filter}. */
+    Optional<Segment> findLastSegment(Predicate<Extent> filter) {
+        return segments.descendingMap().values().stream()
+                .filter(segment -> filter.test(segment.extent()))
+                .findFirst();
     }
 
     /** Stores the entries that fall into {@code gaps}. An import that reaches the end of a gap is made durable. */
@@ -331,7 +236,8 @@ final class HistoryWriter {
     }
 
     /** Returns the present state of {@code earlier}, or null if it was cut or removed. */
-    private @Nullable Segment findCurrent(Segment earlier) {
+    @Nullable
+    Segment findCurrent(Segment earlier) {
         Segment current = segments.get(earlier.extent().firstIndex());
         return current != null
                         && current.fileId() == earlier.fileId()
@@ -340,7 +246,7 @@ final class HistoryWriter {
                 : null;
     }
 
-    private void writeEntries(Source source, List<AppliedEntry> entries, Map<Long, ArchivedEntry> archivedByIndex)
+    private void writeEntries(Source source, List<AppliedEntry> entries, Map<Long, EntryLocation> locationsByIndex)
             throws IOException {
         int position = 0;
         while (position < entries.size()) {
@@ -354,7 +260,7 @@ final class HistoryWriter {
             List<AppliedEntry> block = EntryBlocks.selectBlock(
                     entries.subList(position, entries.size()), nextStoredIndex, context.options.blockBytes());
             SegmentWriter writer = prepareWriter(source, index);
-            Map<Long, ArchivedEntry> references = selectReferences(writer, block, archivedByIndex);
+            Map<Long, EntryLocation> references = selectReferences(writer, block, locationsByIndex);
             writer.appendBlock(
                     context.header,
                     EntryBlocks.encode(replica.shard(), block, references, resources::getBlockBuffer),
@@ -365,17 +271,16 @@ final class HistoryWriter {
         }
     }
 
-    /** Only a full block begins a segment's references. A shard with little load would pin many archives for few bytes. */
-    private Map<Long, ArchivedEntry> selectReferences(
-            SegmentWriter writer, List<AppliedEntry> block, Map<Long, ArchivedEntry> archivedByIndex) {
-        Map<Long, ArchivedEntry> references = new HashMap<>();
+    /** Only a full block begins a segment's references. A shard with little load would pin many WAL files for few bytes. */
+    private Map<Long, EntryLocation> selectReferences(
+            SegmentWriter writer, List<AppliedEntry> block, Map<Long, EntryLocation> locationsByIndex) {
+        Map<Long, EntryLocation> references = new HashMap<>();
         long blockBytes = 0;
         for (AppliedEntry applied : block) {
             blockBytes += EntryBlocks.getEncodedBytes(applied);
-            ArchivedEntry archived = archivedByIndex.get(applied.entry().index());
-            if (archived != null
-                    && Arrays.equals(archived.data(), applied.entry().data())) {
-                references.put(archived.index(), archived);
+            EntryLocation located = locationsByIndex.get(applied.entry().index());
+            if (located != null && Arrays.equals(located.data(), applied.entry().data())) {
+                references.put(located.index(), located);
             }
         }
         return writer.hasReferences() || blockBytes >= context.options.blockBytes() ? references : Map.of();
@@ -385,9 +290,7 @@ final class HistoryWriter {
         SegmentWriter writer = writers.get(source);
         if (writer == null || !writer.canAppend(index, context.options.segmentBytes(), resources.getMaxIndexBytes())) {
             sealSegment(source);
-            long fileId = context.fileIds.allocateStoredId(FileIds.Creator.SEGMENT_WRITER);
-            writer = new SegmentWriter(
-                    fileId, context.openFile(replica.getFileName(FileName.Kind.OPEN, fileId), Disk.Mode.WRITE));
+            writer = createWriter();
             writers.put(source, writer);
             isDirectoryDirty = true;
         }

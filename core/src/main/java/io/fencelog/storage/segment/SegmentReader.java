@@ -17,23 +17,26 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one segment, verifying every block that it returns. {@link SegmentWriter} describes the layout. */
 final class SegmentReader implements Closeable {
+    /** A separate read takes as long as the transfer of this many bytes. */
+    private static final long READ_COST_BYTES = 64 << 10;
+
     private final int shard;
     private final Segment segment;
     private final Segment.@Nullable OpenState open;
     private final DiskFile file;
-    private final ArchiveReader archives;
+    private final ReferenceReader references;
     private final long lastIndex;
     private @Nullable BlockTable storedBlocks;
     private int nextSequentialBlock = -1;
 
     SegmentReader(
-            FileSource disk, ArchivePrefetcher prefetcher, ReplicaId replica, Segment segment, long lastReadableIndex)
+            FileSource disk, ChunkPrefetcher prefetcher, ReplicaId replica, Segment segment, long lastReadableIndex)
             throws IOException {
         lastIndex = Math.min(lastReadableIndex, segment.extent().lastIndex());
         this.segment = segment;
         shard = replica.shard();
         open = segment.open();
-        archives = new ArchiveReader(disk, prefetcher);
+        references = new ReferenceReader(disk, prefetcher);
         file = open != null ? open.file() : FileBytes.openExisting(disk, segment.getFileName(replica));
     }
 
@@ -42,14 +45,15 @@ final class SegmentReader implements Closeable {
         return open != null ? open.sequences() : readSequencesBefore(segment.fileBytes());
     }
 
-    /** Returns the blocks up to the one with the last readable entry. */
+    /** Returns the blocks that hold readable entries. */
     BlockTable readBlockTable() throws IOException {
         BlockTable table = readStoredBlockTable();
         int count = table.getBlockCount();
         while (count > 0 && table.getExtent(count - 1).firstIndex() > lastIndex) {
             count--;
         }
-        return new BlockTable(table.rows().createView(count));
+        return new BlockTable(
+                table.rows().createView(count), table.findBlock(segment.extent().firstIndex(), 0));
     }
 
     /** Returns whether the file holds entries after the last readable one. */
@@ -71,7 +75,7 @@ final class SegmentReader implements Closeable {
             table.rows().addRows(Blocks.readBodyBefore(file, Blocks.findStart(file, segment.fileBytes())));
             int count = table.getBlockCount();
             if (count == 0
-                    || table.getExtent(0).firstIndex() != segment.extent().firstIndex()
+                    || table.getExtent(0).firstIndex() > segment.extent().firstIndex()
                     || table.getExtent(count - 1)
                             .isBefore(
                                     segment.extent().lastIndex(),
@@ -92,17 +96,17 @@ final class SegmentReader implements Closeable {
 
     /** Returns a whole entry block without references. */
     ByteBuffer readBlock(BlockTable table, int block) throws IOException {
-        return segment.archiveUsage().isEmpty() && table.getExtent(block).lastIndex() <= lastIndex
+        return segment.walUsage().isEmpty() && table.getExtent(block).lastIndex() <= lastIndex
                 ? readStoredBlock(table, block)
                 : EntryBlocks.encode(shard, readEntries(table, block));
     }
 
-    /** Verifies an entry block and the data to which it refers, and returns their size. */
+    /** Verifies an entry block and the data to which it refers, and returns the cost in bytes. */
     long verifyBlock(BlockTable table, int block) throws IOException {
-        return segment.archiveUsage().isEmpty()
+        return segment.walUsage().isEmpty()
                 ? readStoredBlock(table, block).limit()
                 : readEntries(table, block).stream()
-                        .mapToLong(EntryBlocks::getEncodedBytes)
+                        .mapToLong(applied -> READ_COST_BYTES + EntryBlocks.getEncodedBytes(applied))
                         .sum();
     }
 
@@ -121,12 +125,12 @@ final class SegmentReader implements Closeable {
         nextSequentialBlock = block + 1;
         List<AppliedEntry> entries = new ArrayList<>();
         for (EntryBlocks.StoredEntry stored : readStoredEntries(table, block)) {
-            entries.add(stored.loadEntry(reference -> archives.readData(reference, isScan)));
+            entries.add(stored.loadEntry(reference -> references.readData(reference, isScan)));
         }
         return entries;
     }
 
-    /** Returns the entries of a block for {@link #loadEntry}, without reading any archive. */
+    /** Returns the entries of a block for {@link #loadEntry}, without reading any WAL file. */
     List<EntryBlocks.StoredEntry> readStoredEntries(BlockTable table, int block) throws IOException {
         List<EntryBlocks.StoredEntry> entries = EntryBlocks.decodeStored(shard, readBody(table, block));
         entries.removeIf(stored -> stored.applied().entry().index() > lastIndex);
@@ -134,7 +138,7 @@ final class SegmentReader implements Closeable {
     }
 
     AppliedEntry loadEntry(EntryBlocks.StoredEntry stored) throws IOException {
-        return stored.loadEntry(reference -> archives.readData(reference, false));
+        return stored.loadEntry(reference -> references.readData(reference, false));
     }
 
     private ByteBuffer readBody(BlockTable table, int block) throws IOException {
@@ -161,7 +165,7 @@ final class SegmentReader implements Closeable {
 
     @Override
     public void close() throws IOException {
-        try (archives) {
+        try (references) {
             if (open == null) {
                 file.close();
             }

@@ -14,13 +14,14 @@ public final class SegmentResources {
     private static final int MAX_INDEX_BYTES = 1 << 20;
 
     final StorageContext context;
-    final ArchivePrefetcher prefetcher = new ArchivePrefetcher();
+    final BulkReadQueue bulkReads;
+    final ChunkPrefetcher prefetcher = new ChunkPrefetcher();
 
     /** Includes the history of a deleted replica until the deletion is durable. */
     final List<ShardHistory> histories = new CopyOnWriteArrayList<>();
 
-    /** Whether a segment was removed or an archive added since the last {@link ArchivePlan}. Event loop only. */
-    boolean isArchivePlanStale;
+    /** Whether a segment was removed or a WAL file added since the last {@link CompactionPlan}. Event loop only. */
+    boolean isPlanStale;
 
     /** The heap size of the entries that wait for the segment writer, beyond each shard's incomplete block. Event loop only. */
     long backlogBytes;
@@ -29,6 +30,11 @@ public final class SegmentResources {
 
     public SegmentResources(StorageContext context) {
         this.context = context;
+        bulkReads = new BulkReadQueue(context.pacer, context.time);
+    }
+
+    public void tick() {
+        bulkReads.startNextRead();
     }
 
     public long getBacklogBytes() {

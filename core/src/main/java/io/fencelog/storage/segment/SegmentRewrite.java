@@ -1,78 +1,113 @@
 package io.fencelog.storage.segment;
 
 import io.fencelog.protocol.AppliedEntry;
-import io.fencelog.storage.disk.Disk;
-import io.fencelog.storage.disk.DiskFile;
 import io.fencelog.storage.disk.DiskFullException;
-import io.fencelog.storage.file.FileIds;
-import io.fencelog.storage.file.FileName;
-import io.fencelog.storage.file.ReplicaId;
 import io.fencelog.storage.file.StorageContext;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Copies a sealed segment step by step, with the data in place of each reference. No manifest names the open copy, so
- * start-up deletes an incomplete one. Segment writer only.
+ * Replaces a segment step by step with a copy that has neither references nor trimmed entries. No manifest names the open
+ * copy, so start-up deletes an incomplete one.
  */
 final class SegmentRewrite {
-    final FileName name;
-    final DiskFile file;
-    final SegmentWriter writer;
     private final StorageContext context;
-    private final ArchivePrefetcher prefetcher;
-    private final ReplicaId replica;
-    private final Segment source;
-    private int nextBlock;
+    private final SegmentTasks tasks;
+    private final HistoryWriter history;
+    private final Quarantine quarantine;
+    private final Segment planned;
+    private final Predicate<Extent> isTrimmed;
+    private final Runnable endListener;
+
+    // Segment writer only.
+    private @Nullable SegmentWriter copy;
+    private @Nullable Segment source;
+    private long nextIndex;
     private int stepCount;
 
-    /** The state of a rewrite after a step. */
-    enum Status {
-        RUNNING,
-        /** The source is replaced by its copy, or was removed meanwhile. */
-        ENDED,
-        /** The source or one of its archives failed verification. */
-        DAMAGED,
-        /** The source stays, and the copy is deleted. */
-        NO_SPACE
-    }
-
-    SegmentRewrite(SegmentResources resources, ReplicaId replica, Segment source) throws IOException {
+    SegmentRewrite(
+            SegmentResources resources,
+            SegmentTasks tasks,
+            Quarantine quarantine,
+            Segment planned,
+            Predicate<Extent> isTrimmed,
+            Runnable endListener) {
         context = resources.context;
-        prefetcher = resources.prefetcher;
-        this.replica = replica;
-        this.source = source;
-        name = replica.getFileName(
-                FileName.Kind.OPEN, context.fileIds.allocateStoredId(FileIds.Creator.SEGMENT_WRITER));
-        // A copy that cannot be finished would take the last free space from snapshots, again at every attempt.
-        if (context.disk.getFreeBytes() < source.getTotalBytes()) {
-            throw new DiskFullException(name.toString(), null);
-        }
-        file = context.openFile(name, Disk.Mode.WRITE);
-        writer = new SegmentWriter(name.getFileId(), file);
+        this.tasks = tasks;
+        history = tasks.writer;
+        this.quarantine = quarantine;
+        this.planned = planned;
+        this.isTrimmed = isTrimmed;
+        this.endListener = endListener;
     }
 
-    /** Copies about {@code ioBytes} of the entries that pass {@code filter}, and returns whether all are copied. */
-    boolean copyNextBlocks(Predicate<Extent> filter) throws IOException {
+    /** {@code callback} receives whether steps remain, or nothing if space ran out. A damaged source becomes a gap. */
+    void submitStep(Consumer<Optional<Boolean>> callback) {
+        tasks.<Runnable>submitWrite(
+                () -> {
+                    boolean hasMoreSteps = false;
+                    try {
+                        hasMoreSteps = copyNextBlocks();
+                        return hasMoreSteps
+                                ? () -> callback.accept(Optional.of(true))
+                                : () -> {
+                                    endListener.run();
+                                    callback.accept(Optional.of(false));
+                                };
+                    } catch (DamagedSegmentException e) {
+                        return () -> quarantine.quarantineSegment(e, () -> callback.accept(Optional.of(false)));
+                    } finally {
+                        if (!hasMoreSteps && copy != null) {
+                            history.releaseCopy(copy);
+                        }
+                    }
+                },
+                completion -> completion
+                        .orElse(() -> callback.accept(Optional.empty()))
+                        .run());
+    }
+
+    private boolean copyNextBlocks() throws IOException {
+        history.deleteSegments(isTrimmed);
+        Segment current = history.findCurrent(planned);
+        if (current == null || (copy != null && !current.equals(source))) {
+            return false;
+        }
+        Segment sealed = history.sealIfOpen(current);
+        source = sealed;
+        // A copy that cannot be finished would take the last free space from snapshots, again at every attempt.
+        if (copy == null && context.disk.getFreeBytes() < sealed.getTotalBytes()) {
+            throw new DiskFullException("the copy of " + sealed.extent(), null);
+        }
+        SegmentWriter target = copy == null ? history.createWriter() : copy;
+        copy = target;
         if (++stepCount % SegmentWriter.MAX_UNSYNCED_WRITES == 0) {
-            file.sync();
+            target.getFile().sync();
         }
-        try (SegmentReader reader = new SegmentReader(context.disk, prefetcher, replica, source, Long.MAX_VALUE)) {
+        HistoryView view = history.createView();
+        nextIndex = view.readSegment(sealed, reader -> {
             BlockTable table = reader.readBlockTable();
-            for (long bytes = 0; bytes < context.options.ioBytes() && nextBlock < table.getBlockCount(); nextBlock++) {
-                List<AppliedEntry> entries = reader.readEntries(table, nextBlock).stream()
-                        .filter(applied -> filter.test(Extent.of(applied)))
-                        .toList();
-                if (entries.isEmpty()) {
-                    continue;
+            int block = table.findBlock(nextIndex, 0);
+            for (long bytes = 0; bytes < context.options.ioBytes() && block < table.getBlockCount(); block++) {
+                if (!isTrimmed.test(table.getExtent(block))) {
+                    List<AppliedEntry> entries = reader.readEntries(table, block);
+                    entries.removeIf(applied -> isTrimmed.test(Extent.of(applied)));
+                    ByteBuffer encoded = EntryBlocks.encode(view.replica().shard(), entries);
+                    bytes += encoded.remaining();
+                    target.appendBlock(context.header, encoded, entries, List.of());
                 }
-                ByteBuffer block = EntryBlocks.encode(replica.shard(), entries);
-                bytes += block.remaining();
-                writer.appendBlock(context.header, block, entries, List.of());
             }
-            return nextBlock == table.getBlockCount();
+            return reader.getLastIndex(table, block - 1) + 1;
+        });
+        if (nextIndex > sealed.extent().lastIndex()) {
+            history.replaceSegment(sealed, target);
+            return false;
         }
+        return true;
     }
 }

@@ -10,11 +10,14 @@ final class SegmentTasks {
     /** After start-up, only the submitted operations use it. */
     final HistoryWriter writer;
 
+    final SegmentCutter cutter;
+
     private final SegmentResources resources;
     private final StorageContext context;
     private final HistoryCatalog catalog;
 
-    SegmentTasks(SegmentResources resources, HistoryWriter writer, HistoryCatalog catalog) {
+    SegmentTasks(SegmentResources resources, HistoryWriter writer, SegmentCutter cutter, HistoryCatalog catalog) {
+        this.cutter = cutter;
         this.resources = resources;
         this.writer = writer;
         this.catalog = catalog;
@@ -29,7 +32,7 @@ final class SegmentTasks {
                     return true;
                 },
                 result -> {
-                    resources.isArchivePlanStale = true;
+                    resources.isPlanStale = true;
                     catalog.updateGaps();
                     callback.run();
                 });
@@ -43,7 +46,7 @@ final class SegmentTasks {
             context.segmentWriter.postCompletion(() -> {
                 catalog.segments = update.segments();
                 // The reader is serial, so earlier reads of these files finish first.
-                update.unusedHandles().forEach(file -> context.reader.execute(() -> context.closeFile(file)));
+                update.unusedHandles().forEach(file -> context.reader.execute(() -> context.openFiles.closeFile(file)));
                 update.unusedFiles().forEach(context.deleter::deleteLater);
                 callback.accept(result);
             });

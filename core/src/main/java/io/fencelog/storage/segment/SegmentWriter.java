@@ -3,8 +3,8 @@ package io.fencelog.storage.segment;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.DiskFile;
-import io.fencelog.storage.file.ArchivedEntry;
 import io.fencelog.storage.file.DamagedFileException;
+import io.fencelog.storage.file.EntryLocation;
 import io.fencelog.storage.file.FileHeader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -20,7 +20,7 @@ import java.util.List;
  * file header
  * per fsync:   entry blocks, new sequence rows, new block rows, link, padding to a page
  * when sealed: entry blocks, all sequence rows, all block rows, one sequence row per session
- * link:        int64 end of the previous footer; if there are references, the three int64 of {@link ArchiveUsage}
+ * link:        int64 end of the previous footer; if there are references, the three int64 of {@link WalUsage}
  * </pre>
  *
  * Start-up restores the indexes by following the footers, without reading any entry.
@@ -38,7 +38,7 @@ final class SegmentWriter {
     private final DiskFile file;
     private final BlockTable blocks = new BlockTable();
     private final SequenceTable sequences = new SequenceTable();
-    private ArchiveUsage archiveUsage = ArchiveUsage.NONE;
+    private WalUsage walUsage = WalUsage.NONE;
     private long position;
     private long syncedLength;
     private int syncedBlockCount;
@@ -60,8 +60,8 @@ final class SegmentWriter {
             }
             tableEnds.push(footerEnd - Blocks.OVERHEAD_BYTES - link.remaining());
             footerEnd = link.getLong();
-            if (isExtended && archiveUsage.isEmpty()) {
-                archiveUsage = new ArchiveUsage(link.getLong(), link.getLong(), link.getLong());
+            if (isExtended && walUsage.isEmpty()) {
+                walUsage = new WalUsage(link.getLong(), link.getLong(), link.getLong());
             }
         }
         for (long tableEnd : tableEnds) {
@@ -79,19 +79,23 @@ final class SegmentWriter {
         return fileId;
     }
 
+    DiskFile getFile() {
+        return file;
+    }
+
     boolean isEmpty() {
         return blocks.getBlockCount() == 0;
     }
 
     boolean hasReferences() {
-        return !archiveUsage.isEmpty();
+        return !walUsage.isEmpty();
     }
 
     /** Returns whether the entry at {@code index} is the next one and this segment is within its limits. */
     boolean canAppend(long index, long maxTotalBytes, long maxIndexBytes) {
         return isEmpty()
                 || (index == getExtent().lastIndex() + 1
-                        && position + archiveUsage.bytes() < maxTotalBytes
+                        && position + walUsage.bytes() < maxTotalBytes
                         && footerCount < MAX_FOOTERS
                         && (long) sequences.rows().getEncodedBytes(0)
                                         + blocks.rows().getEncodedBytes(0)
@@ -100,7 +104,7 @@ final class SegmentWriter {
 
     /** Appends {@code block}, the encoding of {@code entries} with {@code references}. */
     void appendBlock(
-            FileHeader header, ByteBuffer block, List<AppliedEntry> entries, Collection<ArchivedEntry> references)
+            FileHeader header, ByteBuffer block, List<AppliedEntry> entries, Collection<EntryLocation> references)
             throws IOException {
         if (position == 0) {
             position = writeBuffers(ByteBuffer.wrap(header.encode()));
@@ -114,8 +118,8 @@ final class SegmentWriter {
                 (int) (endPosition - position),
                 sequences.rows().getRowCount());
         position = endPosition;
-        for (ArchivedEntry reference : references) {
-            archiveUsage = archiveUsage.withReference(reference);
+        for (EntryLocation reference : references) {
+            walUsage = walUsage.withReference(reference);
         }
     }
 
@@ -140,22 +144,22 @@ final class SegmentWriter {
                 sequences.mergeBySession().rows().encodeBlock(0));
         file.truncate(length);
         file.sync();
-        return new Segment(fileId, getExtent(), length, archiveUsage, null);
+        return new Segment(fileId, getExtent(), length, 0, walUsage, null);
     }
 
     Segment createView() {
         Segment.OpenState state = new Segment.OpenState(
                 file,
-                new BlockTable(blocks.rows().createView()),
+                new BlockTable(blocks.rows().createView(), 0),
                 new SequenceTable(sequences.rows().createView()),
                 syncedLength);
-        return new Segment(fileId, getExtent(), position, archiveUsage, state);
+        return new Segment(fileId, getExtent(), position, 0, walUsage, state);
     }
 
     private ByteBuffer encodeLink() {
         ByteBuffer link = Blocks.allocateBlock(EXTENDED_LINK_BYTES).putLong(syncedLength);
         if (hasReferences()) {
-            link.putLong(archiveUsage.firstId()).putLong(archiveUsage.lastId()).putLong(archiveUsage.bytes());
+            link.putLong(walUsage.firstId()).putLong(walUsage.lastId()).putLong(walUsage.bytes());
         }
         return Blocks.finishBlock(link);
     }

@@ -74,7 +74,7 @@ final class SequenceSearch {
         if (segmentRange != null && segmentRange.overlaps(target)) {
             BlockTable blocks = reader.readBlockTable();
             SequenceTable sequences = reader.readSequences();
-            for (int block = 0; block < blocks.getBlockCount() && missingCount > 0; block++) {
+            for (int block = blocks.firstBlock(); block < blocks.getBlockCount() && missingCount > 0; block++) {
                 SequenceTable.Range range = sequences.findRange(
                         sessionHash, blocks.getFirstSequenceRow(block), blocks.getFirstSequenceRow(block + 1));
                 if (range != null && range.overlaps(target)) {
@@ -87,7 +87,7 @@ final class SequenceSearch {
     }
 
     /**
-     * Searches entries that applied the session's sequences in {@code range}. An archived entry costs a disk read, so the
+     * Searches entries that applied the session's sequences in {@code range}. A referenced entry costs a disk read, so the
      * search starts where the target would be if those sequences were evenly spread, and moves outward to the first of them.
      */
     private void searchEntries(SegmentReader reader, List<EntryBlocks.StoredEntry> entries, SequenceTable.Range range)

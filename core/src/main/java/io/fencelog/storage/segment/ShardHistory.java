@@ -10,6 +10,7 @@ import io.fencelog.storage.file.ReplicaId;
 import io.fencelog.storage.file.StorageContext;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -24,6 +25,9 @@ import org.slf4j.LoggerFactory;
 public final class ShardHistory {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardHistory.class);
 
+    /** The trimmed share from which a segment stops pinning the WAL files of those entries. */
+    private static final double MIN_CUT_SHARE = 0.125;
+
     public final HistoryReader reader;
     public final HistoryAppender appender;
 
@@ -36,35 +40,37 @@ public final class ShardHistory {
     private final HistoryCatalog catalog = new HistoryCatalog();
     private final SegmentTasks tasks;
     private final Quarantine quarantine;
+    private final SegmentCutter cutter;
 
     private boolean isLoaded;
     private long snapshotEndOffset;
 
-    /** The trim offset of the last {@link #removeTrimmedEntries}. */
+    /** The trim offset at the last rewrite of the first segment. */
     private long removedTrimOffset;
 
     /**
      * Creates a history that is empty if {@code isNew}, and otherwise awaits {@link #recover}.
      *
-     * @param archivingIndex supplies the index from which entries are still being written to an archive
+     * @param unlocatedIndex supplies the index from which entries are still being written to a WAL file
      * @param syncListener receives the result of every fsync
      */
     public ShardHistory(
             SegmentResources resources,
             ReplicaId replica,
             boolean isNew,
-            LongSupplier archivingIndex,
+            LongSupplier unlocatedIndex,
             Consumer<SyncPoint> syncListener) {
         this.resources = resources;
         this.replica = replica;
         isLoaded = isNew;
         context = resources.context;
         writer = new HistoryWriter(resources, replica);
-        tasks = new SegmentTasks(resources, writer, catalog);
+        cutter = new SegmentCutter(writer, replica);
+        tasks = new SegmentTasks(resources, writer, cutter, catalog);
         quarantine = new Quarantine(context, replica, catalog, tasks);
         reader = new HistoryReader(resources, replica, catalog, quarantine);
         appender = new HistoryAppender(
-                resources, replica.shard(), catalog, tasks, quarantine, archivingIndex, syncListener);
+                resources, replica.shard(), catalog, tasks, quarantine, unlocatedIndex, syncListener);
         resources.histories.add(this);
     }
 
@@ -73,8 +79,8 @@ public final class ShardHistory {
      * {@link #getAppliedIndex} stays below that index if entries are missing or damaged.
      */
     public void recover(List<FileName> files, SyncPoint syncPoint, Consumer<LogEntry> replay) throws IOException {
-        StoredSegments stored =
-                new StoredSegments(replica, files, syncPoint, name -> context.openFile(name, Disk.Mode.WRITE));
+        StoredSegments stored = new StoredSegments(
+                replica, files, syncPoint, name -> context.openFiles.openFile(name, Disk.Mode.WRITE));
         catalog.segments = List.copyOf(stored.segments.values());
         try {
             replayThrough(syncPoint.index(), replay);
@@ -124,7 +130,7 @@ public final class ShardHistory {
         long lastIndex = isLogLost ? comparedIndex : catalog.lastReadableIndex;
         tasks.submitWrite(
                 () -> {
-                    writer.removeEntriesAfter(lastIndex);
+                    cutter.removeEntriesAfter(lastIndex);
                     if (isLogLost) {
                         writer.sealSegments();
                     }
@@ -167,24 +173,23 @@ public final class ShardHistory {
         return isLoaded;
     }
 
-    /** Runs one step of {@link HistoryWriter#continueRewrite}. A damaged {@code segment} becomes a gap. */
-    void continueRewrite(Segment segment, Consumer<SegmentRewrite.Status> callback) {
-        tasks.<Runnable>submitWrite(
-                () -> {
-                    try {
-                        SegmentRewrite.Status status = writer.continueRewrite(segment)
-                                ? SegmentRewrite.Status.RUNNING
-                                : SegmentRewrite.Status.ENDED;
-                        return () -> callback.accept(status);
-                    } catch (DamagedFileException e) {
-                        return () -> quarantine.quarantineSegment(
-                                new DamagedSegmentException(segment, e),
-                                () -> callback.accept(SegmentRewrite.Status.DAMAGED));
-                    }
-                },
-                completion -> completion
-                        .orElse(() -> callback.accept(SegmentRewrite.Status.NO_SPACE))
-                        .run());
+    SegmentRewrite createRewrite(Segment segment) {
+        long trimOffset = isSnapshotBelowTrimOffset() || segment.extent().firstOffset() > catalog.trimOffset
+                ? removedTrimOffset
+                : catalog.trimOffset;
+        return new SegmentRewrite(
+                resources,
+                tasks,
+                quarantine,
+                segment,
+                catalog.createCompactionFilter(),
+                () -> removedTrimOffset = trimOffset);
+    }
+
+    Optional<SegmentRewrite> findTrimmingRewrite(RewritePolicy policy) {
+        return isWorthRewriting(policy) && !isSnapshotBelowTrimOffset()
+                ? Optional.of(createRewrite(catalog.segments.get(0)))
+                : Optional.empty();
     }
 
     /** Notes the latest snapshot. If it is ahead of the applied entries, the range between them becomes a gap. */
@@ -212,45 +217,23 @@ public final class ShardHistory {
         }
     }
 
-    /** Returns the share of the first segment's records that {@link #removeTrimmedEntries} could remove. */
-    public double getTrimmedShare() {
+    /** Returns whether enough of the first segment is trimmed for {@code policy} to copy the rest. */
+    public boolean isWorthRewriting(RewritePolicy policy) {
         if (catalog.segments.isEmpty()
                 || catalog.trimOffset == removedTrimOffset
                 || !catalog.getGaps().isEmpty()
                 || quarantine.isPending()) {
-            return 0;
+            return false;
         }
-        Extent first = catalog.segments.get(0).extent();
-        return (double) (catalog.trimOffset - first.firstOffset())
-                / Math.max(1, first.endOffset() - first.firstOffset());
+        Segment first = catalog.segments.get(0);
+        return first.extent().getShareBefore(catalog.trimOffset)
+                        + (double) first.cutBytes() / (first.cutBytes() + first.getTotalBytes())
+                >= policy.minTrimmedShare;
     }
 
     /** Returns whether replay still needs trimmed records. */
     public boolean isSnapshotBelowTrimOffset() {
         return snapshotEndOffset < catalog.trimOffset || catalog.durableSnapshotIndex < catalog.snapshotIndex;
-    }
-
-    /** Replaces the first segment by a copy without its trimmed entries. */
-    public void removeTrimmedEntries(Runnable callback) {
-        long trimOffset = catalog.trimOffset;
-        Predicate<Extent> filter = catalog.createCompactionFilter();
-        tasks.submitWrite(
-                () -> {
-                    try {
-                        return writer.tryRemoveLeadingEntries(filter);
-                    } catch (DamagedFileException e) {
-                        LOGGER.warn(
-                                "shard={} leaves a damaged segment to the scrub: {}", replica.shard(), e.getMessage());
-                        return true;
-                    }
-                },
-                isDone -> {
-                    if (isDone.orElse(false)) {
-                        removedTrimOffset = trimOffset;
-                    }
-                    resources.isArchivePlanStale = true;
-                    callback.run();
-                });
     }
 
     public long findRetentionOffset(long retentionBytes) {
@@ -274,7 +257,7 @@ public final class ShardHistory {
                 () -> {
                     try {
                         List<AppliedEntry> entries = HistoryChunk.decode(context.header, replica.shard(), chunk);
-                        isVerified.set(unverifiedIndex == 0 || writer.verifyPrefix(unverifiedIndex, entries));
+                        isVerified.set(unverifiedIndex == 0 || cutter.verifyPrefix(unverifiedIndex, entries));
                         if (isVerified.get()) {
                             writer.importEntries(entries, gaps);
                         }
@@ -315,9 +298,26 @@ public final class ShardHistory {
     }
 
     private void compact() {
-        Predicate<Extent> filter = catalog.createCompactionFilter();
-        if (!catalog.segments.isEmpty() && filter.test(catalog.segments.get(0).extent())) {
-            tasks.changeFiles(() -> writer.deleteSegments(filter), () -> {});
+        resources.isPlanStale = true;
+        Predicate<Extent> isTrimmed = catalog.createCompactionFilter();
+        long removableOffset = Math.min(catalog.trimOffset, snapshotEndOffset);
+        Optional<Segment> cut = catalog.segments.stream()
+                .dropWhile(segment -> isTrimmed.test(segment.extent()))
+                .findFirst()
+                .filter(first -> !first.walUsage().isEmpty()
+                        && first.extent().getShareBefore(removableOffset) >= MIN_CUT_SHARE
+                        && !quarantine.isPending());
+        if (cut.isPresent()
+                || (!catalog.segments.isEmpty()
+                        && isTrimmed.test(catalog.segments.get(0).extent()))) {
+            tasks.changeFiles(
+                    () -> {
+                        writer.deleteSegments(isTrimmed);
+                        if (cut.isPresent()) {
+                            cutter.removeLeadingBlocks(cut.get(), isTrimmed);
+                        }
+                    },
+                    () -> {});
         }
     }
 }

@@ -42,10 +42,11 @@ final class StoredSegments {
             }
         }
         // Segments overlap only if a crash undid a compaction. Whichever ends first is then below the trim offset.
-        // A rewritten segment ends with its source, and is preferred.
+        // A rewritten segment ends with its source, and is preferred unless it has fewer entries.
         found.sort(
                 Comparator.<Segment>comparingLong(segment -> -segment.extent().lastIndex())
-                        .thenComparingLong(segment -> segment.archiveUsage().bytes()));
+                        .thenComparingLong(segment -> segment.extent().firstIndex())
+                        .thenComparingLong(segment -> segment.walUsage().bytes()));
         for (Segment segment : found) {
             if (segments.isEmpty() || segment.extent().lastIndex() < segments.firstKey()) {
                 segments.put(segment.extent().firstIndex(), segment);

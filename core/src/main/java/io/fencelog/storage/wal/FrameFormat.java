@@ -51,9 +51,9 @@ public record FrameFormat(FileHeader fileHeader, long salt) {
         }
     }
 
-    /** An archive adds its file ID to the salt, so the frames that a reused file held under its old name are invalid. */
+    /** A file adds its ID to the salt, so the frames that it held under an earlier name are invalid. */
     FrameFormat forFile(FileName name) {
-        return name.kind() == FileName.Kind.ARCHIVE ? new FrameFormat(fileHeader, salt + name.getFileId()) : this;
+        return name.kind() == FileName.Kind.RECYCLED_WAL ? this : new FrameFormat(fileHeader, salt + name.getFileId());
     }
 
     /** Completes the frame whose payload is in {@code frame}, and leaves the buffer ready to be written. */

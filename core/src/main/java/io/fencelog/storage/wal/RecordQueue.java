@@ -1,6 +1,6 @@
 package io.fencelog.storage.wal;
 
-import io.fencelog.storage.file.ArchivedEntry;
+import io.fencelog.storage.file.EntryLocation;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -27,8 +27,8 @@ final class RecordQueue {
 
     /** An entry of at least {@code minReferencedBytes} whose data lies wholly in the frame, at {@code position}. */
     record CopiedEntry(WalRecord record, int position) {
-        ArchivedEntry locateIn(long archiveId, int framePosition) {
-            return new ArchivedEntry(record.key(), record.index(), record.data(), archiveId, framePosition + position);
+        EntryLocation locateIn(long fileId, int framePosition) {
+            return new EntryLocation(record.key(), record.index(), record.data(), fileId, framePosition + position);
         }
     }
 

@@ -1,91 +1,157 @@
 package io.fencelog.storage.wal;
 
-import io.fencelog.storage.disk.DiskFullException;
+import io.fencelog.storage.StorageOptions;
+import io.fencelog.storage.file.DiskPacer;
+import io.fencelog.storage.file.FileDeleter;
 import io.fencelog.storage.file.FileIds;
 import io.fencelog.storage.file.FileName;
-import io.fencelog.storage.file.StorageContext;
-import java.io.IOException;
-import java.util.List;
+import io.fencelog.storage.file.TaskRunner;
+import java.util.ArrayDeque;
 import java.util.Optional;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
-/** Decides when WAL files are allocated and when surplus ones are deleted. Event loop only. */
-final class WalFilePool {
+/**
+ * Decides when files are prepared for the log, freed, allocated and deleted. Event loop only.
+ *
+ * <p>Invariant: segments may refer only to files beyond a reserve, in which the log can circulate on a full disk.
+ */
+public final class WalFilePool {
     /** Beyond the retained bytes: the partly released oldest file, the partly written head, and one spare. */
     private static final int EXTRA_FILES = 3;
+
+    private static final int HEAVY_LOAD_SPARE_COUNT = 3;
+
+    /** The load counts as heavy for this long after a dense frame. */
+    private static final int HEAVY_LOAD_MILLIS = 1000;
+
+    /** How long surplus files outlast heavy load. Overwriting them is twice as fast as writing new blocks. */
+    private static final int REUSE_TIMEOUT_MILLIS = 30_000;
 
     private static final int STEP_INTERVAL_MILLIS = 5;
     private static final int RETRY_MILLIS = 200;
 
-    private final StorageContext context;
-    private final WalWriter writer;
     private final WriteAheadLog log;
-    private final WalAllocator allocator;
-    private final int targetFileCount;
+    private final WalFiles files;
+    private final TaskRunner runner;
+    private final FileDeleter deleter;
+    private final DiskPacer pacer;
+    private final int reserveCount;
+    private final Queue<FileName> unusedFiles = new ArrayDeque<>();
+    private WalFiles.@Nullable Allocation allocation;
     private boolean isBusy;
-    private long nextStepMillis;
+    private boolean isSpaceLow;
+    private long nowMillis;
+    private long nextPreparationMillis = Long.MIN_VALUE;
+    private long nextAllocationMillis = Long.MIN_VALUE;
+    private long lastDenseMillis = Long.MIN_VALUE;
+    private long denseBytes;
 
-    WalFilePool(StorageContext context, WalWriter writer, WriteAheadLog log) {
-        this.context = context;
-        this.writer = writer;
+    /** The tasks of {@code runner} must be short: behind a backlog, the log would run out of files. */
+    public WalFilePool(
+            WriteAheadLog log,
+            WalFiles files,
+            TaskRunner runner,
+            FileDeleter deleter,
+            DiskPacer pacer,
+            StorageOptions options) {
         this.log = log;
-        allocator = new WalAllocator(context, context.options.walFileBytes(), FileIds.Creator.READER);
-        targetFileCount = (int) (context.options.walRetainedBytes() / context.options.walFileBytes()) + EXTRA_FILES;
+        this.files = files;
+        this.runner = runner;
+        this.deleter = deleter;
+        this.pacer = pacer;
+        reserveCount = (int) (options.walRetainedBytes() / options.walFileBytes()) + EXTRA_FILES;
     }
 
-    void tick(long nowMillis) {
-        if (isBusy || nowMillis < nextStepMillis) {
-            return;
-        }
+    /** Takes a file that neither the log nor a segment needs. */
+    public void addUnusedFile(FileName name) {
+        unusedFiles.add(name);
+    }
+
+    public boolean isLoadHeavy() {
+        return nowMillis < lastDenseMillis + HEAVY_LOAD_MILLIS;
+    }
+
+    public void tick(long nowMillis, boolean isSpaceLow) {
+        this.nowMillis = nowMillis;
+        this.isSpaceLow = isSpaceLow;
         WalProgress progress = log.getProgress();
-        if (progress.spareFileCount() == 0 || progress.pooledFileCount() < targetFileCount) {
-            isBusy = true;
-            context.reader.execute(this::extendFile);
-        } else if (progress.spareFileCount() > targetFileCount) {
-            isBusy = true;
-            context.walWriter.submit(this::removeSurplusFiles, names -> {
-                names.forEach(context.deleter::deleteLater);
-                finishStep(STEP_INTERVAL_MILLIS);
-            });
+        if (progress.denseBytes() > denseBytes) {
+            lastDenseMillis = nowMillis;
         }
+        denseBytes = progress.denseBytes();
+        startNextTask();
     }
 
-    /** Runs on the WAL executor. */
-    private List<FileName> removeSurplusFiles() throws IOException {
-        List<FileName> names = writer.removeSpareFiles(targetFileCount);
-        log.publishProgress();
-        return names;
-    }
-
-    /**
-     * Runs on the reader, whose tasks are short: behind a backlog of segment writes, the WAL would run out of files.
-     * Steps are not paced while there is no spare file.
-     */
-    private void extendFile() throws IOException {
-        Optional<WalFile> file;
-        try {
-            file = allocator.extendFile();
-        } catch (DiskFullException e) {
-            context.reader.postCompletion(() -> finishStep(RETRY_MILLIS));
+    private void startNextTask() {
+        if (isBusy) {
             return;
         }
-        Runnable completion = () -> finishStep(log.getProgress().spareFileCount() == 0 ? 0 : STEP_INTERVAL_MILLIS);
-        if (file.isEmpty()) {
-            context.reader.postCompletion(completion);
-            return;
+        deleteSurplusFiles();
+        WalProgress progress = log.getProgress();
+        boolean isReferable = isLoadHeavy() && progress.isDense() && !isSpaceLow;
+        boolean needsSpare = nowMillis >= nextPreparationMillis
+                && progress.spareFileCount() < (isReferable ? HEAVY_LOAD_SPARE_COUNT : 1);
+        if (needsSpare && files.getFreeCount() > (isReferable ? reserveCount : 0)) {
+            prepareSpare(() -> files.reuseFreeFile(FileIds.Creator.READER, isReferable));
+        } else if (!unusedFiles.isEmpty()) {
+            freeFile(unusedFiles.remove());
+        } else if (needsSpare && isReferable) {
+            // Zeros would be a second write of each byte.
+            prepareSpare(() -> TaskRunner.runUnlessFull(() -> files.createSparseFile(FileIds.Creator.READER)));
+        } else if (nowMillis >= nextAllocationMillis
+                && (log.isOutOfFiles() || files.getFreeCount() + progress.reserveFileCount() < reserveCount)) {
+            extendPool();
         }
-        context.walWriter.execute(
-                () -> {
-                    writer.addFile(file.get());
-                    log.publishProgress();
-                    log.scheduleWrite();
-                },
-                completion);
     }
 
-    private void finishStep(int delayMillis) {
-        long nowMillis = context.time.getMonotonicMillis();
+    private void deleteSurplusFiles() {
+        if (isSpaceLow || nowMillis >= lastDenseMillis + REUSE_TIMEOUT_MILLIS) {
+            while (files.getFreeCount() >= reserveCount && !unusedFiles.isEmpty()) {
+                deleter.deleteLater(unusedFiles.remove());
+            }
+            if (files.getFreeCount() > reserveCount) {
+                files.takeFreeFile().ifPresent(deleter::deleteLater);
+            }
+        }
+    }
+
+    private void prepareSpare(TaskRunner.IoSupplier<Optional<WalFile>> preparation) {
+        isBusy = true;
+        runner.submit(preparation, prepared -> {
+            if (prepared.isPresent()) {
+                log.addSpareFile(prepared.get(), this::finishTask);
+            } else {
+                nextPreparationMillis = nowMillis + RETRY_MILLIS;
+                finishTask();
+            }
+        });
+    }
+
+    private void freeFile(FileName name) {
+        isBusy = true;
+        runner.submit(() -> files.tryFreeFile(name), isFree -> {
+            if (!isFree) {
+                deleter.deleteLater(name);
+            }
+            finishTask();
+        });
+    }
+
+    /** Steps are not paced while the log has no next file. */
+    private void extendPool() {
+        isBusy = true;
+        WalFiles.Allocation running = allocation == null ? files.new Allocation(FileIds.Creator.READER) : allocation;
+        runner.submit(() -> TaskRunner.runUnlessFull(running::extendFile), isComplete -> {
+            allocation = isComplete.orElse(false) ? null : running;
+            long pauseMillis = log.isOutOfFiles() ? 0 : (long) (STEP_INTERVAL_MILLIS / pacer.getShare());
+            nextAllocationMillis = nowMillis + (isComplete.isEmpty() ? RETRY_MILLIS : pauseMillis);
+            finishTask();
+        });
+    }
+
+    private void finishTask() {
         isBusy = false;
-        nextStepMillis = nowMillis + delayMillis;
-        tick(nowMillis);
+        startNextTask();
     }
 }

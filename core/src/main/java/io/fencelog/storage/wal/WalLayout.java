@@ -8,6 +8,8 @@ import java.util.NavigableMap;
  * The files of a log as {@link WalReader} found them, and where writing continues.
  *
  * @param liveFiles the files that recovery needs, by sequence
+ * @param spareFiles the free files, and in order the empty WAL files that may follow the head
+ * @param releasedFiles the other WAL files, to which segments may refer
  * @param generation the boot that wrote the last frame
  * @param headSequence the file in which an intact log continues
  * @param isIntact false if fsynced frames are missing, or if there is no frame at all
@@ -16,6 +18,7 @@ import java.util.NavigableMap;
 public record WalLayout(
         NavigableMap<Long, FileName> liveFiles,
         List<FileName> spareFiles,
+        List<FileName> releasedFiles,
         int generation,
         long oldestSequence,
         long headSequence,

@@ -6,11 +6,13 @@ import io.fencelog.storage.file.FileName;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,7 @@ public final class WalReader {
     private final Listener listener;
     private final NavigableMap<Long, FileName> liveFiles = new TreeMap<>();
     private final Map<Long, FileName> usableFiles = new TreeMap<>();
+    private final Set<FileName> emptyFiles = new HashSet<>();
     private boolean isIntact = true;
     private long liveBytes;
     private @Nullable WalRecord partialRecord;
@@ -60,25 +63,26 @@ public final class WalReader {
 
     private WalLayout readFiles(List<FileName> files) throws IOException {
         for (FileName name : files) {
-            if (name.kind() == FileName.Kind.WAL) {
+            if (name.kind() == FileName.Kind.RECYCLED_WAL) {
                 classifyFile(name);
             }
         }
-        // Archives are used in the order of their IDs, so start-up opens at most one that the log has released.
-        Iterator<FileName> archives = files.stream()
-                .filter(name -> name.kind() == FileName.Kind.ARCHIVE)
+        // Files are used in the order of their IDs, so start-up opens at most one that the log has released.
+        Iterator<FileName> newestFirst = files.stream()
+                .filter(WalReader::isOrderedById)
                 .sorted(Comparator.comparingLong(FileName::getFileId).reversed())
                 .iterator();
-        long archiveSequence = classifyNextUsedFile(archives);
+        long sequence = classifyNextUsedFile(newestFirst);
         FrameFormat.Header last =
                 liveFiles.isEmpty() ? null : findLastFrame(liveFiles.lastEntry().getValue());
         if (last == null) {
             liveFiles.clear();
             reportReadError();
-            return new WalLayout(liveFiles, findSpareFiles(), 0, 0, 1, 0, 0, false, true);
+            return new WalLayout(
+                    liveFiles, findSpareFiles(files), findReleasedFiles(files), 0, 0, 1, 0, 0, false, true);
         }
-        while (archiveSequence > last.oldestSequence()) {
-            archiveSequence = classifyNextUsedFile(archives);
+        while (sequence > last.oldestSequence()) {
+            sequence = classifyNextUsedFile(newestFirst);
         }
         liveFiles.headMap(last.oldestSequence()).clear();
         long expectedSequence = last.oldestSequence();
@@ -89,10 +93,10 @@ public final class WalReader {
             replayFile(file.getValue(), file.getKey() == last.sequence());
             expectedSequence = file.getKey() + 1;
         }
-        return createLayout(last);
+        return createLayout(files, last);
     }
 
-    private WalLayout createLayout(FrameFormat.Header last) throws IOException {
+    private WalLayout createLayout(List<FileName> files, FrameFormat.Header last) throws IOException {
         long headSequence = last.sequence();
         int headPosition = last.getEndPosition();
         if (last.nextFileId() != 0) {
@@ -109,7 +113,8 @@ public final class WalReader {
         reportReadError();
         return new WalLayout(
                 liveFiles,
-                findSpareFiles(),
+                findSpareFiles(files),
+                findReleasedFiles(files),
                 last.generation(),
                 last.oldestSequence(),
                 headSequence,
@@ -119,10 +124,33 @@ public final class WalReader {
                 last.nextFileId() != 0 && !usableFiles.containsKey(last.nextFileId()));
     }
 
-    private List<FileName> findSpareFiles() {
-        return usableFiles.values().stream()
-                .filter(name -> name.kind() == FileName.Kind.WAL && !liveFiles.containsValue(name))
+    private List<FileName> findSpareFiles(List<FileName> files) {
+        return files.stream()
+                .filter(this::isSpare)
+                .sorted(Comparator.comparingLong(FileName::getFileId))
                 .toList();
+    }
+
+    private List<FileName> findReleasedFiles(List<FileName> files) {
+        return files.stream()
+                .filter(name -> isOrderedById(name) && !liveFiles.containsValue(name) && !isSpare(name))
+                .toList();
+    }
+
+    /** After damage, a WAL file that looks empty may be an unreadable one to which segments refer. */
+    private boolean isSpare(FileName name) {
+        if (isOrderedById(name)) {
+            return isIntact
+                    && !liveFiles.isEmpty()
+                    && emptyFiles.contains(name)
+                    && liveFiles.values().stream().allMatch(live -> live.getFileId() < name.getFileId());
+        }
+        return name.kind() == FileName.Kind.FREE
+                || (name.kind() == FileName.Kind.RECYCLED_WAL && !liveFiles.containsValue(name));
+    }
+
+    private static boolean isOrderedById(FileName name) {
+        return name.isReferable() || name.kind() == FileName.Kind.RESERVE_WAL;
     }
 
     /** Classifies files until one holds a frame, and returns its sequence, or 0 if none does. */
@@ -146,6 +174,9 @@ public final class WalReader {
             }
             if (cursor.getFileBytes() > 0) {
                 usableFiles.put(name.getFileId(), name);
+                if (first == null) {
+                    emptyFiles.add(name);
+                }
             }
             return first == null ? 0 : first.sequence();
         }

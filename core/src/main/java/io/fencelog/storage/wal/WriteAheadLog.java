@@ -1,8 +1,9 @@
 package io.fencelog.storage.wal;
 
+import io.fencelog.protocol.TimeSource;
 import io.fencelog.storage.disk.DiskFullException;
 import io.fencelog.storage.file.FileIds;
-import io.fencelog.storage.file.StorageContext;
+import io.fencelog.storage.file.TaskRunner;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -10,17 +11,16 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
 
 /** The event loop's side of the log: it numbers writes, hands them over by reference and tracks their durability. */
 public final class WriteAheadLog {
-    /** The size of a file that start-up or shutdown has to wait for. */
-    private static final int URGENT_FILE_BYTES = 2 << 20;
 
     /** After this long without a write, a marker makes damage to the last frame distinguishable from a torn write. */
     private static final int MARKER_DELAY_MILLIS = 100;
 
-    /** A write to an archive that is this late may be waiting for free space, which no event announces. */
+    /** A write that is this late may be waiting for free space, which no event announces. */
     private static final int RETRY_DELAY_MILLIS = 100;
 
     /** The heap size of the objects that hold one queued entry, beyond its encoded size. */
@@ -28,10 +28,10 @@ public final class WriteAheadLog {
 
     private static final WalRecord MARKER = WalRecord.ofNumber(WalRecord.Type.MARKER, 0, 0);
 
-    private final StorageContext context;
     private final WalWriter writer;
-    private final WalFilePool filePool;
-    private final ArchiveAllocator archiveAllocator;
+    private final TaskRunner runner;
+    private final TimeSource time;
+    private final WalListener listener;
     private final AtomicBoolean isWriteScheduled = new AtomicBoolean();
     private final Queue<SubmittedGroup> submittedGroups = new ArrayDeque<>();
     private final Queue<Waiter> waiters = new ArrayDeque<>();
@@ -48,15 +48,12 @@ public final class WriteAheadLog {
 
     private record Waiter(long writeId, Runnable callback) {}
 
-    /** Continues the log that {@link WalReader} found. Blocks. */
-    public WriteAheadLog(
-            StorageContext context, FrameFormat format, int generation, WalLayout layout, ArchiveOwner archiveOwner)
-            throws IOException {
-        this.context = context;
-        writer = new WalWriter(context, format, generation, layout, new Archiver(context, archiveOwner));
+    public WriteAheadLog(WalWriter writer, TaskRunner runner, TimeSource time, WalListener listener) {
+        this.writer = writer;
+        this.runner = runner;
+        this.time = time;
+        this.listener = listener;
         progress = writer.getProgress();
-        filePool = new WalFilePool(context, writer, this);
-        archiveAllocator = new ArchiveAllocator(context, writer, this, archiveOwner);
     }
 
     /** Adds {@code record} to the current group and returns its write ID. */
@@ -97,6 +94,7 @@ public final class WriteAheadLog {
         } catch (DiskFullException e) {
             LoggerFactory.getLogger(WriteAheadLog.class).warn("writes wait for free space: {}", e.getMessage());
         }
+        writer.takeEvents().accept(listener);
         onProgress(writer.getProgress());
         return !writer.hasQueuedRecords();
     }
@@ -105,7 +103,7 @@ public final class WriteAheadLog {
     public CompletableFuture<Void> stop() {
 
         submitGroup();
-        return context.walWriter.stop(() -> {
+        return runner.stop(() -> {
             writeAllFrames();
             writer.enqueueGroup(List.of(MARKER));
             writer.writeFrame();
@@ -113,9 +111,7 @@ public final class WriteAheadLog {
     }
 
     public void tick(long nowMillis) {
-        filePool.tick(nowMillis);
-        archiveAllocator.tick(nowMillis);
-        if (progress.isHeadArchive() && getLagMillis() >= RETRY_DELAY_MILLIS) {
+        if (getLagMillis() >= RETRY_DELAY_MILLIS) {
             scheduleWrite();
         }
         if (lastWriteId != markerWriteId
@@ -135,44 +131,60 @@ public final class WriteAheadLog {
 
     public long getLagMillis() {
         SubmittedGroup oldest = submittedGroups.peek();
-        return oldest == null ? 0 : context.time.getMonotonicMillis() - oldest.submitMillis;
+        return oldest == null ? 0 : time.getMonotonicMillis() - oldest.submitMillis;
+    }
+
+    /** Returns whether no file can follow the head until one is released or allocated. */
+    public boolean isOutOfFiles() {
+        return progress.spareFileCount() + writer.files.getFreeCount() <= 0;
+    }
+
+    void addSpareFile(WalFile file, Runnable callback) {
+        runner.execute(
+                () -> {
+                    writer.addSpareFile(file);
+                    publishProgress();
+                    scheduleWrite();
+                },
+                callback);
     }
 
     /** Thread-safe. */
-    void scheduleWrite() {
+    private void scheduleWrite() {
         if (!isWriteScheduled.getAndSet(true)) {
-            context.walWriter.execute(this::writeNextFrame);
+            runner.execute(this::writeNextFrame);
         }
     }
 
     /** Runs on the WAL executor. */
-    void publishProgress() {
+    private void publishProgress() {
         WalProgress latest = writer.getProgress();
-        context.walWriter.postCompletion(() -> onProgress(latest));
+        Consumer<WalListener> events = writer.takeEvents();
+        runner.postCompletion(() -> {
+            events.accept(listener);
+            onProgress(latest);
+        });
     }
 
     /** Runs on the WAL executor. One frame per task, so that constant load cannot starve the delivery of a new file. */
     private void writeNextFrame() throws IOException {
         isWriteScheduled.set(false);
-        if (writer.writeFrame()) {
+        if (writer.hasQueuedRecords()) {
+            boolean isWritten = writer.writeFrame();
             publishProgress();
-            if (writer.hasQueuedRecords()) {
+            if (isWritten && writer.hasQueuedRecords()) {
                 scheduleWrite();
             }
         }
     }
 
     private void writeAllFrames() throws IOException {
-        WalAllocator allocator = null;
         while (writer.hasQueuedRecords()) {
             if (!writer.writeFrame()) {
-                if (allocator == null) {
-                    allocator = new WalAllocator(
-                            context,
-                            Math.min(URGENT_FILE_BYTES, context.options.walFileBytes()),
-                            FileIds.Creator.WAL_WRITER);
+                WalFiles.Allocation allocation = writer.files.new Allocation(FileIds.Creator.WAL_WRITER);
+                for (boolean isComplete = false; !isComplete; ) {
+                    isComplete = allocation.extendFile();
                 }
-                allocator.extendFile().ifPresent(writer::addFile);
             }
         }
     }
@@ -181,7 +193,7 @@ public final class WriteAheadLog {
         if (group.isEmpty()) {
             return false;
         }
-        lastFlushMillis = context.time.getMonotonicMillis();
+        lastFlushMillis = time.getMonotonicMillis();
         submittedGroups.add(new SubmittedGroup(lastWriteId, groupBytes, lastFlushMillis));
         submittedBytes += groupBytes;
         writer.enqueueGroup(group);

@@ -51,6 +51,7 @@ public final class WriteBenchmark {
         final EntryGenerator generator = new EntryGenerator(RECORDS_PER_ENTRY);
         final ShardStore store;
         long nextSnapshotNanos;
+        long nextTrimNanos = System.nanoTime();
 
         Shard(ShardStore store, long nextSnapshotNanos) {
             this.store = store;
@@ -149,7 +150,11 @@ public final class WriteBenchmark {
                     new LogBase(applied.entry().index(), 1, Membership.EMPTY),
                     applied.getEndOffset(),
                     output -> output.write(SNAPSHOT_STATE),
-                    () -> store.setTrimOffset(store.findRetentionOffset(RETENTION_BYTES)));
+                    () -> {});
+        }
+        if (nowNanos >= shard.nextTrimNanos) {
+            shard.nextTrimNanos += TimeUnit.SECONDS.toNanos(1);
+            store.setTrimOffset(store.findRetentionOffset(RETENTION_BYTES));
         }
     }
 }

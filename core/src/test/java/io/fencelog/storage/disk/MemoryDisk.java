@@ -239,6 +239,10 @@ public final class MemoryDisk implements Disk {
         return () -> inode.badRange = BadRange.NONE;
     }
 
+    public void setFingerprint(String name, long fingerprint) {
+        files.get(name).fingerprint = fingerprint;
+    }
+
     /** Returns where the latest write to a file began. */
     public int getLastWritePosition(String name) {
         return files.get(name).lastWritePosition;

@@ -44,7 +44,7 @@ class SegmentFuzzTest {
         byte[] bytes = blocks.encode();
         ReplicaId replica = new ReplicaId(0, 1);
         FileName name = isSealed
-                ? new Segment(2, new Extent(0, 0, 0, 0), bytes.length, ArchiveUsage.NONE, null).getFileName(replica)
+                ? new Segment(2, new Extent(0, 0, 0, 0), bytes.length, 0, WalUsage.NONE, null).getFileName(replica)
                 : replica.getFileName(FileName.Kind.OPEN, 2);
         MemoryDisk disk = new MemoryDisk();
         try (DiskFile file = disk.open(name.toString(), Disk.Mode.WRITE)) {

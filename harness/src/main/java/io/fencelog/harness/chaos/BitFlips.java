@@ -44,7 +44,7 @@ final class BitFlips implements Scenario {
                 nodeIds,
                 old,
                 files -> files.findBytes(
-                        old.transfer().payload(), FileName.Kind.OPEN, FileName.Kind.SEGMENT, FileName.Kind.ARCHIVE));
+                        old.transfer().payload(), FileName.Kind.OPEN, FileName.Kind.SEGMENT, FileName.Kind.WAL));
         damageNodes(context, "snapshot", nodeIds, old, BitFlips::findSnapshotMiddles);
         StoredRecord recent = storeRecord(context, client, nodeIds);
         damageNodes(
@@ -52,7 +52,7 @@ final class BitFlips implements Scenario {
                 "WAL",
                 nodeIds,
                 recent,
-                files -> files.findBytes(recent.transfer().payload(), FileName.Kind.WAL, FileName.Kind.ARCHIVE));
+                files -> files.findBytes(recent.transfer().payload(), FileName.Kind.WAL, FileName.Kind.RESERVE_WAL));
     }
 
     private static StoredRecord storeRecord(ScenarioContext context, RecordedClient client, List<Integer> nodeIds) {

@@ -78,7 +78,7 @@ final class GhostWrite implements Scenario {
         payment.recordOutcome(Futures.await(attempt));
         boolean never = payment.resolveAndResend();
         boolean logged = !DataFiles.of(context.cluster, leaderId)
-                .findBytes(payment.transfer.payload(), FileName.Kind.WAL, FileName.Kind.ARCHIVE)
+                .findBytes(payment.transfer.payload(), FileName.Kind.WAL, FileName.Kind.RESERVE_WAL)
                 .isEmpty();
         kill.heal();
         context.transferLeader(leaderId);

@@ -5,20 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.DiskFile;
 import io.fencelog.storage.disk.MemoryDisk;
-import io.fencelog.storage.file.ArchivedEntry;
+import io.fencelog.storage.file.EntryLocation;
 import io.fencelog.storage.file.FileName;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
-class ArchiveReaderTest {
+class ReferenceReaderTest {
     private static final byte[] DATA = {1, 2, 3};
 
     @Test
     void scanPrefetchesChunkOnceAndIgnoresItsFailure() throws IOException {
         MemoryDisk disk = new MemoryDisk();
-        try (DiskFile file = disk.open(FileName.ofArchive(7).toString(), Disk.Mode.WRITE)) {
+        try (DiskFile file = disk.open(FileName.of(FileName.Kind.WAL, 7).toString(), Disk.Mode.WRITE)) {
             file.write(ByteBuffer.wrap(DATA), 100);
         }
         AtomicInteger readCount = new AtomicInteger();
@@ -27,9 +27,9 @@ class ArchiveReaderTest {
                 throw new IOException("Input/output error");
             }
         });
-        ArchiveReference reference = ArchiveReference.of(new ArchivedEntry(0, 1, DATA, 7, 100));
+        WalReference reference = WalReference.of(new EntryLocation(0, 1, DATA, 7, 100));
 
-        try (ArchiveReader reader = new ArchiveReader(disk, new ArchivePrefetcher())) {
+        try (ReferenceReader reader = new ReferenceReader(disk, new ChunkPrefetcher())) {
             assertThat(reader.readData(reference, true)).isEqualTo(DATA);
             assertThat(reader.readData(reference, true)).isEqualTo(DATA);
         }

@@ -21,8 +21,8 @@ import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 import org.junit.jupiter.api.Test;
 
-/** Four shards write at the same rate, in frames that are large enough to be archived. */
-class ArchiveTest {
+/** Four shards write at the same rate, in frames that are dense. */
+class WalPoolTest {
     private static final int SHARD_COUNT = 4;
     private static final int ENTRY_COUNT = 400;
     private static final int ENTRIES_PER_FLUSH = 20;
@@ -31,11 +31,11 @@ class ArchiveTest {
 
     private final StorageFixture node = createNode();
 
-    ArchiveTest() throws IOException {}
+    WalPoolTest() throws IOException {}
 
     @Test
-    void segmentsReferToArchivedDataAcrossRestart() throws IOException {
-        assertThat(countBytes(node, "segment")).isLessThan(countBytes(node, "archive") * 3 / 4);
+    void segmentsReferToWalAcrossRestart() throws IOException {
+        assertThat(countBytes(node, "segment")).isLessThan(countBytes(node, "wal") * 3 / 4);
         node.stop();
         startShards(node);
         node.runMillis(5000);
@@ -43,10 +43,10 @@ class ArchiveTest {
     }
 
     @Test
-    void sequenceLookupReadsFewArchivedEntries() {
+    void sequenceLookupReadsFewLocations() {
         AtomicInteger readCount = new AtomicInteger();
         node.disk.setHook((operation, name) -> {
-            if (operation == MemoryDisk.Operation.READ && name.startsWith("archive")) {
+            if (operation == MemoryDisk.Operation.READ && name.startsWith("wal")) {
                 readCount.incrementAndGet();
             }
         });
@@ -70,26 +70,65 @@ class ArchiveTest {
     }
 
     @Test
-    void returnsToRecycledFilesUnderLightLoad() {
-        releaseArchives(node);
-        Set<String> writtenFiles = recordFiles(node, MemoryDisk.Operation.WRITE);
-        releaseArchives(node);
-        assertThat(writtenFiles).isNotEmpty().noneMatch(name -> name.startsWith("archive"));
+    void lightLoadCreatesAndPinsNoFile() {
+        releaseWalFiles(node);
+        List<String> pinnedFiles = node.listReleasedFiles();
+        Set<String> createdFiles = recordFiles(node, MemoryDisk.Operation.CREATE);
+        node.applyEntries(ENTRY_COUNT + 1, 2 * ENTRY_COUNT);
+        node.runMillis(1000);
+        assertThat(createdFiles).isNotEmpty().allMatch(name -> name.startsWith("open"));
+        assertThat(node.listReleasedFiles()).isSubsetOf(pinnedFiles);
     }
 
     @Test
-    void startUpOpensOneReleasedArchive() throws IOException {
+    void trimInsideSegmentsFreesFilesWithoutCopyThroughCrashAtEveryPoint() throws IOException {
+        StorageOptions options =
+                new StorageOptions(128 << 10, 256 << 10, 2000, 64 << 20, 4 << 10, 16 << 10, 128 << 10, 0, nanos -> {});
+        node.options = options;
+        node.stop();
+        startShards(node);
+        applyEntries(node, ENTRY_COUNT + 1, 3 * ENTRY_COUNT);
+        trimShards(node, 0, ENTRY_COUNT, 3 * ENTRY_COUNT);
+        releaseWalFiles(node);
+        int pinnedCount = node.listReleasedFiles().size();
+        boolean hasCrashed = true;
+        for (int crashPoint = 0; hasCrashed; crashPoint++) {
+            StorageFixture fixture = copyNode(crashPoint);
+            fixture.options = options;
+            startShards(fixture);
+            Runnable trim = () -> {
+                fixture.storage
+                        .getShards()
+                        .values()
+                        .forEach(store -> store.setTrimOffset(TestEntries.getEndOffset(2 * ENTRY_COUNT)));
+                fixture.runMillis(2000);
+            };
+            hasCrashed = fixture.crashesAt(crashPoint, trim::run);
+            fixture.disk.crash(fixture.random);
+            assertThat(DirectoryInspector.inspectDirectory(fixture.disk).damage())
+                    .isEmpty();
+            startShards(fixture);
+            Set<String> createdFiles = recordFiles(fixture, MemoryDisk.Operation.CREATE);
+            trim.run();
+            assertThat(createdFiles).noneMatch(name -> name.startsWith("open"));
+            assertThat(fixture.listReleasedFiles()).hasSizeLessThan(pinnedCount * 3 / 4);
+            fixture.assertHistory(2 * ENTRY_COUNT + 1, 3 * ENTRY_COUNT);
+        }
+    }
+
+    @Test
+    void startUpOpensNoReleasedFile() throws IOException {
         trimShards(node, 0, 0, ENTRY_COUNT);
-        releaseArchives(node);
+        releaseWalFiles(node);
         node.disk.killProcess();
+        List<String> releasedFiles = node.listReleasedFiles();
         Set<String> readFiles = recordFiles(node, MemoryDisk.Operation.READ);
         startShards(node);
-        assertThat(node.listFiles("archive")).hasSizeGreaterThan(5);
-        assertThat(readFiles).filteredOn(name -> name.startsWith("archive")).hasSize(1);
+        assertThat(releasedFiles).hasSizeGreaterThan(5).doesNotContainAnyElementsOf(readFiles);
     }
 
     @Test
-    void keepsArchivesUntilEveryShardIsRecovered() throws IOException {
+    void keepsWalFilesUntilEveryShardIsRecovered() throws IOException {
         node.stop();
         node.open();
         node.runMillis(5000);
@@ -98,31 +137,38 @@ class ArchiveTest {
     }
 
     @Test
-    void trimOfAllShardsDeletesAllArchives() {
+    void trimOfAllShardsDeletesAllWalFiles() {
         trimShards(node, 0, ENTRY_COUNT, ENTRY_COUNT);
-        releaseArchives(node);
-        assertThat(node.listFiles("archive")).isEmpty();
+        releaseWalFiles(node);
+        assertThat(node.listReleasedFiles()).isEmpty();
+        node.runUntil(() -> node.countPoolFiles() < 10);
     }
 
     @Test
     void trimOfOneShardRewritesNothing() {
         List<String> segments = node.listFiles("segment_0");
         trimShards(node, SHARD_COUNT - 1, ENTRY_COUNT, ENTRY_COUNT);
-        releaseArchives(node);
+        releaseWalFiles(node);
         assertThat(node.listFiles("segment_0")).containsAll(segments);
     }
 
     @Test
-    void reusesTrimmedArchivesUnderHeavyLoad() throws IOException {
-        Set<String> renamedFiles = recordFiles(node, MemoryDisk.Operation.RENAME);
-        for (int index = ENTRY_COUNT; index < 4 * ENTRY_COUNT; index += 100) {
+    void reusesTrimmedWalFilesUnderHeavyLoad() throws IOException {
+        Set<String> createdFiles = recordFiles(node, MemoryDisk.Operation.CREATE);
+        for (int index = ENTRY_COUNT; index < 12 * ENTRY_COUNT; index += 100) {
+            if (index == 8 * ENTRY_COUNT) {
+                createdFiles.clear();
+            }
             trimShards(node, 0, index - 100, index);
             applyEntries(node, index + 1, index + 100);
         }
-        assertThat(renamedFiles).filteredOn(name -> name.startsWith("archive")).hasSizeGreaterThan(5);
+        // The last third of the entries fills over 30 files.
+        assertThat(createdFiles)
+                .filteredOn(name -> name.startsWith("wal") || name.startsWith("allocating"))
+                .hasSizeLessThan(3);
         node.stop();
         assertThat(startShards(node).hardState().trust()).isEqualTo(DiskTrust.INTACT);
-        node.assertHistory(4 * ENTRY_COUNT - 199, 4 * ENTRY_COUNT);
+        node.assertHistory(12 * ENTRY_COUNT - 199, 12 * ENTRY_COUNT);
     }
 
     @Test
@@ -139,8 +185,8 @@ class ArchiveTest {
     }
 
     @Test
-    void rewriteFreesArchivesThroughCrashAtAnyPoint() throws IOException {
-        releaseArchives(node);
+    void rewriteFreesWalFilesThroughCrashAtAnyPoint() throws IOException {
+        releaseWalFiles(node);
         boolean hasCrashed = true;
         for (int crashPoint = 0; hasCrashed; crashPoint += 1 + crashPoint / 50) {
             StorageFixture fixture = copyNode(crashPoint);
@@ -156,18 +202,18 @@ class ArchiveTest {
     }
 
     @Test
-    void trimFreesSharedArchivesOnFullDisk() {
-        releaseArchives(node);
+    void trimFreesSharedWalFilesOnFullDisk() {
+        releaseWalFiles(node);
         node.disk.setCapacityBytes(node.disk.getUsedBytes() + OPTIONS.reserveBytes() + OPTIONS.segmentBytes());
         node.runUntil(node.storage::isFull);
         trimShards(node, 1, ENTRY_COUNT, ENTRY_COUNT);
-        node.runUntil(() -> node.listFiles("archive").isEmpty());
+        node.runUntil(() -> node.listReleasedFiles().isEmpty());
         assertThat(node.storage.isFull()).isFalse();
         node.assertHistory(1, ENTRY_COUNT);
     }
 
     @Property(tries = 40, seed = "1", shrinking = ShrinkingMode.OFF)
-    void logContinuesWhenSpaceRunsOutInSparseArchive(@ForAll long seed, @ForAll boolean deletionsFreeSpace)
+    void logContinuesWhenSpaceRunsOutInSparseWalFile(@ForAll long seed, @ForAll boolean deletionsFreeSpace)
             throws IOException {
         StorageFixture fixture = copyNode(seed);
         startShards(fixture);
@@ -182,13 +228,13 @@ class ArchiveTest {
         assertThat(recovered.hardState().trust()).isEqualTo(DiskTrust.INTACT);
         assertThat(recovered.getLastIndex()).isEqualTo(lastIndex);
         assertThat(fixture.storage.getNodeValue(2)).isEqualTo(value);
-        releaseArchives(fixture);
+        releaseWalFiles(fixture);
     }
 
     @Test
-    void missingArchiveBecomesGapThatPeerFills() throws IOException {
-        releaseArchives(node);
-        String name = node.listFiles("archive").get(5);
+    void missingWalFileBecomesGapThatPeerFills() throws IOException {
+        releaseWalFiles(node);
+        String name = node.listReleasedFiles().get(5);
         node.disk.delete(name);
         assertThat(DirectoryInspector.inspectDirectory(node.disk).damage()).anyMatch(text -> text.contains(name));
         node.runUntil(() -> !node.getStore().getGaps().isEmpty());
@@ -197,14 +243,15 @@ class ArchiveTest {
     }
 
     @Property(tries = 100, seed = "1", shrinking = ShrinkingMode.OFF)
-    void damagedArchiveIsNeitherServedNorCopied(@ForAll long seed, @ForAll boolean isRewritten) throws IOException {
+    void damagedWalFileIsNeitherServedNorCopied(@ForAll long seed, @ForAll boolean isRewritten) throws IOException {
         StorageFixture fixture = copyNode(seed);
         startShards(fixture);
         fixture.saveSnapshot(ENTRY_COUNT);
-        List<String> names = fixture.listFiles("archive");
+        List<String> names = fixture.listFiles("wal-data");
         fixture.disk.flipBit(
                 names.get(fixture.random.nextInt(names.size())), fixture.random.nextInt(8 * OPTIONS.walFileBytes()));
         if (isRewritten) {
+            releaseWalFiles(fixture);
             deleteOtherShards(fixture);
         }
         fixture.readFrom(fixture.getStore(), 0);
@@ -213,9 +260,9 @@ class ArchiveTest {
     }
 
     @Test
-    void lossOfArchiveThatRecoveryNeedsLowersTrust() throws IOException {
+    void lossOfWalFileThatRecoveryNeedsLowersTrust() throws IOException {
         int lostCount = 0;
-        for (String name : node.listFiles("archive")) {
+        for (String name : node.listFiles("wal")) {
             StorageFixture fixture = copyNode(0);
             try (DiskFile file = fixture.disk.open(name, Disk.Mode.WRITE)) {
                 file.truncate(lostCount % 2 * file.getSize() / 2);
@@ -293,7 +340,7 @@ class ArchiveTest {
     }
 
     /** Writes small frames until the log has passed through all of its files twice, and waits for the deletions. */
-    private static void releaseArchives(StorageFixture fixture) {
+    private static void releaseWalFiles(StorageFixture fixture) {
         for (int count = 0; count < 400; count++) {
             fixture.waitUntilDurable(fixture.storage.putNodeValue(1, new byte[1]));
         }
@@ -303,7 +350,7 @@ class ArchiveTest {
     /** Leaves only shard 0, and waits until its segments are rewritten. */
     private static void deleteOtherShards(StorageFixture fixture) {
         IntStream.range(1, SHARD_COUNT).forEach(fixture.storage::deleteShard);
-        fixture.runUntil(() -> fixture.listFiles("archive").isEmpty());
+        fixture.runUntil(() -> fixture.listFiles("wal-data").isEmpty());
     }
 
     private static Set<String> recordFiles(StorageFixture fixture, MemoryDisk.Operation recorded) {

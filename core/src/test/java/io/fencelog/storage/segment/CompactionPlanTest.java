@@ -14,27 +14,27 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
-class ArchivePlanTest {
-    private static final int ARCHIVE_BYTES = 100;
+class CompactionPlanTest {
+    private static final int FILE_BYTES = 100;
     private static final int AMPLIFICATION = 2;
 
     @Property(tries = 2000, seed = "1")
     void agreesWithExhaustiveSearch(@ForAll long seed) {
         RandomGenerator random = new SplittableRandom(seed);
-        NavigableSet<Long> archiveIds =
+        NavigableSet<Long> fileIds =
                 new TreeSet<>(random.longs(20, 0, 30).boxed().toList());
-        List<ArchiveUsage> usages = random.longs(random.nextInt(12), 0, 30)
-                .mapToObj(id -> new ArchiveUsage(id, id + random.nextInt(10), random.nextInt(1, 400)))
+        List<WalUsage> usages = random.longs(random.nextInt(12), 0, 30)
+                .mapToObj(id -> new WalUsage(id, id + random.nextInt(10), random.nextInt(1, 400)))
                 .toList();
 
-        ArchivePlan plan = ArchivePlan.create(archiveIds, usages, ARCHIVE_BYTES, AMPLIFICATION);
+        CompactionPlan plan = CompactionPlan.create(fileIds, usages, FILE_BYTES, AMPLIFICATION);
 
         Map<Boolean, List<Long>> idsByPinned =
-                archiveIds.stream().collect(Collectors.partitioningBy(id -> countPinningBytes(usages, id, id) > 0));
+                fileIds.stream().collect(Collectors.partitioningBy(id -> countPinningBytes(usages, id, id) > 0));
         assertThat(plan.unusedIds()).isEqualTo(idsByPinned.get(false));
         assertThat(plan.rewrittenUsage() != null).isEqualTo(hasSparseRun(idsByPinned.get(true), usages));
         assertThat(plan.headroomBytes())
-                .isEqualTo(archiveIds.stream()
+                .isEqualTo(fileIds.stream()
                         .mapToLong(id -> countPinningBytes(usages, id, id))
                         .max()
                         .orElseThrow());
@@ -42,20 +42,20 @@ class ArchivePlanTest {
 
     @Test
     void rewritesOnlyTheSegmentThatPinsTrimmedArchives() {
-        NavigableSet<Long> archiveIds =
+        NavigableSet<Long> fileIds =
                 new TreeSet<>(LongStream.range(0, 20).boxed().toList());
-        ArchiveUsage sparse = new ArchiveUsage(0, 19, 200);
-        List<ArchiveUsage> usages = List.of(new ArchiveUsage(0, 1, 180), sparse, new ArchiveUsage(10, 19, 900));
+        WalUsage sparse = new WalUsage(0, 19, 200);
+        List<WalUsage> usages = List.of(new WalUsage(0, 1, 180), sparse, new WalUsage(10, 19, 900));
 
-        assertThat(ArchivePlan.create(archiveIds, usages, ARCHIVE_BYTES, AMPLIFICATION)
+        assertThat(CompactionPlan.create(fileIds, usages, FILE_BYTES, AMPLIFICATION)
                         .rewrittenUsage())
                 .isEqualTo(sparse);
     }
 
-    private static boolean hasSparseRun(List<Long> ids, List<ArchiveUsage> usages) {
+    private static boolean hasSparseRun(List<Long> ids, List<WalUsage> usages) {
         for (int first = 0; first < ids.size(); first++) {
             for (int last = first; last < ids.size(); last++) {
-                if ((last - first + 1L) * ARCHIVE_BYTES
+                if ((last - first + 1L) * FILE_BYTES
                         > AMPLIFICATION * countPinningBytes(usages, ids.get(first), ids.get(last))) {
                     return true;
                 }
@@ -64,10 +64,10 @@ class ArchivePlanTest {
         return false;
     }
 
-    private static long countPinningBytes(List<ArchiveUsage> usages, long firstId, long lastId) {
+    private static long countPinningBytes(List<WalUsage> usages, long firstId, long lastId) {
         return usages.stream()
                 .filter(usage -> usage.firstId() <= lastId && usage.lastId() >= firstId)
-                .mapToLong(ArchiveUsage::bytes)
+                .mapToLong(WalUsage::bytes)
                 .sum();
     }
 }

@@ -7,10 +7,10 @@ import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 
 /**
- * Loads whole chunks of archives into the page cache, which their direct writes bypassed. The entries of all shards are
+ * Loads whole chunks of WAL files into the page cache, which their direct writes bypassed. The entries of all shards are
  * interleaved, so a scan would otherwise wait for the disk once per entry. Thread-safe.
  */
-final class ArchivePrefetcher {
+final class ChunkPrefetcher {
     private static final int CHUNK_BYTES = 1 << 20;
     private static final int SLOT_COUNT = 1 << 13;
 
@@ -21,13 +21,13 @@ final class ArchivePrefetcher {
     private final AtomicIntegerArray loadedChunks = new AtomicIntegerArray(SLOT_COUNT);
 
     /** Loads the chunk that holds the start of {@code reference}, unless that was done recently. */
-    void prefetchChunk(DiskFile archive, ArchiveReference reference) {
+    void prefetchChunk(DiskFile walFile, WalReference reference) {
         long chunk = Integer.toUnsignedLong(reference.position()) / CHUNK_BYTES;
-        long hash = Hashing.combine(reference.archiveId(), chunk);
+        long hash = Hashing.combine(reference.fileId(), chunk);
         int tag = (int) (hash >>> Integer.SIZE);
         if (loadedChunks.getAndSet((int) hash & (SLOT_COUNT - 1), tag) != tag) {
             try {
-                archive.read(DISCARDED_BYTES.duplicate(), chunk * CHUNK_BYTES);
+                walFile.read(DISCARDED_BYTES.duplicate(), chunk * CHUNK_BYTES);
             } catch (IOException e) {
                 // The unreadable page may belong to another shard. If not, the read of the entry reports it.
             }

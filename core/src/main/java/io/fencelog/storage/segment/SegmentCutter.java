@@ -1,0 +1,109 @@
+package io.fencelog.storage.segment;
+
+import io.fencelog.protocol.AppliedEntry;
+import io.fencelog.storage.file.ReplicaId;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
+
+/** Removes entries from either end of a replica's history, by renaming and deleting segments. Segment writer only. */
+final class SegmentCutter {
+    private final HistoryWriter history;
+    private final ReplicaId replica;
+
+    SegmentCutter(HistoryWriter history, ReplicaId replica) {
+        this.history = history;
+        this.replica = replica;
+    }
+
+    /** Cuts the trimmed blocks off {@code planned}, so that it pins only the WAL files of its other entries. */
+    void removeLeadingBlocks(Segment planned, Predicate<Extent> isTrimmed) throws IOException {
+        Segment current = history.findCurrent(planned);
+        if (current == null) {
+            return;
+        }
+        try {
+            Optional<UnaryOperator<Segment>> cut = history.createView().readSegment(current, reader -> {
+                BlockTable table = reader.readBlockTable();
+                int block = table.firstBlock();
+                while (block < table.getBlockCount() - 1 && isTrimmed.test(table.getExtent(block))) {
+                    block++;
+                }
+                Extent kept = table.getExtent(block).extendThrough(current.extent());
+                // Later entries lie in the same WAL file or in later ones.
+                return reader.readStoredEntries(table, block).stream()
+                        .flatMap(stored -> Stream.ofNullable(stored.reference()))
+                        .findFirst()
+                        .filter(first -> first.fileId() > current.walUsage().firstId())
+                        .map(first -> source -> source.cutTo(kept, first.fileId()));
+            });
+            if (cut.isPresent()) {
+                Segment sealed = history.sealIfOpen(current);
+                history.renameSegment(sealed, cut.get().apply(sealed));
+            }
+        } catch (DamagedSegmentException e) {
+            LoggerFactory.getLogger(SegmentCutter.class)
+                    .warn("shard={} leaves a damaged segment to the scrub: {}", replica.shard(), e.description);
+        }
+    }
+
+    /** Durably removes the entries after {@code lastIndex} that an earlier boot stored. */
+    void removeEntriesAfter(long lastIndex) throws IOException {
+        if (history.hasAppended()) {
+            return;
+        }
+        history.deleteSegments(extent -> extent.firstIndex() > lastIndex);
+        Optional<Segment> longer = history.findLastSegment(extent -> extent.lastIndex() > lastIndex);
+        if (longer.isPresent()) {
+            Segment last = history.sealIfOpen(longer.get());
+            try {
+                Extent extent = last.extent()
+                        .extendThrough(Extent.of(history.createView().readEntry(last, lastIndex, false)));
+                history.renameSegment(last, last.cutTo(extent, last.walUsage().firstId()));
+            } catch (DamagedSegmentException e) {
+                discardSegment(e);
+            }
+        }
+        history.deleteUnusedFiles();
+    }
+
+    /**
+     * Compares the last stored entry through {@code unverifiedIndex} with a peer's, and durably deletes all segments
+     * through that index if they differ. Returns false if {@code peerEntries} lacks that entry.
+     */
+    boolean verifyPrefix(long unverifiedIndex, List<AppliedEntry> peerEntries) throws IOException {
+        Segment last = history.findLastSegment(extent -> extent.lastIndex() <= unverifiedIndex)
+                .orElse(null);
+        if (last == null) {
+            return true;
+        }
+        long index = last.extent().lastIndex();
+        List<AppliedEntry> expected = peerEntries.stream()
+                .filter(applied -> applied.entry().index() == index)
+                .toList();
+        if (expected.isEmpty()) {
+            return false;
+        }
+        try {
+            List<AppliedEntry> stored = List.of(history.createView().readEntry(last, index, true));
+            if (!EntryBlocks.encode(replica.shard(), stored).equals(EntryBlocks.encode(replica.shard(), expected))) {
+                history.deleteSegments(extent -> extent.lastIndex() <= index);
+            }
+            return true;
+        } catch (DamagedSegmentException e) {
+            discardSegment(e);
+            return false;
+        } finally {
+            history.deleteUnusedFiles();
+        }
+    }
+
+    private void discardSegment(DamagedSegmentException damage) {
+        Quarantine.logDamage(damage.segment.getFileName(replica), damage.description);
+        history.deleteSegments(damage.segment.extent()::equals);
+    }
+}
