@@ -37,8 +37,12 @@ final class WaitingTasks {
         getQueue(task).tasks.add(task);
     }
 
+    /** Called once after each {@link #addTask}, when the task runs. */
     void removeTask(RoutedTask task) {
-        getQueue(task).tasks.remove(task);
+        TaskQueue queue = getQueue(task);
+        if (!queue.tasks.remove(task)) {
+            queue.resumedCount--;
+        }
     }
 
     /** Returns whether a task may send now. During an outage, that makes its attempt the probe. */
@@ -96,12 +100,16 @@ final class WaitingTasks {
     /** Called at each tick. */
     void resumeDueTasks(long nowMillis) {
         if (!outage) {
-            int sessionCount = sessions.resumeDue(RESUME_WINDOW - inFlightCount);
+            sessions.resumeDue(RESUME_WINDOW - countActiveTasks());
             // Calls leave most of the window to sessions, whose Resolves would otherwise queue behind theirs.
-            calls.resumeDue(RESUME_WINDOW / 4 - inFlightCount - sessionCount);
+            calls.resumeDue(RESUME_WINDOW / 4 - countActiveTasks());
         } else if (nowMillis >= nextProbeMillis) {
             (sessions.tasks.isEmpty() ? calls : sessions).resumeOldest(1);
         }
+    }
+
+    private int countActiveTasks() {
+        return inFlightCount + sessions.resumedCount + calls.resumedCount;
     }
 
     private TaskQueue getQueue(RoutedTask task) {
@@ -114,12 +122,13 @@ final class WaitingTasks {
         /** How many of the oldest tasks have yet to learn that the route has changed. */
         int dueCount;
 
-        /** Returns the number of tasks that it resumed. */
-        int resumeDue(int freeCount) {
+        /** The tasks that were resumed and have yet to run. */
+        int resumedCount;
+
+        void resumeDue(int freeCount) {
             int taskCount = Math.min(dueCount, Math.max(MIN_RESUMED_PER_TICK, freeCount));
             resumeOldest(taskCount);
             dueCount = Math.min(dueCount - taskCount, tasks.size());
-            return taskCount;
         }
 
         void resumeOldest(int maxCount) {
@@ -127,6 +136,7 @@ final class WaitingTasks {
                 Iterator<RoutedTask> iterator = tasks.iterator();
                 iterator.next().resume();
                 iterator.remove();
+                resumedCount++;
             }
         }
     }

@@ -16,7 +16,6 @@ import io.fencelog.protocol.NodeInfo;
 import io.fencelog.replica.ReplicaRole;
 import io.fencelog.testkit.Polling;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -24,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -44,7 +44,7 @@ public final class FaultInjector {
     private final Queue<ActiveFault> faults = new ConcurrentLinkedQueue<>();
 
     /** The nodes that an active fault has selected, so that two faults on {@code follower:0} select two followers. */
-    private final List<Integer> selectedNodeIds = new ArrayList<>();
+    private final List<Integer> selectedNodeIds = new CopyOnWriteArrayList<>();
 
     public FaultInjector(RunContext context, StatusMonitor status) {
         this.context = context;
@@ -194,7 +194,8 @@ public final class FaultInjector {
         return nodeIds;
     }
 
-    private synchronized void releaseNodes(List<Integer> nodeIds) {
+    /** Must not wait for {@link #selectNodes}, which awaits a leader: that would extend the fault and excuse a stall. */
+    private void releaseNodes(List<Integer> nodeIds) {
         nodeIds.forEach(selectedNodeIds::remove);
     }
 

@@ -20,6 +20,7 @@ final class NodeFaults {
     private int processFaultCount;
     private boolean terminated;
     private boolean wiped;
+    private boolean removed;
 
     NodeFaults(LocalCluster cluster, int nodeId) {
         this.cluster = cluster;
@@ -76,6 +77,7 @@ final class NodeFaults {
     synchronized void removeNode() {
         injectProcessFault(Fault.Action.STOP);
         injectProcessFault(Fault.Action.WIPE);
+        removed = true;
     }
 
     /** SIGCONT would end an overlapping pause. */
@@ -110,6 +112,9 @@ final class NodeFaults {
     }
 
     private void applyDiskDelay() {
+        if (removed) {
+            return;
+        }
         try {
             cluster.setDiskDelay(nodeId, Objects.requireNonNullElse(diskDelaysMillis.peek(), 0));
         } catch (IOException e) {
