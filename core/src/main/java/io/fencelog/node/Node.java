@@ -303,7 +303,7 @@ public final class Node {
     public void flush() {
         Storage storage = state.environment.storage();
         do {
-            replicas.flush(storage.getDurableWriteId());
+            replicas.flush(storage, state.environment.applyWorkers());
         } while (delivery.flush(replicas.isFlushRequested()));
         state.peers.endIteration();
         Replica metadataReplica = replicas.find(ClusterMetadata.METADATA_SHARD);

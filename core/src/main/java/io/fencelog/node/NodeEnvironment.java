@@ -19,6 +19,7 @@ import java.util.random.RandomGenerator;
  */
 public record NodeEnvironment(
         Storage storage,
+        ApplyWorkers applyWorkers,
         PeerNetwork network,
         PeerAdmission admission,
         TimeSource time,

@@ -1,5 +1,6 @@
 package io.fencelog.node;
 
+import io.fencelog.storage.Storage;
 import io.fencelog.replica.Replica;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -11,8 +12,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicas of one node, in shard order, and the queue of those with work for the end of the loop iteration. */
 final class ReplicaSet {
+    private static final Comparator<Replica> SHARD_ORDER = Comparator.comparingInt(Replica::getShard);
+
     private final Int2ObjectHashMap<Replica> byShard = new Int2ObjectHashMap<>();
     private final Queue<Replica> flushQueue = new ArrayDeque<>();
+    private final List<Replica> flushing = new ArrayList<>();
+    private final List<Replica> applying = new ArrayList<>();
     private final List<Replica> awaitingDisk = new ArrayList<>();
     private List<Replica> all = List.of();
 
@@ -53,14 +58,44 @@ final class ReplicaSet {
         return !flushQueue.isEmpty();
     }
 
-    void flush(long durableWriteId) {
-        for (Replica replica = flushQueue.poll(); replica != null; replica = flushQueue.poll()) {
-            if (replica.flush(durableWriteId)) {
-                awaitingDisk.add(replica);
+    void flush(Storage storage, ApplyWorkers workers) {
+        while (!flushQueue.isEmpty()) {
+            long entryBytes = 0;
+            for (Replica replica = flushQueue.poll(); replica != null; replica = flushQueue.poll()) {
+                flushing.add(replica);
+                long replicaBytes = replica.beginFlush(storage.getDurableWriteId());
+                if (replicaBytes > 0) {
+                    applying.add(replica);
+                    entryBytes += replicaBytes;
+                }
             }
+            if (entryBytes > 0) {
+                applyEntries(storage, workers, workers.selectWorkerCount(entryBytes));
+            }
+            for (Replica replica : flushing) {
+                switch (replica.finishFlush()) {
+                    case NOW -> flushQueue.add(replica);
+                    case NEXT_ITERATION -> awaitingDisk.add(replica);
+                    case ON_REQUEST -> {}
+                }
+            }
+            flushing.clear();
         }
         flushQueue.addAll(awaitingDisk);
         awaitingDisk.clear();
+    }
+
+    private void applyEntries(Storage storage, ApplyWorkers workers, int workerCount) {
+        if (workerCount == 0) {
+            applying.forEach(replica -> replica.getApplyTask().run());
+        } else {
+            // The disk writes the new entries while the committed ones are applied.
+            storage.flush();
+            applying.sort(SHARD_ORDER);
+            workers.runTasks(applying.stream().map(Replica::getApplyTask).toList(), workerCount);
+        }
+        applying.forEach(Replica::storeAppliedEntries);
+        applying.clear();
     }
 
     /** Evicts the same fraction from every log, so that all shards keep about the same span of time in memory. */
@@ -99,7 +134,7 @@ final class ReplicaSet {
 
     private void sortAll() {
         all = byShard.values().stream()
-                .sorted(Comparator.comparingInt(Replica::getShard))
+                .sorted(SHARD_ORDER)
                 .toList();
     }
 }

@@ -56,14 +56,10 @@ final class Applier {
         }
     }
 
-    /** Applies and stores the next committed entry. Returns null if that fails; see {@link #getFailure}. */
+    /** Applies the next committed entry. Returns null if that fails; see {@link #getFailure}. */
     @Nullable
     AppliedEntry applyNext(@Nullable List<@Nullable Reply> replies) {
-        AppliedEntry entry = applyEntry(log.getEntry(applied.getIndex() + 1), replies);
-        if (entry != null) {
-            store.appendApplied(entry);
-        }
-        return entry;
+        return applyEntry(log.getEntry(applied.getIndex() + 1), replies);
     }
 
     /** Continues from the state in a peer's snapshot. */

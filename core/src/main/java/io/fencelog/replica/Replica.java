@@ -38,12 +38,6 @@ import org.slf4j.LoggerFactory;
 public final class Replica {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
 
-    /** A long tail commits at once after a restart. Applying it in one iteration would stop the heartbeats. */
-    private static final int MAX_ENTRIES_PER_FLUSH = 256;
-
-    /** The limit on entries does not bound their results, which may be a hundred times larger than the records. */
-    private static final int MAX_EXCESS_RESULT_BYTES_PER_FLUSH = 1 << 20;
-
     private final int shard;
     private final ReplicaContext context;
     private final ShardStore store;
@@ -53,20 +47,23 @@ public final class Replica {
     private final Applier applier;
     private final SnapshotSaver snapshots;
     private final CatchUp catchUp;
-    private final List<@Nullable Reply> replies = new ArrayList<>();
+    private final ApplyBatch applyBatch;
     private @Nullable LeaderService service;
     /** Set when the state machine fails. A halted replica takes no further part in its shard. */
     private @Nullable String haltReason;
 
     private int reportedLeaderId = NodeInfo.NO_NODE;
     private long reportedTerm;
-    /** Raises the limit of the next flush, so that a follower cannot receive entries faster than it applies them. */
-    private int receivedEntryCount;
-
-    /** Whether the last applied records were smaller than their results. Apply then waits for a saturated disk. */
-    private boolean hasLargeResults;
-
     private boolean flushRequested;
+    private boolean hasInputSinceReplication;
+    private boolean writesPending;
+
+    /** When a replica needs its next flush. */
+    public enum NextFlush {
+        NOW,
+        NEXT_ITERATION,
+        ON_REQUEST
+    }
 
     /** Creates a replica. If {@code stored}, blocks while it loads the snapshot and replays the log. */
     public Replica(int shard, long bootId, ReplicaContext context, ShardStore store, boolean stored) {
@@ -76,6 +73,7 @@ public final class Replica {
         log = new RaftLog(store);
         uncommitted = new UncommittedRecordCounter(log);
         applier = new Applier(shard, context, store, log);
+        applyBatch = new ApplyBatch(applier, log, store, context.admission());
         HardState hardState = stored ? applier.recover() : HardState.EMPTY;
         raft = new Raft(
                 shard, bootId, context.raft(), new ReplicaRaftOwner(this, context, store), store, log, hardState);
@@ -97,7 +95,7 @@ public final class Replica {
                 : 0;
         boolean dropped = entryCount > 0 && context.admission().isStorageSaturated();
         if (haltReason == null && !dropped) {
-            receivedEntryCount += entryCount;
+            applyBatch.addReceivedEntries(entryCount);
             raft.onMessage(senderId, message);
             onRaftInput();
         }
@@ -155,26 +153,48 @@ public final class Replica {
         catchUp.tick();
     }
 
-    /** Proposes, sends and applies what is due. Returns whether to call it again in the next iteration. */
-    public boolean flush(long durableWriteId) {
-        boolean writesPending = false;
-        boolean due = true;
-        while (due && haltReason == null) {
-            if (service != null) {
-                service.proposals.proposeQueued();
-            }
-            writesPending = raft.flush(durableWriteId);
+    /** Begins a flush: proposes and sends what is due. Returns the size of the entries for {@link #getApplyTask}. */
+    public long beginFlush(long durableWriteId) {
+        if (haltReason != null) {
+            return 0;
+        }
+        if (service != null) {
+            service.proposals.proposeQueued();
+        }
+        writesPending = raft.flush(durableWriteId);
+        hasInputSinceReplication = false;
+        return applyBatch.selectEntries(service != null);
+    }
+
+    /** Returns the second step of a flush. Any thread may run it, while nothing else uses this replica. */
+    public Runnable getApplyTask() {
+        return applyBatch;
+    }
+
+    /** Follows the apply task, before any other call. */
+    public void storeAppliedEntries() {
+        applyBatch.storeEntries();
+    }
+
+    /** Ends a flush: answers the requests that waited for the applied entries. */
+    public NextFlush finishFlush() {
+        if (haltReason == null && applier.getFailure() != null) {
+            halt(applier.getFailure());
+        }
+        applyBatch.completeProposals(service);
+        boolean due = haltReason == null && tryStartService();
+        if (service != null) {
+            service.reads.serveConfirmed();
+            service.deliveryWaits.serveDelivered();
+            service.deferredAppends.releaseDue();
             // Replies can produce new requests for this shard, such as the append that waited for an Open.
-            due = applyCommitted();
-            if (service != null) {
-                service.reads.serveConfirmed();
-                service.deliveryWaits.serveDelivered();
-                service.deferredAppends.releaseDue();
-                due |= service.proposals.isProposalDue();
-            }
+            due |= service.proposals.isProposalDue();
+        }
+        if (haltReason == null && (due || hasInputSinceReplication)) {
+            return NextFlush.NOW;
         }
         flushRequested = haltReason == null && (writesPending || getAppliedIndex() < log.getCommitIndex());
-        return flushRequested;
+        return flushRequested ? NextFlush.NEXT_ITERATION : NextFlush.ON_REQUEST;
     }
 
     /** Serves a client's request. Requires {@link #isServing}. */
@@ -191,7 +211,7 @@ public final class Replica {
 
     /** Returns whether this replica serves, in a format with messages, and has logged any loss of history before its term. */
     public boolean canExchangeMessages() {
-        return service != null && getState().hasMessages() && !isAwaitingGeneration();
+        return isServing() && getState().hasMessages() && !isAwaitingGeneration();
     }
 
     /** Returns the message commands that join this leader's next entry. Requires {@link #canExchangeMessages}. */
@@ -341,9 +361,9 @@ public final class Replica {
         return haltReason;
     }
 
-    /** Returns whether this replica leads and has applied its term fence. */
+    /** Returns whether this replica leads and has applied its term fence. A failed apply ends that before the flush does. */
     public boolean isServing() {
-        return service != null;
+        return service != null && applier.getFailure() == null;
     }
 
     public boolean isLeading() {
@@ -433,28 +453,7 @@ public final class Replica {
     }
 
     /** Returns whether this replica started to serve. */
-    private boolean applyCommitted() {
-        long endIndex = Math.min(log.getCommitIndex(), getAppliedIndex() + MAX_ENTRIES_PER_FLUSH + receivedEntryCount);
-        receivedEntryCount = 0;
-        long excessResultBytes = 0;
-        while (getAppliedIndex() < endIndex
-                && excessResultBytes < MAX_EXCESS_RESULT_BYTES_PER_FLUSH
-                && !(hasLargeResults && context.admission().isStorageSaturated())) {
-            AppliedEntry entry = applier.applyNext(service == null ? null : replies);
-            if (entry == null) {
-                halt(Objects.requireNonNull(applier.getFailure()));
-                return false;
-            }
-            if (entry.recordCount() > 0) {
-                int excessBytes = entry.results().length - entry.entry().data().length;
-                hasLargeResults = excessBytes > 0;
-                excessResultBytes += excessBytes;
-            }
-            if (service != null) {
-                service.proposals.complete(entry, replies);
-                replies.clear();
-            }
-        }
+    private boolean tryStartService() {
         Leader leader = raft.getLeader();
         if (service != null || leader == null || getAppliedIndex() < leader.getFenceIndex()) {
             return false;

@@ -1,5 +1,7 @@
 package io.fencelog.server;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import io.fencelog.node.ClientConnection;
 import io.fencelog.node.Node;
 import io.fencelog.node.StartupMonitor;
@@ -15,10 +17,15 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Calls the {@link Node} on the event loop. Every call is guarded, so an exception halts the node. */
-final class NodeDriver implements NodeInput, TickScheduler.Target {
+final class NodeDriver implements NodeInput, TickScheduler.Target, ApplyPool.SocketWork {
     private final NodeLoop loop;
     private final StatusPublisher status;
     private final TickScheduler ticks;
+
+    /** The input that was read during a flush, in order. {@link ApplyPool#MAX_READ_PASSES} bounds it. */
+    private final Queue<Runnable> deferredInputs = new ArrayDeque<>();
+
+    private boolean isDeferringInput;
     private @Nullable Node node;
 
     /** Set while the node is under construction. */
@@ -41,7 +48,7 @@ final class NodeDriver implements NodeInput, TickScheduler.Target {
         recoveredNode.finishStartup(Objects.requireNonNull(monitor));
         monitor = null;
         node = recoveredNode;
-        loop.setNodeFlush(recoveredNode::flush);
+        loop.setNodeFlush(this::flushNode);
         ticks.start();
     }
 
@@ -64,42 +71,70 @@ final class NodeDriver implements NodeInput, TickScheduler.Target {
     }
 
     @Override
+    public void writeSockets() {
+        isDeferringInput = true;
+        loop.writeSockets();
+    }
+
+    @Override
+    public boolean readSockets() {
+        isDeferringInput = true;
+        return loop.pollSockets();
+    }
+
+    @Override
     public void onPeerMessage(int nodeId, PeerMessage message) {
         if (monitor != null) {
             monitor.onPeerMessage(nodeId, message);
-            return;
+        } else {
+            passInput(!isKeepAlive(message), () -> getNode().onPeerMessage(nodeId, message));
         }
-        if (!isKeepAlive(message)) {
-            ticks.recordWork();
-        }
-        loop.runGuarded(() -> getNode().onPeerMessage(nodeId, message));
     }
 
     @Override
     public void onPeerDisconnected(int nodeId) {
-        if (monitor != null) {
-            return;
+        if (monitor == null) {
+            passInput(true, () -> getNode().onPeerDisconnected(nodeId));
         }
-        ticks.recordWork();
-        loop.runGuarded(() -> getNode().onPeerDisconnected(nodeId));
     }
 
     @Override
     public void onClientConnected(ClientConnection connection) {
-        loop.runGuarded(() -> getNode().onClientConnected(connection));
+        passInput(false, () -> getNode().onClientConnected(connection));
     }
 
     @Override
     public void onClientMessage(ClientConnection connection, ClientMessage message) {
-        if (!(message instanceof Message.Ping)) {
-            ticks.recordWork();
-        }
-        loop.runGuarded(() -> getNode().onClientMessage(connection, message));
+        passInput(!(message instanceof Message.Ping), () -> getNode().onClientMessage(connection, message));
     }
 
     @Override
     public void onClientDisconnected(ClientConnection connection) {
-        loop.runGuarded(() -> getNode().onClientDisconnected(connection));
+        passInput(false, () -> getNode().onClientDisconnected(connection));
+    }
+
+    private void passInput(boolean isWork, Runnable input) {
+        if (isDeferringInput) {
+            deferredInputs.add(input);
+            return;
+        }
+        if (isWork) {
+            ticks.recordWork();
+        }
+        loop.runGuarded(input);
+    }
+
+    private void flushNode() {
+        getNode().flush();
+        if (!deferredInputs.isEmpty()) {
+            // The replies do not wait for the new input, which the next iteration flushes.
+            loop.writeSockets();
+            loop.executeGuarded(ticks::recordWork);
+            while (!deferredInputs.isEmpty()) {
+                loop.runGuarded(deferredInputs.remove());
+            }
+        }
+        isDeferringInput = false;
     }
 
     /** Returns whether the nodes of an idle cluster exchange such a message. */

@@ -1,5 +1,6 @@
 package io.fencelog.server;
 
+import java.util.List;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.StateMachine;
 import io.fencelog.node.Node;
@@ -66,6 +67,7 @@ final class NodeRuntime implements NodeService {
     private final Tuning tuning;
     private final NodeLoop loop;
     private final NodeDriver driver;
+    private final ApplyPool applyPool;
     private final Sockets sockets;
     private final PeerTransport peers;
     private final ClientTransport clients;
@@ -81,7 +83,8 @@ final class NodeRuntime implements NodeService {
             ServerOptions options,
             @Nullable TlsContexts tls,
             AuditLog auditLog,
-            NodeLoop loop) {
+            NodeLoop loop,
+            List<Executor> applyWorkers) {
         this.config = config;
         this.nodeConfig = nodeConfig;
         this.tls = tls;
@@ -89,6 +92,7 @@ final class NodeRuntime implements NodeService {
         tuning = config.createTuning(options.heapBytes());
         status = new StatusPublisher(nodeConfig.id(), config.createSeedMetadata(), TimeSource.SYSTEM);
         driver = new NodeDriver(loop, tuning, status);
+        applyPool = new ApplyPool(applyWorkers, driver);
         sockets = new Sockets(loop, config.clusterId(), nodeConfig.id(), tls);
         long peerBufferBytes =
                 Math.max(MIN_PEER_BUFFER_BYTES, Math.min(MAX_PEER_BUFFER_BYTES, options.heapBytes() / 32));
@@ -126,7 +130,7 @@ final class NodeRuntime implements NodeService {
         loop.executeGuarded(() -> peers.setAdmission(admission));
         openedStorage = storage;
         NodeEnvironment environment = new NodeEnvironment(
-                storage, peers, admission, TimeSource.SYSTEM, random, stateMachines, metrics, this::onMetadata);
+                storage, applyPool, peers, admission, TimeSource.SYSTEM, random, stateMachines, metrics, this::onMetadata);
 
         StartupMonitor monitor = new StartupMonitor(nodeConfig.id(), seedMetadata, environment);
         loop.executeGuarded(() -> {

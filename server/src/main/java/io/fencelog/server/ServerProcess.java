@@ -61,6 +61,9 @@ public final class ServerProcess {
         if (threadName.startsWith("loop-") || threadName.startsWith("http-call-")) {
             return ProcessorSet.LOOP;
         }
+        if (threadName.startsWith("apply-")) {
+            return ProcessorSet.ALL;
+        }
         return threadName.startsWith("wal-") ? ProcessorSet.WAL : ProcessorSet.BACKGROUND;
     }
 

@@ -64,6 +64,7 @@ final class NodeProcess {
         admission = PeerAdmission.load(machine.id, seedMetadata, storage, machine.clock, context.random());
         NodeEnvironment environment = new NodeEnvironment(
                 storage,
+                new SimulatedApplyWorkers(storage.getDirectoryId()),
                 sockets,
                 admission,
                 machine.clock,

@@ -107,10 +107,7 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
 
     @Override
     protected int runIo() {
-        polling = true;
-        boolean foundWork = spinPolicy.pollForWork(() -> super.runIo() > 0 || hasQueuedWork());
-        polling = false;
-        return foundWork ? 1 : super.runIo();
+        return spinPolicy.pollForWork(() -> pollSockets() || hasQueuedWork()) ? 1 : super.runIo();
     }
 
     /** Netty's I/O handlers do not block while this is true. */
@@ -138,8 +135,21 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
 
     private void flushIteration() {
         nodeFlush.run();
+        writeSockets();
+    }
+
+    /** Writes once to each socket that has output. */
+    public void writeSockets() {
         while (!connectionsToFlush.isEmpty()) {
             connectionsToFlush.remove().flush();
         }
+    }
+
+    /** Handles the ready sockets without blocking and without running a task. Returns whether there were any. */
+    public boolean pollSockets() {
+        polling = true;
+        int readyCount = super.runIo();
+        polling = false;
+        return readyCount > 0;
     }
 }
