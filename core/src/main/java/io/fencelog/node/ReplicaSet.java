@@ -1,7 +1,7 @@
 package io.fencelog.node;
 
-import io.fencelog.storage.Storage;
 import io.fencelog.replica.Replica;
+import io.fencelog.storage.Storage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -133,8 +133,6 @@ final class ReplicaSet {
     }
 
     private void sortAll() {
-        all = byShard.values().stream()
-                .sorted(SHARD_ORDER)
-                .toList();
+        all = byShard.values().stream().sorted(SHARD_ORDER).toList();
     }
 }

@@ -1,8 +1,8 @@
 package io.fencelog.replica;
 
+import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.Reply;
 import io.fencelog.raft.RaftLog;
-import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.storage.ShardStore;
 import java.util.ArrayList;
 import java.util.List;

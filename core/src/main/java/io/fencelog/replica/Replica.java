@@ -2,7 +2,6 @@ package io.fencelog.replica;
 
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.StateMachine;
-import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Generation;
@@ -26,10 +25,10 @@ import io.fencelog.replica.state.EntryBuilder;
 import io.fencelog.replica.state.RecordReader;
 import io.fencelog.replica.state.ShardState;
 import io.fencelog.storage.ShardStore;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,6 +53,7 @@ public final class Replica {
 
     private int reportedLeaderId = NodeInfo.NO_NODE;
     private long reportedTerm;
+    private @Nullable IntConsumer sendListener;
     private boolean flushRequested;
     private boolean hasInputSinceReplication;
     private boolean writesPending;
@@ -174,6 +174,9 @@ public final class Replica {
     /** Follows the apply task, before any other call. */
     public void storeAppliedEntries() {
         applyBatch.storeEntries();
+        if (sendListener != null) {
+            getState().getMessages().getOutbox().drainRecentDestinations(sendListener);
+        }
     }
 
     /** Ends a flush: answers the requests that waited for the applied entries. */
@@ -212,6 +215,11 @@ public final class Replica {
     /** Returns whether this replica serves, in a format with messages, and has logged any loss of history before its term. */
     public boolean canExchangeMessages() {
         return isServing() && getState().hasMessages() && !isAwaitingGeneration();
+    }
+
+    /** Sets what receives the destinations of the messages that each flush has sent. */
+    public void setSendListener(@Nullable IntConsumer listener) {
+        sendListener = listener;
     }
 
     /** Returns the message commands that join this leader's next entry. Requires {@link #canExchangeMessages}. */

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Shares apply between the event loop and worker threads. Only a loop that has fallen behind has enough to wake one. */
 final class ApplyPool implements ApplyWorkers {
     /** Applying this much takes about as long as two wake-ups of a thread. */
-    private static final int BYTES_PER_WORKER = 24 << 10;
+    private static final int BYTES_PER_WORKER = 32 << 10;
 
     /** The event loop and the WAL writer. */
     private static final int RESERVED_PROCESSORS = 2;

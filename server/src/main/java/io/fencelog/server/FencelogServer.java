@@ -124,8 +124,14 @@ public final class FencelogServer implements AutoCloseable {
 
         TlsContexts tls = ListenerSecurity.loadTls(node, threads);
         AuditLog auditLog = new AuditLog(node.dataDirectory(), threads.createSerialExecutor("audit"));
-        NodeRuntime runtime =
-                new NodeRuntime(config, node, options, tls, auditLog, BackgroundThreads.awaitResult(loop), ApplyPool.createWorkers(threads, Runtime.getRuntime().availableProcessors()));
+        NodeRuntime runtime = new NodeRuntime(
+                config,
+                node,
+                options,
+                tls,
+                auditLog,
+                BackgroundThreads.awaitResult(loop),
+                ApplyPool.createWorkers(threads, Runtime.getRuntime().availableProcessors()));
         CompletableFuture<HttpListener> http =
                 threads.startStep("start-http", () -> HttpListener.start(runtime, metrics));
         resources.push(() -> closeIfStarted(http));

@@ -1,7 +1,5 @@
 package io.fencelog.server;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
 import io.fencelog.node.ClientConnection;
 import io.fencelog.node.Node;
 import io.fencelog.node.StartupMonitor;
@@ -12,7 +10,9 @@ import io.fencelog.protocol.RaftMessage;
 import io.fencelog.replica.Tuning;
 import io.fencelog.server.net.NodeInput;
 import io.fencelog.server.net.NodeLoop;
+import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package io.fencelog.server;
 
-import java.util.List;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.StateMachine;
 import io.fencelog.node.Node;
@@ -36,6 +35,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -130,7 +130,15 @@ final class NodeRuntime implements NodeService {
         loop.executeGuarded(() -> peers.setAdmission(admission));
         openedStorage = storage;
         NodeEnvironment environment = new NodeEnvironment(
-                storage, applyPool, peers, admission, TimeSource.SYSTEM, random, stateMachines, metrics, this::onMetadata);
+                storage,
+                applyPool,
+                peers,
+                admission,
+                TimeSource.SYSTEM,
+                random,
+                stateMachines,
+                metrics,
+                this::onMetadata);
 
         StartupMonitor monitor = new StartupMonitor(nodeConfig.id(), seedMetadata, environment);
         loop.executeGuarded(() -> {

@@ -43,7 +43,8 @@ final class ShardSender {
         for (int destination = 0; destination < senders.length; destination++) {
             reviewIdlePair(destination);
         }
-        outbox.setSendListener(destination -> {
+        outbox.drainRecentDestinations(reviewedDestination -> {});
+        replica.setSendListener(destination -> {
             PairSender sender = getSender(destination);
             sender.route.addReady(sender);
         });
@@ -83,7 +84,7 @@ final class ShardSender {
 
     void close() {
         closed = true;
-        outbox.setSendListener(null);
+        replica.setSendListener(null);
         for (PairSender sender : senders) {
             if (sender != null) {
                 sender.route.removeSenders(this);

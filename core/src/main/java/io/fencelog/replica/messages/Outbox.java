@@ -9,13 +9,13 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The messages that a shard has sent. They stay on the heap until they are acknowledged, which costs no disk write. The
@@ -56,7 +56,9 @@ public final class Outbox {
     private long generation;
     private long contentHash;
     private long backlogBytes;
-    private @Nullable IntConsumer sendListener;
+
+    /** The destinations of the messages since {@link #drainRecentDestinations}. Not part of the replicated state. */
+    private final BitSet recentDestinations = new BitSet();
 
     Outbox(int shard, int shardCount) {
         this.shard = shard;
@@ -80,15 +82,18 @@ public final class Outbox {
         if (isSpillDue(pair, timestampMillis)) {
             spillCandidates.add(pair);
         }
-        if (sendListener != null) {
-            sendListener.accept(destinationShard);
-        }
+        recentDestinations.set(destinationShard);
         return number;
     }
 
-    /** Sets what receives the destination of each message, during apply. */
-    public void setSendListener(@Nullable IntConsumer sendListener) {
-        this.sendListener = sendListener;
+    /** Passes each shard that was sent a message since the last call to {@code consumer}, once. */
+    public void drainRecentDestinations(IntConsumer consumer) {
+        for (int destination = recentDestinations.nextSetBit(0);
+                destination >= 0;
+                destination = recentDestinations.nextSetBit(destination + 1)) {
+            consumer.accept(destination);
+        }
+        recentDestinations.clear();
     }
 
     public OutboundPair getPair(int destinationShard) {
