@@ -89,9 +89,8 @@ final class ReadCheck {
             long highestPosition = log.getStartOffset()
                     + findFirstIndex(
                             latestInvokeMicros.length, index -> latestInvokeMicros[index] > read.completeMicros());
-            long minBalance = read.balance() - trimmedAmount;
-            long maxBalance = lowestPosition < log.getEnd().retainedOffset() ? read.balance() : minBalance;
-            long position = versions.findPosition(minBalance, maxBalance, lowestPosition, highestPosition);
+            long position = versions.findPosition(
+                    read.balance(), trimmedAmount, log.getEnd().retainedOffset(), lowestPosition, highestPosition);
             if (position >= 0) {
                 inFlight.add(new PositionedRead(read, position));
             } else {
@@ -155,13 +154,17 @@ final class ReadCheck {
             return findFirstIndex(positions.size(), index -> positions.getLong(index) > position) - 1;
         }
 
-        /** Returns the lowest position in the inclusive range at which the balance is within the bounds, or -1. */
-        long findPosition(long minBalance, long maxBalance, long lowestPosition, long highestPosition) {
+        /** Returns the lowest position in the inclusive range at which the account can have {@code balance}, or -1. */
+        long findPosition(
+                long balance, long trimmedAmount, long retainedOffset, long lowestPosition, long highestPosition) {
             for (int index = findIndex(lowestPosition);
                     index < positions.size() && positions.getLong(index) <= highestPosition;
                     index++) {
-                if (balances.getLong(index) >= minBalance && balances.getLong(index) <= maxBalance) {
-                    return Math.max(lowestPosition, positions.getLong(index));
+                long position = Math.max(lowestPosition, positions.getLong(index));
+                long creditedAmount = balance - balances.getLong(index);
+                if (creditedAmount >= (position < retainedOffset ? 0 : trimmedAmount)
+                        && creditedAmount <= trimmedAmount) {
+                    return position;
                 }
             }
             return -1;

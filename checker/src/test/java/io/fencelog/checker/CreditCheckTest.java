@@ -104,6 +104,18 @@ class CreditCheckTest {
     }
 
     @Test
+    void reportsReadThatHasARetainedCreditButLacksATrimmedOne() throws IOException {
+        appendCredit(Operation.Kind.CREDIT, 2, REMOTE_PAYEE, 7, Result.OK);
+        trimLogsIf(true);
+        commitTransfer(3, 50);
+        appendCredit(Operation.Kind.CREDIT, 3, REMOTE_PAYEE, 50, Result.OK);
+        history.addEvents(new Event.Read(1, REMOTE_PAYEE, 20, 30, 155));
+        addFinalState(3, 162, 100);
+
+        history.assertViolation(Promise.LINEARIZABLE_READ, "matches no state");
+    }
+
+    @Test
     void reportsAuditViolation() throws IOException {
         history.addEvents(new Event.AuditViolation("the balances of shard 1 sum to 7"));
 

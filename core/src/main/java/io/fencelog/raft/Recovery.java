@@ -30,6 +30,9 @@ final class Recovery {
     /** A voter that answers no probe for this long, while a majority is in contact, counts as a fault. */
     private static final long VOTER_TIMEOUT_MILLIS = 1000;
 
+    /** The timeout of a voter whose other messages arrive, so that its answer is probably in transit. */
+    private static final long SLOW_VOTER_TIMEOUT_MILLIS = 2000;
+
     private final ShardContext context;
     private final RaftLog log;
     private final RoleTransitions roles;
@@ -276,7 +279,10 @@ final class Recovery {
      */
     private boolean isFaulty(int voterId, Membership membership) {
         int ownVoteCount = membership.voters().contains(context.getNodeId()) ? 1 : 0;
-        long timeoutMillis = Math.max(VOTER_TIMEOUT_MILLIS, context.getPeers().getFailureTimeoutMillis(voterId));
+        boolean slow = context.getPeers().isAlive(voterId) && !probes.isLoading(voterId);
+        long timeoutMillis = Math.max(
+                slow ? SLOW_VOTER_TIMEOUT_MILLIS : VOTER_TIMEOUT_MILLIS,
+                context.getPeers().getFailureTimeoutMillis(voterId));
         return probes.getAnswerAgeMillis(voterId) >= timeoutMillis
                 && probes.getContactMillis(membership.voters(), membership.getMajority() - ownVoteCount)
                         >= timeoutMillis

@@ -20,6 +20,7 @@ import io.fencelog.storage.disk.MemoryDisk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class IdentityScenarioTest extends Scenario {
@@ -192,12 +193,14 @@ class IdentityScenarioTest extends Scenario {
         old.cluster.network.dropPackets(packet -> packet.senderId() == 3
                 && packet.message() instanceof PeerMessage.Heartbeat
                 && !old.cluster.getLog(SHARD).getMembership().getMembers().contains(3));
-        // The probes of a recovering replica keep its node alive for the leader.
+        // Its other messages keep it alive for the leader.
         NodeProcess leader = old.cluster.getNode(leaderId).getProcess();
         old.context
                 .events()
                 .repeatWhile(
-                        () -> true, () -> 1, () -> leader.deliverPeerMessage(3, new RaftMessage.Probe(SHARD, 0, 0)));
+                        () -> true,
+                        () -> 1,
+                        () -> leader.deliverPeerMessage(3, new PeerMessage.HashReport(new TreeMap<>())));
 
         upgrade.finishUpgrade();
 

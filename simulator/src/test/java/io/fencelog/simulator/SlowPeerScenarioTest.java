@@ -23,8 +23,7 @@ class SlowPeerScenarioTest extends Scenario {
         events.runFor(1000);
         assertThat(getLog(1).getLastIndex()).isGreaterThan(getLog(2).getLastIndex());
         delayLinks(1, 512);
-        // The first answer of node 1 arrives during the load.
-        cluster.getNode(4).startWithLoadTime(1500);
+        startNodes(List.of(4));
 
         simulation.waitUntil("node-4-recovers", () -> !getReplica(4).getRaft().isRecovering());
 
