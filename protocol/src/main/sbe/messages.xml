@@ -213,6 +213,9 @@
   <sbe:message name="CheckGrowth" id="134">
     <data name="batch" id="1" type="bytes"/>
   </sbe:message>
+  <sbe:message name="EncodedBackupRequest" id="160" description="A BackupRequest in the layout of BackupLayouts">
+    <data name="body" id="1" type="bytes"/>
+  </sbe:message>
   <sbe:message name="EncodedCommand" id="199" description="A command without a message of its own, as the log stores it">
     <field name="commandType" id="1" type="int8"/>
     <data name="body" id="2" type="bytes"/>

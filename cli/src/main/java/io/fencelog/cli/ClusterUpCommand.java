@@ -3,6 +3,8 @@ package io.fencelog.cli;
 import io.fencelog.harness.cluster.ClusterSpec;
 import io.fencelog.harness.cluster.LocalCluster;
 import io.fencelog.ledger.LedgerStateMachine;
+import io.fencelog.protocol.ClusterMetadata;
+import io.fencelog.server.ClusterRestorer;
 import io.fencelog.server.config.ClusterConfig;
 import io.fencelog.server.config.Endpoints;
 import java.io.IOException;
@@ -20,6 +22,7 @@ import picocli.CommandLine.Option;
         description = "Creates a cluster, or restarts an existing one, and returns when every shard serves.")
 final class ClusterUpCommand implements Callable<Integer> {
     private static final int DEFAULT_REPLICAS = 5;
+    private static final int DEFAULT_SHARDS = 40;
 
     @Mixin
     DirectoryOption directory = new DirectoryOption();
@@ -69,8 +72,25 @@ final class ClusterUpCommand implements Callable<Integer> {
     @Nullable
     Boolean proxied;
 
+    @Option(
+            names = "--restore-from",
+            paramLabel = "BACKUP_DIRECTORY",
+            description = "Creates the cluster from a backup, whose shards and state machine it takes.")
+    @Nullable
+    Path backupDirectory;
+
+    @Mixin
+    BackupNumberOption selection = new BackupNumberOption();
+
     @Override
     public Integer call() throws IOException {
+        if (backupDirectory == null && selection.number != null) {
+            throw new UsageException("--backup requires --restore-from");
+        }
+        if (backupDirectory != null && LocalCluster.exists(directory.directory)) {
+            throw new UsageException(
+                    "--restore-from creates a cluster, but " + directory.directory + " has one; use another --dir");
+        }
         LocalCluster cluster =
                 LocalCluster.exists(directory.directory) ? directory.openLocalCluster() : createCluster();
         ClusterConfig config = cluster.readConfig();
@@ -104,20 +124,28 @@ final class ClusterUpCommand implements Callable<Integer> {
     }
 
     private LocalCluster createCluster() throws IOException {
+        ClusterRestorer restorer =
+                backupDirectory == null ? null : new ClusterRestorer(selection.readBackup(backupDirectory));
         try {
-            return LocalCluster.create(directory.directory, createSpec());
+            if (restorer == null) {
+                return LocalCluster.create(directory.directory, createSpec(DEFAULT_SHARDS, LedgerStateMachine.NAME));
+            }
+            ClusterMetadata original = restorer.getManifest().metadata();
+            ClusterSpec spec = createSpec(original.shardCount(), original.stateMachine());
+            return ProgressPrinter.runWithProgress(
+                    restorer::describeProgress, () -> LocalCluster.create(directory.directory, spec, restorer));
         } catch (IllegalArgumentException e) {
             throw new UsageException(e.getMessage());
         }
     }
 
-    private ClusterSpec createSpec() {
+    private ClusterSpec createSpec(int defaultShards, String defaultStateMachine) {
         int nodeCount = Objects.requireNonNullElse(nodes, DEFAULT_REPLICAS);
         return new ClusterSpec(
                 nodeCount,
-                Objects.requireNonNullElse(shards, 40),
+                Objects.requireNonNullElse(shards, defaultShards),
                 Objects.requireNonNullElse(replicas, Math.min(nodeCount, DEFAULT_REPLICAS)),
-                Objects.requireNonNullElse(stateMachine, LedgerStateMachine.NAME),
+                Objects.requireNonNullElse(stateMachine, defaultStateMachine),
                 stateMachineJar == null ? null : stateMachineJar.toAbsolutePath(),
                 basePort,
                 heapMebibytes,

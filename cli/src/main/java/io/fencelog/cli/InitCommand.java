@@ -1,61 +1,22 @@
 package io.fencelog.cli;
 
 import io.fencelog.server.ClusterInitializer;
-import io.fencelog.server.FileSystemCheck;
 import io.fencelog.server.config.ClusterConfig;
-import io.fencelog.server.config.ConfigFile;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 @Command(
         name = "init",
         description =
                 "Creates a cluster: run it once on each founding machine, before the first start. Never run it for a new node or a replaced disk.")
-final class InitCommand implements Callable<Integer> {
-    @Option(names = "--config", paramLabel = "FILE", required = true, description = "The cluster's configuration file.")
-    Path configFile;
-
-    @Option(
-            names = "--node",
-            paramLabel = "N",
-            description = "Formats only this node; by default, all whose host is this machine.")
-    @Nullable
-    Integer nodeId;
-
-    @Option(names = "--data", paramLabel = "DIR", description = "Overrides the dataDirectory of --node.")
-    @Nullable
-    Path dataDirectory;
-
-    @Mixin
-    Output output = new Output();
-
+final class InitCommand extends FoundingCommand {
     @Override
-    public Integer call() throws IOException {
-        ClusterConfig config = ConfigFile.load(configFile);
-        List<Integer> nodeIds = nodeId == null ? ClusterInitializer.findLocalNodes(config) : List.of(nodeId);
-        Path directory = dataDirectory;
-        if (directory != null) {
-            if (nodeIds.size() != 1) {
-                throw new UsageException("--data requires --node");
-            }
-            config = config.withNodes(config.nodes().stream()
-                    .map(node -> nodeIds.contains(node.id()) ? node.withDataDirectory(directory) : node)
-                    .toList());
-        }
-        for (int id : nodeIds) {
-            FileSystemCheck.checkDurable(config, config.getNode(id));
-        }
+    void formatNodes(ClusterConfig config, List<Integer> nodeIds) throws IOException {
         ClusterInitializer.initialize(config, nodeIds);
         output.printResult(
                 Map.of("nodes", nodeIds),
                 "Formatted the data directories of nodes " + nodeIds + ". Start each with `fencelog server`.");
-        return ExitCodes.SUCCESS;
     }
 }

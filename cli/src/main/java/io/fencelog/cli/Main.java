@@ -46,6 +46,8 @@ public final class Main {
             NodeCommand.class,
             LeaderCommand.class,
             InspectCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
             ConfirmCopyCommand.class,
             UnsafeRecoverCommand.class,
             ConfigCommand.class);

@@ -25,6 +25,7 @@ class ArchitectureTest {
             "checker",
             "testkit",
             "server",
+            "backup",
             "node",
             "replica",
             "storage",
@@ -35,7 +36,7 @@ class ArchitectureTest {
             "api");
 
     private static final String[] DETERMINISTIC_PACKAGES =
-            getPackages(List.of("raft", "replica", "node", "client.core"));
+            getPackages(List.of("raft", "replica", "node", "backup", "client.core"));
     private static final String[] LOCK_FREE_PACKAGES =
             getPackages(List.of("raft", "replica", "node", "storage", "server.net", "protocol", "client.core", "api"));
     private static final JavaClasses CLASSES = new ClassFileImporter()

@@ -1,6 +1,7 @@
 package io.fencelog.node;
 
 import io.fencelog.api.ErrorCode;
+import io.fencelog.protocol.BackupRequest;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.NodeInfo;
@@ -44,7 +45,9 @@ final class CallHandler {
         waitingPeers.merge(senderId, 1, Integer::sum);
         admit(call, true, reply -> {
             waitingPeers.computeIfPresent(senderId, (unused, callCount) -> callCount == 1 ? null : callCount - 1);
-            TrafficClass trafficClass = reply instanceof Reply.Entries ? TrafficClass.BULK : TrafficClass.REPLICATION;
+            TrafficClass trafficClass = reply instanceof Reply.Entries || call.request() instanceof BackupRequest
+                    ? TrafficClass.BULK
+                    : TrafficClass.REPLICATION;
             sendLeaderToNonMember(senderId, call.shard(), trafficClass);
             node.environment.network().send(senderId, trafficClass, finish(call, reply));
         });

@@ -4,6 +4,7 @@ import io.fencelog.node.metadata.MetadataMachine;
 import io.fencelog.protocol.ClusterIdentity;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.ReplicatedFormat;
@@ -131,11 +132,17 @@ final class Enrollment {
                                         .filter(admission::isRefusedByRunningInstance)
                                         .count()
                         >= voterIds.size()
-                && node.replicas.getAll().stream().allMatch(replica -> replica.getTerm() == FOUNDING_TERM)) {
+                && node.replicas.getAll().stream().allMatch(this::isInFoundingTerm)) {
             node.replicas.getAll().forEach(Replica::recordLoss);
             saveStartedEmpty();
             admission.markStartedEmpty();
         }
+    }
+
+    /** The terms of a restored shard start in a later generation. */
+    private boolean isInFoundingTerm(Replica replica) {
+        return replica.getTerm()
+                == Generation.getBase(node.getMetadata().getLostGeneration(replica.getShard())) + FOUNDING_TERM;
     }
 
     private void saveStartedEmpty() {

@@ -12,6 +12,7 @@ import io.fencelog.protocol.Request;
 import io.fencelog.protocol.admin.MetadataChange;
 import io.fencelog.raft.LogStatus;
 import io.fencelog.replica.Replica;
+import io.fencelog.replica.TimestampSource;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -31,6 +32,11 @@ final class GenerationStarter {
 
     /** The shards with an unanswered call to the metadata shard. */
     private final Set<Integer> reportingShards = new HashSet<>();
+
+    /** The generation that this node chose for a restored cluster, or 0, and when it may be used. */
+    private long chosenGeneration;
+
+    private long chosenStartMillis;
 
     GenerationStarter(NodeState node, CallRouter router) {
         this.node = node;
@@ -62,10 +68,28 @@ final class GenerationStarter {
     }
 
     void tick() {
+        ClusterMetadata metadata = node.getMetadata();
+        boolean choiceDue = metadata.settings().containsKey(ClusterMetadata.RESTORED_BACKUP_KEY)
+                && metadata.getLostGeneration(ClusterMetadata.RESTORED_SHARDS) == 0;
         for (Replica replica : node.replicas.getAll()) {
-            if (replica.isServing() && replica.isAwaitingGeneration()) {
+            boolean isMetadataShard = replica.getShard() == ClusterMetadata.METADATA_SHARD;
+            if (replica.isServing() && replica.isAwaitingGeneration() && (isMetadataShard || !choiceDue)) {
                 advanceShard(replica, Generation.of(replica.getTerm()));
+            } else if (replica.isServing() && isMetadataShard && choiceDue) {
+                chooseRestoredGeneration(replica);
             }
+        }
+    }
+
+    /** Every restore of one backup has the same terms, so only the clock gives a generation that no other restore had. */
+    private void chooseRestoredGeneration(Replica metadataLeader) {
+        long wallMillis = node.clusterClock.findTimestampMillis(metadataLeader.getMembership());
+        if (chosenGeneration == 0 && wallMillis != TimestampSource.UNKNOWN) {
+            chosenGeneration = Generation.chooseNext(node.getMetadata().getGeneration(), wallMillis);
+            chosenStartMillis = node.getNowMillis() + Generation.getWaitMillis(wallMillis);
+        } else if (chosenGeneration != 0 && node.getNowMillis() >= chosenStartMillis) {
+            metadataLeader.propose(new Command.Administer(
+                    new MetadataChange.StartGeneration(chosenGeneration, ClusterMetadata.RESTORED_SHARDS).encode()));
         }
     }
 
@@ -85,7 +109,8 @@ final class GenerationStarter {
                 replica.propose(new Command.Administer(new MetadataChange.Reinstate(node.getMetadata()).encode()));
                 replica.propose(report);
             }
-            replica.propose(new Command.StartGeneration(generation, true));
+            long restoredGeneration = node.getMetadata().getLostGeneration(ClusterMetadata.RESTORED_SHARDS);
+            replica.propose(new Command.StartGeneration(Math.max(generation, restoredGeneration), true));
         }
     }
 
@@ -109,7 +134,8 @@ final class GenerationStarter {
         }
 
         long lowestGeneration = Math.max(
-                Generation.of(replica.getTerm()) + 1, node.getMetadata().getGeneration());
+                Math.max(Generation.of(replica.getTerm()), replica.getState().getLostGeneration()) + 1,
+                node.getMetadata().getGeneration());
         long expectedGeneration = Math.max(
                 lowestGeneration, Generation.ofWallClock(node.environment.time().getWallMillis()));
         if (request.generation() < Math.max(Generation.MIN, lowestGeneration)

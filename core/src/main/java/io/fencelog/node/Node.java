@@ -128,13 +128,14 @@ public final class Node {
     }
 
     /**
-     * Queues the writes that make {@code nodeId} a founding member. The caller flushes and closes {@code storage}.
+     * Queues the writes that make {@code nodeId} a founding member, with empty logs for the replicas that were not
+     * restored. The caller flushes and closes {@code storage}.
      *
      * @param formatVersion the replicated format that every shard starts with, even if a founder never runs
      */
     public static void bootstrap(Storage storage, int nodeId, ClusterMetadata metadata, int formatVersion) {
         metadata.placement().forEach((shard, voters) -> {
-            if (voters.contains(nodeId)) {
+            if (voters.contains(nodeId) && !storage.getShards().containsKey(shard)) {
                 Replica.bootstrap(
                         storage.createShard(shard),
                         new Membership(metadata.version(), voters, List.of()),

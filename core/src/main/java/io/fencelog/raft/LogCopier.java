@@ -2,10 +2,9 @@ package io.fencelog.raft;
 
 import io.fencelog.protocol.RaftMessage;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.agrona.collections.Hashing;
-import org.jspecify.annotations.Nullable;
 
 /** Copies entries into a recovering replica's log, from the peers whose answers to its probes are ahead of that log. */
 final class LogCopier {
@@ -25,52 +24,49 @@ final class LogCopier {
     private final ShardContext context;
     private final RaftLog log;
     private final PeerProbes probes;
-    private @Nullable PendingFetch pending;
-
-    private record PendingFetch(int donorId, RaftMessage.LogFetch fetch, long sendMillis) {}
+    private final Fetcher<RaftMessage.LogFetch> fetcher;
 
     LogCopier(ShardContext context, PeerProbes probes) {
         this.context = context;
         this.probes = probes;
         log = context.log();
+        fetcher = new Fetcher<>(context.node(), context.shard(), CHUNK_TIMEOUT_MILLIS, context::send);
     }
 
     /** Returns whether no answer is ahead of this replica's log. */
     boolean isComplete() {
-        return pending == null && findDonor().isEmpty();
+        return fetcher.getPending() == null && findDonor().isEmpty();
     }
 
     void cancelFetch() {
-        pending = null;
+        fetcher.finishFetch();
     }
 
     void resendFetch() {
-        if (pending != null) {
-            context.send(pending.donorId(), pending.fetch());
-        }
+        fetcher.resendFetch(0);
     }
 
     /** Ends a fetch that a snapshot has made obsolete, or whose donor has failed, conflicts or is much slower than another. */
     void checkDonor() {
-        if (pending == null) {
+        RaftMessage.LogFetch fetch = fetcher.getPending();
+        if (fetch == null) {
             return;
         }
-        long waitedMillis = context.getNowMillis() - pending.sendMillis();
-        long answerAgeMillis = probes.getAnswerAgeMillis(pending.donorId());
-        if (waitedMillis - answerAgeMillis >= CHUNK_TIMEOUT_MILLIS) {
-            abandonDonor(pending.donorId());
+        int donorId = fetcher.getDonorId();
+        long answerAgeMillis = probes.getAnswerAgeMillis(donorId);
+        if (fetcher.wasOverdue(answerAgeMillis)) {
+            abandonDonor(donorId);
         } else if (answerAgeMillis >= DONOR_TIMEOUT_MILLIS
-                || pending.fetch().previousIndex() < log.getCommitIndex()
-                || context.conflicts()
-                        .contains(pending.donorId(), pending.fetch().lastTerm())
-                || isDonorSuperseded(pending, waitedMillis)) {
-            pending = null;
+                || fetch.previousIndex() < log.getCommitIndex()
+                || context.conflicts().contains(donorId, fetch.lastTerm())
+                || isDonorSuperseded(fetch)) {
+            fetcher.finishFetch();
         }
     }
 
     /** Starts to fetch from the best donor, unless a fetch is pending or no peer is ahead. */
     void startFetch() {
-        if (pending == null) {
+        if (fetcher.getPending() == null) {
             findDonor().ifPresent(donor -> startFetch(donor.getKey(), donor.getValue()));
         }
     }
@@ -90,23 +86,23 @@ final class LogCopier {
     }
 
     void onLogChunk(RaftMessage.LogChunk chunk) {
-        if (pending == null || chunk.nonce() != pending.fetch().nonce()) {
+        RaftMessage.LogFetch fetch = fetcher.getPending();
+        if (fetch == null || !fetcher.isAnsweredBy(chunk.nonce())) {
             return;
         }
-        int donorId = pending.donorId();
-        RaftMessage.LogFetch fetch = pending.fetch();
-        pending = null;
+        int donorId = fetcher.getDonorId();
         if (chunk.snapshotRequired()) {
             context.owner().fetchSnapshot(donorId, true);
             // The fetch stays pending and is repeated with the next probes, because another donor would restart the
             // transfer.
-            pending = new PendingFetch(donorId, fetch, context.getNowMillis() + PeerProbes.INTERVAL_MILLIS);
+            fetcher.restartTimeout(PeerProbes.INTERVAL_MILLIS);
         } else if (chunk.entries().isEmpty() || chunk.previousIndex() < log.getCommitIndex()) {
             abandonDonor(donorId);
         } else if (!log.canCompareChecksum(chunk.previousIndex(), chunk.previousChecksum())
                 && !context.owner().verifyDonor(donorId)) {
-            pending = new PendingFetch(donorId, fetch, context.getNowMillis());
+            fetcher.restartTimeout(0);
         } else if (log.contains(chunk.previousIndex(), chunk.previousTerm(), chunk.previousChecksum())) {
+            fetcher.finishFetch();
             context.owner().onTruncated(log.merge(chunk.entries()));
             long copiedIndex = chunk.previousIndex() + chunk.entries().size();
             if (copiedIndex < fetch.lastIndex()) {
@@ -117,6 +113,7 @@ final class LogCopier {
         } else {
             // No entry of the donor after the conflict can commit, however up to date its log looks.
             context.conflicts().add(donorId, fetch.lastTerm());
+            fetcher.finishFetch();
         }
     }
 
@@ -125,17 +122,25 @@ final class LogCopier {
      * supplies just the entries that no faster one holds. The shards of a node spread over equal donors.
      */
     private Optional<Map.Entry<Integer, RaftMessage.ProbeReply>> findDonor() {
-        return probes.getAnswers().entrySet().stream()
+        Comparator<Map.Entry<Integer, RaftMessage.ProbeReply>> bestFirst =
+                Map.Entry.<Integer, RaftMessage.ProbeReply>comparingByKey(
+                                Comparator.comparingLong(this::getLatencyRank))
+                        .thenComparing(Map.Entry.comparingByValue(LOG_END_ORDER.reversed()));
+        List<Map.Entry<Integer, RaftMessage.ProbeReply>> ahead = probes.getAnswers().entrySet().stream()
                 .filter(answer -> log.compareEnd(
                                 answer.getValue().lastIndex(), answer.getValue().lastTerm())
                         < 0)
                 .filter(answer -> !context.conflicts()
                         .contains(answer.getKey(), answer.getValue().lastTerm()))
-                .max(Map.Entry.<Integer, RaftMessage.ProbeReply>comparingByKey(
-                                Comparator.comparingLong(this::getLatencyRank).reversed())
-                        .thenComparing(Map.Entry.comparingByValue(LOG_END_ORDER))
-                        .thenComparingInt(
-                                answer -> Hashing.hash(Hashing.compoundKey(context.shard(), answer.getKey()))));
+                .sorted(bestFirst)
+                .toList();
+        List<Integer> bestIds = ahead.stream()
+                .takeWhile(answer -> bestFirst.compare(answer, ahead.get(0)) == 0)
+                .map(Map.Entry::getKey)
+                .toList();
+        return ahead.isEmpty()
+                ? Optional.empty()
+                : Optional.of(ahead.get(bestIds.indexOf(fetcher.selectDonor(bestIds))));
     }
 
     private long getLatencyRank(int peerId) {
@@ -148,29 +153,25 @@ final class LogCopier {
      * An overdue chunk need not be awaited if a faster peer is ahead too. One with an earlier last term does not
      * qualify, because the two copies could truncate each other forever.
      */
-    private boolean isDonorSuperseded(PendingFetch current, long waitedMillis) {
+    private boolean isDonorSuperseded(RaftMessage.LogFetch fetch) {
         return findDonor()
-                .filter(best -> getLatencyRank(best.getKey()) < getLatencyRank(current.donorId())
-                        && best.getValue().lastTerm() >= current.fetch().lastTerm()
-                        && waitedMillis >= 2 * probes.getRoundTripMillis(best.getKey()) + PeerProbes.INTERVAL_MILLIS)
+                .filter(best -> getLatencyRank(best.getKey()) < getLatencyRank(fetcher.getDonorId())
+                        && best.getValue().lastTerm() >= fetch.lastTerm()
+                        && fetcher.getWaitedMillis()
+                                >= 2 * probes.getRoundTripMillis(best.getKey()) + PeerProbes.INTERVAL_MILLIS)
                 .isPresent();
     }
 
     private void fetchAfter(int donorId, long previousIndex, long lastIndex, long lastTerm) {
-        RaftMessage.LogFetch fetch = new RaftMessage.LogFetch(
-                context.shard(),
-                context.getTerm(),
-                context.node().random().nextLong(),
-                previousIndex,
-                lastIndex,
-                lastTerm);
-        pending = new PendingFetch(donorId, fetch, context.getNowMillis());
-        context.send(donorId, fetch);
+        fetcher.startFetch(
+                List.of(donorId),
+                nonce -> new RaftMessage.LogFetch(
+                        context.shard(), context.getTerm(), nonce, previousIndex, lastIndex, lastTerm));
     }
 
     /** Recovery then waits until the donor answers again or counts as a fault. */
     private void abandonDonor(int donorId) {
         probes.discardAnswer(donorId);
-        pending = null;
+        fetcher.abandonDonor();
     }
 }

@@ -2,6 +2,7 @@ package io.fencelog.replica;
 
 import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.TrafficClass;
+import io.fencelog.raft.Fetcher;
 import io.fencelog.storage.ShardStore;
 import java.util.List;
 
@@ -24,9 +25,7 @@ final class HistoryTransfer {
     private final Replica replica;
     private final ReplicaContext context;
     private final ShardStore store;
-    private int donorRotation;
-    /** Identifies the unanswered fetch; 0 if there is none. */
-    private long nonce;
+    private final Fetcher<CatchUpMessage> fetcher;
 
     private long nextFetchMillis;
     /** The index after the chunks that are being imported, or 0 if the next fetch must wait for those imports. */
@@ -40,11 +39,13 @@ final class HistoryTransfer {
         this.replica = replica;
         this.context = context;
         this.store = store;
-        donorRotation = replica.getShard();
+        fetcher = context.createFetcher(replica.getShard(), TIMEOUT_MILLIS);
     }
 
     void tick() {
-        if (store.getGaps().isEmpty() || context.getNowMillis() < nextFetchMillis) {
+        if (store.getGaps().isEmpty()
+                || context.getNowMillis() < nextFetchMillis
+                || (fetcher.getPending() != null && !fetcher.isOverdue())) {
             return;
         }
         ShardStore.HistoryGap gap = store.getGaps().get(0);
@@ -59,24 +60,20 @@ final class HistoryTransfer {
                         && context.raft().peers().isAlive(nodeId))
                 .toList();
         if (!donorIds.isEmpty() && context.pacer().tryAcquire(chunkCount * chunkBytes, false)) {
-            if (nonce != 0) {
-                // The last fetch timed out. A live node stays silent if it no longer has the replica.
-                donorRotation++;
+            if (fetcher.isOverdue()) {
+                // A live node stays silent if it no longer has the replica.
+                fetcher.abandonDonor();
             }
-            nonce = context.raft().random().nextLong();
-            nextFetchMillis = context.getNowMillis() + TIMEOUT_MILLIS;
-            context.network()
-                    .send(
-                            donorIds.get(Math.floorMod(donorRotation, donorIds.size())),
-                            TrafficClass.BULK,
-                            new CatchUpMessage.HistoryFetch(
-                                    replica.getShard(),
-                                    nonce,
-                                    fromIndex,
-                                    gap.toIndex(),
-                                    gap.fromOffset(),
-                                    chunkCount,
-                                    replica.getState().getLostGeneration()));
+            fetcher.startFetch(
+                    donorIds,
+                    nonce -> new CatchUpMessage.HistoryFetch(
+                            replica.getShard(),
+                            nonce,
+                            fromIndex,
+                            gap.toIndex(),
+                            gap.fromOffset(),
+                            chunkCount,
+                            replica.getState().getLostGeneration()));
         }
     }
 
@@ -106,7 +103,7 @@ final class HistoryTransfer {
     }
 
     void onChunk(CatchUpMessage.HistoryChunk chunk) {
-        if (chunk.nonce() != nonce) {
+        if (!fetcher.isAnsweredBy(chunk.nonce())) {
             return;
         }
         if (chunk.bytes().length == 0) {
@@ -117,14 +114,13 @@ final class HistoryTransfer {
         if (pendingImportCount++ == 0) {
             gapsBeforeImport = store.getGaps();
         }
-        int importRotation = donorRotation;
+        int importRotation = fetcher.getDonorRotation();
         store.importHistory(chunk.bytes(), () -> onImported(importRotation));
         nextIndex = chunk.nextIndex();
         if (nextIndex == 0) {
-            nextFetchMillis = context.getNowMillis() + TIMEOUT_MILLIS;
+            fetcher.restartTimeout(0);
         } else {
-            nonce = 0;
-            nextFetchMillis = 0;
+            fetcher.finishFetch();
             tick();
         }
     }
@@ -158,7 +154,7 @@ final class HistoryTransfer {
     /** Several useless chunks of one donor count as one failure, or the rotation could skip the same donor forever. */
     private void onImported(int importRotation) {
         pendingImportCount--;
-        if (store.getGaps().equals(gapsBeforeImport) && importRotation == donorRotation) {
+        if (store.getGaps().equals(gapsBeforeImport) && importRotation == fetcher.getDonorRotation()) {
             rotateDonor();
         }
         gapsBeforeImport = store.getGaps();
@@ -166,9 +162,8 @@ final class HistoryTransfer {
     }
 
     private void rotateDonor() {
-        nonce = 0;
+        fetcher.abandonDonor();
         nextIndex = 0;
-        donorRotation++;
         nextFetchMillis = context.getNowMillis() + RETRY_MILLIS;
     }
 }

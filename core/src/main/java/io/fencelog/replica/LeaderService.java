@@ -1,6 +1,7 @@
 package io.fencelog.replica;
 
 import io.fencelog.api.ErrorCode;
+import io.fencelog.protocol.BackupRequest;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
@@ -18,6 +19,8 @@ final class LeaderService {
     final ReadQueue reads;
     final DeliveryWaits deliveryWaits;
     final DeferredAppends deferredAppends;
+    final BackupCuts backupCuts;
+    final BackupDonor backupDonor;
 
     private final Replica replica;
     private final RaftLog log;
@@ -45,6 +48,8 @@ final class LeaderService {
         sessions = new SessionRequests(replica, context, applied, proposals, opener, growth);
         destinations = new DestinationChecks(replica, context.host(), sessions::append);
         deliveryWaits = new DeliveryWaits(context, applied);
+        backupCuts = new BackupCuts(replica, context, proposals, reads);
+        backupDonor = new BackupDonor(replica, context, replica.getStore());
     }
 
     void serve(Request request, Consumer<Reply> callback) {
@@ -90,6 +95,8 @@ final class LeaderService {
             deliveryWaits.awaitAtSource(delivery, callback);
         } else if (request instanceof Request.CheckGrowth check) {
             callback.accept(growth.findGrowingMessages(check));
+        } else if (request instanceof BackupRequest backup) {
+            serveBackup(backup, callback);
         } else if (request instanceof Request.TransferLeader transfer) {
             callback.accept(transferTo(transfer.nodeId()));
         } else {
@@ -100,12 +107,26 @@ final class LeaderService {
     /** Answers every waiting request. Proposed commands may still commit under the next leader. */
     void stop(Reply.Failure failure) {
         deferredAppends.failAll(failure);
+        backupDonor.failAll(failure);
         destinations.failAll(failure);
         deliveryWaits.failAll(failure);
         opener.failAll(failure);
         checkpoints.failAll(failure);
         proposals.failAll(failure);
         reads.failAll(failure);
+    }
+
+    private void serveBackup(BackupRequest request, Consumer<Reply> callback) {
+        if (!state.hasMessages()) {
+            callback.accept(
+                    new Reply.Failure(ErrorCode.UNAVAILABLE, "a backup needs release 0.4.0 or later on every node"));
+        } else if (request instanceof BackupRequest.HoldMessages hold) {
+            callback.accept(backupCuts.holdMessages(hold));
+        } else if (request instanceof BackupRequest.TakeCut cut) {
+            backupCuts.takeCut(cut, callback);
+        } else {
+            backupDonor.add(request, callback);
+        }
     }
 
     private Reply transferTo(int nodeId) {

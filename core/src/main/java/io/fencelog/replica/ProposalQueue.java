@@ -47,6 +47,7 @@ final class ProposalQueue {
     private final Queue<MessageShare> proposedMessages = new ArrayDeque<>();
     private long proposedMessageBytes;
     private boolean messageEntryRequested;
+    private boolean messagesHeld;
     /** The highest timestamp in the log. Entries never get a lower one, so apply and reads show the same. */
     private long timestampMillis;
 
@@ -104,9 +105,15 @@ final class ProposalQueue {
         return messageCommands;
     }
 
+    /** While {@code held}, the message commands wait and join no entry. */
+    void setMessagesHeld(boolean held) {
+        messagesHeld = held;
+        messageEntryRequested &= !held;
+    }
+
     /** Returns false if an entry has taken the message commands already. */
     boolean requestMessageEntry() {
-        messageEntryRequested = messageCommands.getLength() > 0;
+        messageEntryRequested = !messagesHeld && messageCommands.getLength() > 0;
         return messageEntryRequested;
     }
 
@@ -128,7 +135,7 @@ final class ProposalQueue {
         nextProposalMillis = context.getNowMillis() + context.tuning().proposalIntervalMillis();
         queuedBytes = 0;
         messageEntryRequested = false;
-        byte[] messageBytes = messageCommands.getLength() == 0 ? NO_BYTES : messageCommands.takeBytes();
+        byte[] messageBytes = messagesHeld || messageCommands.getLength() == 0 ? NO_BYTES : messageCommands.takeBytes();
         CommandCursor messages = new CommandCursor(messageBytes);
         for (int messageIndex = 0; !queued.isEmpty() || messageIndex < messageBytes.length; ) {
             int startIndex = messageIndex;

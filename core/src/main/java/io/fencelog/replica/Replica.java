@@ -148,6 +148,8 @@ public final class Replica {
         if (service != null) {
             service.reads.servePolls();
             service.deliveryWaits.serveWaits();
+            service.backupCuts.tick();
+            service.backupDonor.tick();
         }
         snapshots.tick();
         catchUp.tick();
@@ -397,6 +399,10 @@ public final class Replica {
 
     public long countMissingRecords() {
         return catchUp.countMissingRecords();
+    }
+
+    ShardStore getStore() {
+        return store;
     }
 
     CatchUp getCatchUp() {

@@ -1,6 +1,9 @@
 package io.fencelog.replica;
 
+import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.TimeSource;
+import io.fencelog.protocol.TrafficClass;
+import io.fencelog.raft.Fetcher;
 import io.fencelog.raft.RaftContext;
 
 /** What all replicas of one node share. */
@@ -15,5 +18,10 @@ public record ReplicaContext(
         CatchUpPacer pacer) {
     long getNowMillis() {
         return raft.getNowMillis();
+    }
+
+    Fetcher<CatchUpMessage> createFetcher(int shard, long timeoutMillis) {
+        return new Fetcher<>(
+                raft, shard, timeoutMillis, (donorId, fetch) -> network.send(donorId, TrafficClass.BULK, fetch));
     }
 }

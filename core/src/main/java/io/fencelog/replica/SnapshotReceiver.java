@@ -1,11 +1,12 @@
 package io.fencelog.replica;
 
 import io.fencelog.protocol.CatchUpMessage;
-import io.fencelog.protocol.TrafficClass;
+import io.fencelog.raft.Fetcher;
 import io.fencelog.raft.LogBase;
 import io.fencelog.storage.ShardStore;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One download of a donor's snapshot. It resumes at its position after lost messages, and ends if the donor fails. */
@@ -19,10 +20,10 @@ final class SnapshotReceiver {
     private final ReplicaContext context;
     private final ShardStore store;
     private final int donorId;
+    private final Fetcher<CatchUpMessage> fetcher;
     private Step step = Step.PACING;
     private long stepMillis;
-    private long sendMillis;
-    private long nonce;
+
     private long snapshotIndex;
     private long position;
     private boolean urgent;
@@ -42,6 +43,7 @@ final class SnapshotReceiver {
         this.context = context;
         this.store = store;
         this.donorId = donorId;
+        fetcher = context.createFetcher(replica.getShard(), DONOR_TIMEOUT_MILLIS);
         stepMillis = context.getNowMillis();
     }
 
@@ -56,9 +58,7 @@ final class SnapshotReceiver {
 
     /** Returns whether {@code otherDonorId} is likely to finish sooner, because a chunk of this donor is overdue. */
     boolean isReplaceableBy(int otherDonorId) {
-        return otherDonorId != donorId
-                && step == Step.FETCHING
-                && context.getNowMillis() - stepMillis >= 2 * RESEND_MILLIS;
+        return otherDonorId != donorId && fetcher.getWaitedMillis() >= 2 * RESEND_MILLIS;
     }
 
     void tick() {
@@ -67,21 +67,20 @@ final class SnapshotReceiver {
             if (urgent
                     || waitedMillis >= MAX_PACING_MILLIS
                     || context.pacer().tryAcquire(context.tuning().chunkBytes(), true)) {
-                nonce = context.raft().random().nextLong();
                 enterStep(Step.FETCHING);
-                sendFetch();
+                fetcher.startFetch(
+                        List.of(donorId),
+                        nonce -> new CatchUpMessage.SnapshotFetch(replica.getShard(), nonce, snapshotIndex, position));
             }
-        } else if (step == Step.FETCHING) {
-            if (waitedMillis >= DONOR_TIMEOUT_MILLIS) {
-                enterStep(Step.FINISHED);
-            } else if (context.getNowMillis() - sendMillis >= RESEND_MILLIS) {
-                sendFetch();
-            }
+        } else if (fetcher.isOverdue()) {
+            enterStep(Step.FINISHED);
+        } else {
+            fetcher.resendFetch(RESEND_MILLIS);
         }
     }
 
     void onChunk(CatchUpMessage.SnapshotChunk chunk) {
-        if (step != Step.FETCHING || chunk.nonce() != nonce) {
+        if (!fetcher.isAnsweredBy(chunk.nonce())) {
             return;
         }
         if (chunk.bytes().length == 0) {
@@ -115,16 +114,8 @@ final class SnapshotReceiver {
         }
     }
 
-    private void sendFetch() {
-        sendMillis = context.getNowMillis();
-        context.network()
-                .send(
-                        donorId,
-                        TrafficClass.BULK,
-                        new CatchUpMessage.SnapshotFetch(replica.getShard(), nonce, snapshotIndex, position));
-    }
-
     private void enterStep(Step next) {
+        fetcher.finishFetch();
         step = next;
         stepMillis = context.getNowMillis();
     }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * release 0.3.0 stores and forwards those, whereas it would drop a new field and keep the metadata's version.
  *
  * @param instanceId random; 0 until the metadata shard has committed it
- * @param foundingHash covers the state machine and the first placement; 0 in a cluster from before release 0.4.0
+ * @param foundingHash covers the state machine, the first placement and any restored backup; 0 in a cluster from before release 0.4.0
  */
 public record ClusterIdentity(long instanceId, long foundingHash, int shardCount, int replicaCount) {
     /** The identity of a client, of a node without metadata, and of a node of release 0.3.0. */
@@ -41,7 +41,8 @@ public record ClusterIdentity(long instanceId, long foundingHash, int shardCount
     /** Returns {@code metadata} as the start of a new instance: with a founding hash, and without an earlier identity. */
     public static ClusterMetadata toFoundingMetadata(ClusterMetadata metadata) {
         CRC32C checksum = new CRC32C();
-        checksum.update((metadata.stateMachine() + metadata.placement()).getBytes(StandardCharsets.UTF_8));
+        String backup = Objects.toString(metadata.settings().get(ClusterMetadata.RESTORED_BACKUP_KEY), "");
+        checksum.update((metadata.stateMachine() + metadata.placement() + backup).getBytes(StandardCharsets.UTF_8));
         SortedMap<String, Long> settings = new TreeMap<>(metadata.settings());
         settings.keySet().removeIf(key -> key.startsWith(KEY_PREFIX));
         settings.put(FOUNDING_HASH_KEY, checksum.getValue() + 1);

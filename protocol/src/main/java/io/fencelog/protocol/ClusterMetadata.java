@@ -26,6 +26,12 @@ public record ClusterMetadata(
     /** A reserved key of {@link #settings}. With a dot and a shard appended, it holds that shard's lost generation. */
     public static final String GENERATION_KEY = "generation";
 
+    /** A reserved key of {@link #settings}: the checksum of the backup from which the cluster was restored, if any. */
+    public static final String RESTORED_BACKUP_KEY = "restoredBackup";
+
+    /** In place of a shard, names the generation that all shards of a restored cluster start. */
+    public static final int RESTORED_SHARDS = -2;
+
     public List<Integer> getPlacement(int shard) {
         return placement.getOrDefault(shard, List.of());
     }
@@ -34,7 +40,7 @@ public record ClusterMetadata(
         return nodes.stream().filter(node -> node.id() == nodeId).findFirst();
     }
 
-    ClusterMetadata withSettings(SortedMap<String, Long> newSettings) {
+    public ClusterMetadata withSettings(SortedMap<String, Long> newSettings) {
         return new ClusterMetadata(
                 clusterId, version, shardCount, replicaCount, stateMachine, nodes, placement, newSettings);
     }

@@ -3,6 +3,7 @@ package io.fencelog.protocol;
 /** What a {@link Message.Call} asks of a shard's leader. Any request may be answered with {@link Reply.Failure}. */
 public sealed interface Request
         permits Command,
+                BackupRequest,
                 Request.Read,
                 Request.Query,
                 Request.GetEpoch,

@@ -1,5 +1,6 @@
 package io.fencelog.server;
 
+import io.fencelog.api.internal.Futures;
 import io.fencelog.node.Node;
 import io.fencelog.node.metadata.Placement;
 import io.fencelog.protocol.ClusterMetadata;
@@ -43,6 +44,16 @@ public final class ClusterInitializer {
 
     /** Formats the data directories of {@code nodeIds}. It changes nothing unless every check passes. */
     public static void initialize(ClusterConfig config, List<Integer> nodeIds) throws IOException {
+        List<NodeConfig> nodes = checkNodes(config, nodeIds);
+        ClusterMetadata metadata = createMetadata(config);
+        BackgroundThreads.awaitResult(Futures.collectResults(nodes.stream()
+                .map(node ->
+                        BackgroundThreads.runStep(() -> formatDirectory(node, metadata), ForkJoinPool.commonPool()))
+                .toList()));
+    }
+
+    /** Returns the nodes {@code nodeIds}, or throws if they cannot found a cluster. */
+    static List<NodeConfig> checkNodes(ClusterConfig config, List<Integer> nodeIds) throws IOException {
         if (nodeIds.isEmpty()) {
             throw new IllegalArgumentException(
                     "no node of the configuration has its host on this machine; select one with --node");
@@ -54,17 +65,16 @@ public final class ClusterInitializer {
             checkDirectoryUnused(node);
         }
         checkClusterNotRunning(config, nodes.get(0).tls());
-        ClusterMetadata metadata = Placement.createInitial(
+        return nodes;
+    }
+
+    static ClusterMetadata createMetadata(ClusterConfig config) {
+        return Placement.createInitial(
                 config.clusterId(),
                 config.shards(),
                 config.replicas(),
                 config.stateMachine(),
                 config.createSeedMetadata().nodes());
-        List<CompletableFuture<Path>> formattedNodes = nodes.stream()
-                .map(node ->
-                        BackgroundThreads.runStep(() -> formatDirectory(node, metadata), ForkJoinPool.commonPool()))
-                .toList();
-        BackgroundThreads.awaitResult(CompletableFuture.allOf(formattedNodes.toArray(CompletableFuture[]::new)));
     }
 
     /** Returns the IDs of the nodes whose advertised host is an address of this machine. */

@@ -25,9 +25,14 @@ final class ClientProcess implements ClientNetwork, SimulatedClientSocket.Listen
     private boolean alive = true;
 
     ClientProcess(SimulationContext context, SimulatedCluster cluster, ClientOptions options) {
+        this(context, cluster, options, cluster.foundingRelease);
+    }
+
+    /** Every second process runs {@code oldestRelease}. */
+    ClientProcess(SimulationContext context, SimulatedCluster cluster, ClientOptions options, Release oldestRelease) {
         this.cluster = cluster;
         endpointId = cluster.network.allocateClientId();
-        release = endpointId % 2 == 0 ? cluster.foundingRelease : Release.CURRENT;
+        release = endpointId % 2 == 0 ? oldestRelease : Release.CURRENT;
         core = new ClientCore(
                 options,
                 this,

@@ -57,6 +57,10 @@ final class CommittedLog {
         return entries.size();
     }
 
+    List<LogEntry> getEntriesThrough(long index) {
+        return entries.subList(0, (int) index);
+    }
+
     long getStateHash(long index) {
         return stateHashes.getLong((int) index);
     }

@@ -46,6 +46,10 @@ final class RecordHistory {
         return records.size();
     }
 
+    LogRecord getRecord(long offset) {
+        return records.get((int) offset);
+    }
+
     boolean isApplied(RequestId id) {
         return recordById.containsKey(id);
     }

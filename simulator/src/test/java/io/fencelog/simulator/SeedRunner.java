@@ -138,6 +138,7 @@ public final class SeedRunner {
         EventQueue events = simulation.context.events();
         Workload workload = new Workload(simulation.context, simulation.cluster, random.nextBoolean());
         FaultSchedule faults = new FaultSchedule(simulation, workload);
+        BackupSchedule backups = random.nextInt(3) == 0 ? new BackupSchedule(simulation) : null;
         events.runFor(random.nextLong(600));
         faults.injectFaults(random.nextLong(1000, random.nextInt(40) == 0 ? 60_000 : 8000));
         if (foundingRelease == Release.PREVIOUS && random.nextInt(4) > 0) {
@@ -154,6 +155,9 @@ public final class SeedRunner {
             upgrade.finishUpgrade();
         }
         simulation.checkPaymentsSettle(workload);
+        if (backups != null) {
+            backups.finishAndRestore();
+        }
         if (random.nextInt(5) == 0) {
             // Shows that what the faults left on disk can be loaded again.
             simulation.cluster.getNodes().forEach(node -> node.crash(SimulatedNode.CrashMode.POWER_LOSS));

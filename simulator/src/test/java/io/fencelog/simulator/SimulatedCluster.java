@@ -30,13 +30,14 @@ final class SimulatedCluster {
     final Release foundingRelease;
 
     private final SimulationContext context;
-    private final ClusterMetadata initialMetadata;
+
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final List<CommittedLog> logs = new ArrayList<>();
 
     /** Set under random faults, which can disconnect a client for as long as all of its known nodes are replaced. */
     boolean replacesObsoleteClientAddresses;
 
+    private ClusterMetadata initialMetadata;
     private boolean historyLossPermitted;
 
     /** Formats the founding nodes' directories. No node runs yet. */
@@ -88,6 +89,11 @@ final class SimulatedCluster {
 
     RecordHistory getHistory(int shard) {
         return getLog(shard).getHistory();
+    }
+
+    /** Makes clients expect the cluster that the restored directories found. */
+    void setInitialMetadata(ClusterMetadata restored) {
+        initialMetadata = restored;
     }
 
     /** Returns the latest committed metadata. */

@@ -6,6 +6,7 @@ import io.fencelog.client.FencelogClient;
 import io.fencelog.harness.proxy.ProxyClient;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.server.ClusterInitializer;
+import io.fencelog.server.ClusterRestorer;
 import io.fencelog.server.config.ClusterConfig;
 import io.fencelog.server.config.ConfigFile;
 import io.fencelog.server.config.NodeConfig;
@@ -29,6 +30,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.commons.io.FileUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster in one directory, with one background process per node. All state is in the directory, so any process can
@@ -52,9 +54,19 @@ public final class LocalCluster {
 
     /** Formats a new cluster without starting it. */
     public static LocalCluster create(Path directory, ClusterSpec spec) throws IOException {
+        return create(directory, spec, null);
+    }
+
+    /** With a {@code restorer}, the new cluster continues from its backup. */
+    public static LocalCluster create(Path directory, ClusterSpec spec, @Nullable ClusterRestorer restorer)
+            throws IOException {
         ClusterConfig config = spec.createConfig(directory.toAbsolutePath());
-        ClusterInitializer.initialize(
-                config, config.nodes().stream().map(NodeConfig::id).toList());
+        List<Integer> nodeIds = config.nodes().stream().map(NodeConfig::id).toList();
+        if (restorer == null) {
+            ClusterInitializer.initialize(config, nodeIds);
+        } else {
+            restorer.restoreNodes(config, nodeIds);
+        }
         Files.write(
                 directory.resolve(JVM_OPTIONS_FILE),
                 spec.createJvmOptions(Runtime.getRuntime().availableProcessors()));

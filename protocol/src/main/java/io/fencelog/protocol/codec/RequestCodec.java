@@ -1,5 +1,7 @@
 package io.fencelog.protocol.codec;
 
+import io.fencelog.protocol.BackupLayouts;
+import io.fencelog.protocol.BackupRequest;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.Request;
@@ -18,6 +20,8 @@ import io.fencelog.protocol.codec.sbe.DescribeDecoder;
 import io.fencelog.protocol.codec.sbe.DescribeEncoder;
 import io.fencelog.protocol.codec.sbe.DescribeMessagesDecoder;
 import io.fencelog.protocol.codec.sbe.DescribeMessagesEncoder;
+import io.fencelog.protocol.codec.sbe.EncodedBackupRequestDecoder;
+import io.fencelog.protocol.codec.sbe.EncodedBackupRequestEncoder;
 import io.fencelog.protocol.codec.sbe.EncodedCommandDecoder;
 import io.fencelog.protocol.codec.sbe.EncodedCommandEncoder;
 import io.fencelog.protocol.codec.sbe.ForceRecoveryDecoder;
@@ -64,6 +68,7 @@ final class RequestCodec {
     private final DescribeMessagesEncoder describeMessagesEncoder = new DescribeMessagesEncoder();
     private final AwaitDeliveryEncoder awaitDeliveryEncoder = new AwaitDeliveryEncoder();
     private final CheckGrowthEncoder checkGrowthEncoder = new CheckGrowthEncoder();
+    private final EncodedBackupRequestEncoder backupEncoder = new EncodedBackupRequestEncoder();
     private final AppendDecoder appendDecoder = new AppendDecoder();
     private final QueryDecoder queryDecoder = new QueryDecoder();
     private final ResolveDecoder resolveDecoder = new ResolveDecoder();
@@ -83,6 +88,7 @@ final class RequestCodec {
     private final DescribeMessagesDecoder describeMessagesDecoder = new DescribeMessagesDecoder();
     private final AwaitDeliveryDecoder awaitDeliveryDecoder = new AwaitDeliveryDecoder();
     private final CheckGrowthDecoder checkGrowthDecoder = new CheckGrowthDecoder();
+    private final EncodedBackupRequestDecoder backupDecoder = new EncodedBackupRequestDecoder();
 
     void encode(Request request, MessageOutput output) {
         if (request instanceof Command.Append append) {
@@ -149,6 +155,9 @@ final class RequestCodec {
                     .generation(delivery.generation());
         } else if (request instanceof Request.CheckGrowth check) {
             output.begin(checkGrowthEncoder).putBatch(check.batch(), 0, check.batch().length);
+        } else if (request instanceof BackupRequest) {
+            byte[] body = BackupLayouts.encode(request);
+            output.begin(backupEncoder).putBody(body, 0, body.length);
         } else if (request instanceof Command command) {
             byte[] body = command.encodeBody();
             output.begin(encodedCommandEncoder)
@@ -254,6 +263,10 @@ final class RequestCodec {
             case CheckGrowthDecoder.TEMPLATE_ID -> {
                 input.begin(checkGrowthDecoder);
                 yield new Request.CheckGrowth(input.readBytes());
+            }
+            case EncodedBackupRequestDecoder.TEMPLATE_ID -> {
+                input.begin(backupDecoder);
+                yield BackupLayouts.decode(BackupRequest.class, input.readBytes());
             }
             default -> throw input.createUnknownTemplateError("Request");
         };

@@ -1,0 +1,169 @@
+package io.fencelog.cli;
+
+import io.fencelog.backup.Backup;
+import io.fencelog.backup.BackupDirectory;
+import io.fencelog.backup.BackupOptions;
+import io.fencelog.backup.BackupProgress;
+import io.fencelog.backup.BackupVerifier;
+import io.fencelog.client.FencelogTransport;
+import io.fencelog.ledger.LedgerStateMachine;
+import io.fencelog.protocol.Generation;
+import io.fencelog.server.http.JsonIntegers;
+import io.fencelog.server.recovery.OnlineBackup;
+import io.fencelog.storage.disk.LocalDisk;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "backup",
+        description = "Takes, lists, verifies and reads backups. `restore` starts a cluster from one.",
+        footer = "Example: fencelog backup create --to /mnt/backups/payments")
+final class BackupCommand {
+    private static final String DIRECTORY_LABEL = "BACKUP_DIRECTORY";
+    private static final String ROW = "%6s  %-24s %10s %14s %14s";
+    private static final int BYTES_PER_MEGABYTE = 1_000_000;
+
+    @Command(
+            name = "create",
+            description =
+                    "Adds a backup of the running cluster to a directory. It copies only what the directory lacks.")
+    void createBackup(
+            @Mixin ClusterOptions cluster,
+            @Mixin Output output,
+            @Option(
+                            names = "--to",
+                            paramLabel = DIRECTORY_LABEL,
+                            required = true,
+                            description = "Empty, missing, or with earlier backups of this cluster.")
+                    Path directory,
+            @Option(
+                            names = "--keep-checkpoint",
+                            description =
+                                    "No trim deletes later records until the next backup into this directory has copied them.")
+                    boolean keepCheckpoint,
+            @Option(
+                            names = "--generation",
+                            paramLabel = "N",
+                            description = "Continues after HISTORY_LOST, which names the generation.")
+                    @Nullable
+                    Long generation)
+            throws IOException {
+        BackupOptions options = new BackupOptions(
+                keepCheckpoint,
+                Objects.requireNonNullElse(generation, Generation.UNSPECIFIED),
+                BackupOptions.DEFAULT.fileBytes());
+        try (FencelogTransport transport = cluster.connectTransport();
+                OnlineBackup backup = new OnlineBackup(transport, directory, options)) {
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> backup.cancel(cluster.timeout)));
+            BackupProgress progress = backup.getProgress();
+            BackupSummary summary = BackupSummary.of(
+                    ProgressPrinter.runWithProgress(() -> describeProgress(progress), backup::awaitManifest));
+            tools.jackson.databind.node.ObjectNode fields = JsonIntegers.MAPPER.valueToTree(summary);
+            output.printResult(
+                    fields.put("copiedRecordCount", progress.getCopiedRecordCount())
+                            .put("copiedBytes", progress.getCopiedBytes()),
+                    "Created " + summary + "; " + describeProgress(progress) + ".");
+        }
+    }
+
+    @Command(name = "list", description = "Lists the complete backups of a directory.")
+    void listBackups(@Parameters(paramLabel = DIRECTORY_LABEL) Path path, @Mixin Output output) throws IOException {
+        BackupDirectory directory = BackupDirectory.open(new LocalDisk(path));
+        List<BackupSummary> summaries = new ArrayList<>();
+        List<String> lines =
+                new ArrayList<>(List.of(ROW.formatted("BACKUP", "TIME", "GENERATION", "RECORDS", "ARCHIVED")));
+        for (long number : directory.getBackupNumbers()) {
+            BackupSummary summary =
+                    BackupSummary.of(directory.readBackup(number).getManifest());
+            summaries.add(summary);
+            lines.add(ROW.formatted(
+                    number,
+                    summary.time(),
+                    summary.generation(),
+                    summary.recordCount(),
+                    summary.archivedRecordCount()));
+        }
+        lines.add("%,d bytes in all; consumer=%s".formatted(directory.getTotalBytes(), directory.getConsumerName()));
+        output.printResult(
+                Map.of(
+                        "backups",
+                        summaries,
+                        "bytes",
+                        directory.getTotalBytes(),
+                        "consumer",
+                        directory.getConsumerName()),
+                String.join("\n", lines));
+    }
+
+    @Command(name = "verify", description = "Checks every byte of a directory, and that each backup has all its files.")
+    int verifyBackups(@Parameters(paramLabel = DIRECTORY_LABEL) Path path, @Mixin Output output) throws IOException {
+        BackupDirectory directory = BackupDirectory.open(new LocalDisk(path));
+        long totalBytes = directory.getTotalBytes();
+        AtomicLong verifiedBytes = new AtomicLong();
+        List<String> problems = ProgressPrinter.runWithProgress(
+                () -> "verified %,d of %,d MB"
+                        .formatted(verifiedBytes.get() / BYTES_PER_MEGABYTE, totalBytes / BYTES_PER_MEGABYTE),
+                () -> BackupVerifier.findProblems(directory, verifiedBytes::addAndGet));
+        int backupCount = directory.getBackupNumbers().size();
+        output.printResult(
+                Map.of("backupCount", backupCount, "bytes", totalBytes, "problems", problems),
+                problems.isEmpty()
+                        ? "No damage: backups=%d bytes=%d".formatted(backupCount, totalBytes)
+                        : String.join("\n", problems));
+        return ExitCodes.of(problems.isEmpty());
+    }
+
+    @Command(
+            name = "read",
+            description = "Prints the archived records of one shard as JSON Lines, trimmed ones included.")
+    void readRecords(
+            @Parameters(paramLabel = DIRECTORY_LABEL) Path path,
+            @Mixin BackupNumberOption selection,
+            @Mixin Output output,
+            @Option(names = "--shard", paramLabel = "S", required = true, description = "The shard to read.") int shard,
+            @Option(names = "--from", paramLabel = "OFFSET", description = "The first offset to print.")
+                    long fromOffset,
+            @Option(names = "--limit", paramLabel = "N", description = "The most records to print; by default, all.")
+                    @Nullable
+                    Long limit)
+            throws IOException {
+        Backup backup = selection.readBackup(path);
+        RecordFormat format =
+                new RecordFormat(backup.getManifest().metadata().stateMachine().equals(LedgerStateMachine.NAME));
+        output.json = true;
+        AtomicLong nextOffset = new AtomicLong(fromOffset);
+        backup.readRecords(shard, fromOffset, Objects.requireNonNullElse(limit, Long.MAX_VALUE), records -> {
+            if (records.isEmpty()) {
+                return;
+            }
+            long expectedOffset =
+                    nextOffset.getAndSet(records.get(records.size() - 1).offset() + 1);
+            if (records.get(0).offset() > expectedOffset) {
+                Output.printProgress("offsets %d through %d were trimmed before a backup copied them"
+                        .formatted(expectedOffset, records.get(0).offset() - 1));
+            }
+            format.printRecords(output, records);
+            if (System.out.checkError()) {
+                throw new IllegalStateException("cannot write to standard output");
+            }
+        });
+    }
+
+    private static String describeProgress(BackupProgress progress) {
+        return "copied %,d of %,d new records and %,.1f MB"
+                .formatted(
+                        progress.getCopiedRecordCount(),
+                        progress.getExpectedRecordCount(),
+                        (double) progress.getCopiedBytes() / BYTES_PER_MEGABYTE);
+    }
+}

@@ -1,0 +1,24 @@
+package io.fencelog.cli;
+
+import io.fencelog.backup.Backup;
+import io.fencelog.backup.BackupDirectory;
+import io.fencelog.storage.disk.LocalDisk;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The option that selects one backup of a directory. */
+final class BackupNumberOption {
+    @Option(
+            names = "--backup",
+            paramLabel = "N",
+            description = "A number from `backup list`; by default, the latest backup.")
+    @Nullable
+    Long number;
+
+    Backup readBackup(Path directory) throws IOException {
+        BackupDirectory backups = BackupDirectory.open(new LocalDisk(directory));
+        return number == null ? backups.readLatestBackup() : backups.readBackup(number);
+    }
+}

@@ -1,0 +1,108 @@
+package io.fencelog.backup;
+
+import io.fencelog.api.Limits;
+import io.fencelog.api.LogRecord;
+import io.fencelog.protocol.AppliedEntry;
+import io.fencelog.protocol.RecordPages;
+import io.fencelog.storage.file.FileHeader;
+import io.fencelog.storage.segment.HistoryChunk;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** One complete backup of a directory. */
+public final class Backup {
+    final BackupDirectory directory;
+
+    /** The checksum of the manifest, which tells this backup from every other. */
+    final long checksum;
+
+    private final BackupManifest manifest;
+
+    Backup(BackupDirectory directory, BackupManifest manifest, long checksum) {
+        this.directory = directory;
+        this.manifest = manifest;
+        this.checksum = checksum;
+    }
+
+    public BackupManifest getManifest() {
+        return manifest;
+    }
+
+    /** Throws {@link BackupException} if a file that a restore reads is missing. */
+    public void checkComplete() {
+        for (int shard = 0; shard < manifest.cuts().size(); shard++) {
+            String defect = getShardFiles(shard).findDefect(getCut(shard));
+            if (defect != null) {
+                throw createIncompleteFailure(shard, defect);
+            }
+        }
+    }
+
+    /** Returns the size of the files that restore {@code shard}. */
+    public long countRestoredBytes(int shard) {
+        BackupManifest.ShardCut cut = getCut(shard);
+        return getShardFiles(shard).selectRestoredFiles(cut.snapshotIndex(), cut.index(), cut.trimOffset()).stream()
+                .mapToLong(BackupFile::fileBytes)
+                .sum();
+    }
+
+    /**
+     * Passes up to {@code maxRecords} records from {@code fromOffset} up to the cut to {@code consumer}, in pages. They include
+     * those that the cluster has trimmed since an earlier backup of the same generation copied them.
+     */
+    public void readRecords(int shard, long fromOffset, long maxRecords, Consumer<List<LogRecord>> consumer)
+            throws IOException {
+        Limits.checkRange("shard", shard, 0, manifest.cuts().size() - 1L);
+        Limits.checkRange("fromOffset", fromOffset, 0, Long.MAX_VALUE);
+        Limits.checkRange("maxRecords", maxRecords, 1, Long.MAX_VALUE);
+        checkArchive(shard);
+        long remainingCount = maxRecords;
+        for (BackupFile file : getShardFiles(shard).records.values()) {
+            long firstOffset = Math.max(fromOffset, file.getExtent().firstOffset());
+            long count = Math.min(
+                    remainingCount,
+                    Math.min(getCut(shard).endOffset(), file.getExtent().endOffset()) - firstOffset);
+            if (count > 0) {
+                remainingCount -= count;
+                readEntries(
+                        file,
+                        entries -> consumer.accept(entries.stream()
+                                .filter(entry ->
+                                        entry.getEndOffset() > firstOffset && entry.firstOffset() < firstOffset + count)
+                                .flatMap(entry -> RecordPages.decodeRecords(shard, entry).stream())
+                                .filter(record ->
+                                        record.offset() >= firstOffset && record.offset() < firstOffset + count)
+                                .toList()));
+            }
+        }
+    }
+
+    /** Throws {@link BackupException} if the directory no longer holds all records that it had when this backup ended. */
+    void checkArchive(int shard) {
+        BackupManifest.ShardCut cut = getCut(shard);
+        long recordCount = getShardFiles(shard).countRecords(cut.endOffset());
+        if (recordCount != cut.archivedRecordCount()) {
+            throw createIncompleteFailure(
+                    shard, "the files hold %d records, expected %d".formatted(recordCount, cut.archivedRecordCount()));
+        }
+    }
+
+    void readEntries(BackupFile file, BackupDirectory.Visitor<List<AppliedEntry>> visitor) throws IOException {
+        FileHeader header = FileHeader.of(manifest.metadata().clusterId());
+        directory.readFrames(file, frame -> visitor.visit(HistoryChunk.decode(header, (int) file.getShard(), frame)));
+    }
+
+    BackupManifest.ShardCut getCut(int shard) {
+        return manifest.cuts().get(shard);
+    }
+
+    ShardFiles getShardFiles(int shard) {
+        return directory.getShardFiles(shard, getCut(shard).generation());
+    }
+
+    private BackupException createIncompleteFailure(int shard, String defect) {
+        return directory.createFailure(
+                "is incomplete: for shard=%d of backup=%d, %s".formatted(shard, manifest.number(), defect));
+    }
+}

@@ -1,0 +1,156 @@
+package io.fencelog.backup;
+
+import io.fencelog.api.ErrorCode;
+import io.fencelog.api.FencelogException;
+import io.fencelog.api.HistoryLostException;
+import io.fencelog.api.OffsetTrimmedException;
+import io.fencelog.api.internal.Futures;
+import io.fencelog.protocol.ClusterIdentity;
+import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.Request;
+import io.fencelog.storage.disk.Disk;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Adds one backup of a running cluster to a directory. Complete files survive a failure, and the next job continues after them. */
+public final class BackupJob {
+    /** Each has one chunk in flight, which bounds the memory. */
+    public static final int CONCURRENT_SHARDS = 8;
+
+    private static final int MAX_CUTS = 20;
+
+    private final BackupContext context;
+    private final BackupSource source;
+    private final int shardCount;
+    private final @Nullable BackupManifest previous;
+    private List<ShardBackup> shards = List.of();
+    private List<Reply.ShardInfo> cut = List.of();
+    private long cutMillis;
+    private int cutCount;
+
+    /** The caller holds the lock of {@code disk} until the job has ended. */
+    public BackupJob(BackupSource source, Disk disk, BackupOptions options) throws IOException {
+        this.source = source;
+        shardCount = source.metadata().shardCount();
+        long instanceId = ClusterIdentity.of(source.metadata()).instanceId();
+        if (instanceId == 0) {
+            throw new FencelogException(
+                    ErrorCode.UNAVAILABLE,
+                    "the cluster has no instanceId yet; a backup needs release 0.4.0 or later on every node");
+        }
+        BackupDirectory directory =
+                BackupDirectory.prepare(disk, instanceId, source.random().nextLong(Long.MAX_VALUE));
+        previous = directory.getBackupNumbers().isEmpty()
+                ? null
+                : directory.readLatestBackup().getManifest();
+        context = new BackupContext(source, directory, options, new BackupProgress(), new AtomicReference<>());
+    }
+
+    public BackupProgress getProgress() {
+        return context.progress();
+    }
+
+    /** Completes when the manifest is durable and the checkpoints are moved or deleted. */
+    public CompletableFuture<BackupManifest> start() {
+        boolean keepCheckpoint = context.options().keepCheckpoint();
+        CompletableFuture<BackupManifest> written = Futures.collectShards(shardCount, this::prepareShard)
+                .thenAccept(prepared -> shards = prepared)
+                .thenCompose(unused -> runOnAllShards(ShardBackup::saveCheckpoint))
+                .thenCompose(unused -> context.repeatStep(this::copyThroughNewCut))
+                .thenApply(unused -> writeManifest());
+        return keepCheckpoint
+                ? written.thenCompose(manifest -> runOnAllShards(ShardBackup::saveCheckpoint))
+                        .thenCompose(unused -> written)
+                : written.handle((manifest, failure) -> runOnAllShards(ShardBackup::deleteCheckpoint))
+                        .thenCompose(deleted -> written.thenCombine(deleted, (manifest, unused) -> manifest));
+    }
+
+    /** Makes the job fail after its current calls. Any thread may call this. */
+    public void cancel() {
+        context.failure()
+                .compareAndSet(null, new BackupException("the backup was interrupted; run it again to resume"));
+    }
+
+    private CompletableFuture<ShardBackup> prepareShard(int shard) {
+        return source.describeShard(shard)
+                .thenCompose(info -> checkHistory(shard, info.generation())
+                        .thenApply(unused -> new ShardBackup(context, shard, info.generation())));
+    }
+
+    /** Fails as a subscriber does if the previous backup holds records that the shard has lost since. */
+    private CompletableFuture<?> checkHistory(int shard, long generation) {
+        BackupManifest.ShardCut last = previous == null ? null : previous.cuts().get(shard);
+        if (last == null
+                || last.generation() == generation
+                || generation <= context.options().acceptedGeneration()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return source.call(shard, new Request.Read(last.endOffset(), 1, 1, 0, last.generation()))
+                .exceptionally(failure -> {
+                    Throwable cause = Futures.unwrapFailure(failure);
+                    if (cause instanceof HistoryLostException loss) {
+                        throw new HistoryLostException(
+                                "the last backup holds records of shard=%d from survivingOffset=%d on that the cluster has lost; reconcile them, then continue with generation=%d"
+                                        .formatted(shard, loss.getSurvivingOffset(), loss.getGeneration()),
+                                loss.getGeneration(),
+                                loss.getSurvivingOffset());
+                    }
+                    if (cause instanceof OffsetTrimmedException) {
+                        return new Reply.Done();
+                    }
+                    throw new CompletionException(cause);
+                });
+    }
+
+    /** Yields whether another cut is needed. */
+    private CompletableFuture<Boolean> copyThroughNewCut() {
+        if (cutCount++ == MAX_CUTS) {
+            throw new FencelogException(
+                    ErrorCode.UNAVAILABLE, "the leaders compacted entries that each of " + MAX_CUTS + " cuts needed");
+        }
+        return runOnShardsInTurn(shard -> shards.get(shard).copyBase())
+                .thenCompose(unused -> {
+                    cutMillis = source.time().getWallMillis();
+                    return new CutTaker(context).takeCut();
+                })
+                .thenAccept(taken -> cut = taken)
+                .thenCompose(
+                        unused -> runOnShardsInTurn(shard -> shards.get(shard).copyThroughCut(cut.get(shard))))
+                .thenApply(unused -> !IntStream.range(0, shardCount)
+                        .allMatch(shard -> shards.get(shard).canReplayThrough(cut.get(shard))));
+    }
+
+    private BackupManifest writeManifest() {
+        return context.directory()
+                .writeManifest(
+                        cutMillis,
+                        source.metadata(),
+                        IntStream.range(0, shardCount)
+                                .mapToObj(shard -> shards.get(shard).createCut(cut.get(shard)))
+                                .toList());
+    }
+
+    private CompletableFuture<List<Void>> runOnAllShards(Function<ShardBackup, CompletableFuture<Void>> step) {
+        return Futures.collectResults(shards.stream().map(step).toList());
+    }
+
+    private CompletableFuture<List<Void>> runOnShardsInTurn(IntFunction<CompletableFuture<Void>> step) {
+        AtomicInteger nextShard = new AtomicInteger();
+        return Futures.collectShards(
+                CONCURRENT_SHARDS,
+                worker -> context.repeatStep(() -> {
+                    int shard = nextShard.getAndIncrement();
+                    return shard < shardCount
+                            ? step.apply(shard).thenApply(unused -> true)
+                            : CompletableFuture.completedFuture(false);
+                }));
+    }
+}

@@ -1,0 +1,89 @@
+package io.fencelog.backup;
+
+import io.fencelog.api.Limits;
+import io.fencelog.protocol.ClusterMetadata;
+import io.fencelog.protocol.LittleEndian;
+import io.fencelog.protocol.codec.MetadataCodec;
+import io.fencelog.storage.file.DamagedFileException;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/**
+ * Completes one backup of a directory.
+ *
+ * <pre>
+ * int64 number, int64 timeMillis, int32 metadata length, metadata, then per shard the int64 fields of its cut     (little-endian)
+ * </pre>
+ *
+ * @param timeMillis a time on the clock of the backup's machine; every record that was acknowledged before it is included
+ */
+public record BackupManifest(long number, long timeMillis, ClusterMetadata metadata, List<ShardCut> cuts) {
+    private static final int CUT_BYTES = 7 * Long.BYTES;
+
+    /**
+     * The state of one shard after the entry at {@code index}, as a snapshot and the entries that follow it.
+     *
+     * @param filesChecksum covers the names, and with them the contents, of the files that a restore reads
+     * @param archivedRecordCount the records of {@code generation} below {@code endOffset} that the directory holds
+     */
+    public record ShardCut(
+            long generation,
+            long index,
+            long trimOffset,
+            long endOffset,
+            long snapshotIndex,
+            long filesChecksum,
+            long archivedRecordCount) {}
+
+    /** Reverses {@link #encode}. */
+    static BackupManifest decode(byte[] bytes) throws DamagedFileException {
+        try {
+            ByteBuffer input = LittleEndian.wrap(bytes);
+            long number = input.getLong();
+            long timeMillis = input.getLong();
+            int metadataLength = input.getInt();
+            Limits.checkRange("metadata length", metadataLength, 1, input.remaining());
+            byte[] encodedMetadata = new byte[metadataLength];
+            input.get(encodedMetadata);
+            ClusterMetadata metadata = MetadataCodec.decode(encodedMetadata);
+            long cutBytes = (long) metadata.shardCount() * CUT_BYTES;
+            Limits.checkRange("length of the cuts", input.remaining(), cutBytes, cutBytes);
+            List<ShardCut> cuts = new ArrayList<>();
+            while (input.hasRemaining()) {
+                cuts.add(new ShardCut(
+                        input.getLong(),
+                        input.getLong(),
+                        input.getLong(),
+                        input.getLong(),
+                        input.getLong(),
+                        input.getLong(),
+                        input.getLong()));
+            }
+            return new BackupManifest(number, timeMillis, metadata, List.copyOf(cuts));
+        } catch (BufferUnderflowException | IllegalArgumentException e) {
+            throw new DamagedFileException("the manifest is malformed: " + e, e);
+        }
+    }
+
+    byte[] encode() {
+        byte[] encodedMetadata = MetadataCodec.encode(metadata);
+        byte[] bytes = new byte[2 * Long.BYTES + Integer.BYTES + encodedMetadata.length + cuts.size() * CUT_BYTES];
+        ByteBuffer output = LittleEndian.wrap(bytes).putLong(number).putLong(timeMillis);
+        output.putInt(encodedMetadata.length).put(encodedMetadata);
+        for (ShardCut cut : cuts) {
+            LongStream.of(
+                            cut.generation(),
+                            cut.index(),
+                            cut.trimOffset(),
+                            cut.endOffset(),
+                            cut.snapshotIndex(),
+                            cut.filesChecksum(),
+                            cut.archivedRecordCount())
+                    .forEach(output::putLong);
+        }
+        return bytes;
+    }
+}

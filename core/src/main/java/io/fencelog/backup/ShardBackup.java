@@ -1,0 +1,109 @@
+package io.fencelog.backup;
+
+import io.fencelog.api.ErrorCode;
+import io.fencelog.api.FencelogException;
+import io.fencelog.api.internal.Futures;
+import io.fencelog.protocol.Command;
+import io.fencelog.protocol.Reply;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.ToLongFunction;
+
+/** The steps of a {@link BackupJob} on one shard. They run one at a time. */
+final class ShardBackup {
+    private final BackupContext context;
+    private final ShardFiles files;
+    private final RecordCopier records;
+
+    ShardBackup(BackupContext context, int shard, long generation) {
+        this.context = context;
+        files = context.directory().getShardFiles(shard, generation);
+        records = new RecordCopier(context, files);
+    }
+
+    /** Makes the cluster keep the records that are not copied yet, as far as it still has them. */
+    CompletableFuture<Void> saveCheckpoint() {
+        return changeCheckpoint(
+                info -> Math.max(info.trimOffset(), Math.min(info.endOffset(), records.getEndOffset())));
+    }
+
+    CompletableFuture<Void> deleteCheckpoint() {
+        return changeCheckpoint(info -> Command.SetCheckpoint.DELETE);
+    }
+
+    /** Copies the present records and a snapshot from which they can be replayed, so that little remains after the cut. */
+    CompletableFuture<Void> copyBase() {
+        return context.source()
+                .describeShard(files.shard)
+                .thenCompose(info -> records.copyThrough(info).thenCompose(unused -> {
+                    long minIndex = records.getMinSnapshotIndex(info.readIndex());
+                    return canReuseSnapshot(minIndex)
+                            ? CompletableFuture.completedFuture(null)
+                            : new SnapshotCopier(context, files, minIndex).copySnapshot();
+                }))
+                .thenRun(records::finishFile);
+    }
+
+    CompletableFuture<Void> copyThroughCut(Reply.ShardInfo cut) {
+        return records.copyThrough(cut).thenRun(records::finishFile);
+    }
+
+    /** Returns false if the leader has compacted entries that follow the snapshot, which a later snapshot has to cover. */
+    boolean canReplayThrough(Reply.ShardInfo cut) {
+        return files.findMissingIndex(files.snapshots.lastKey() + 1) > cut.readIndex();
+    }
+
+    /** Fails unless every file for a restore, of earlier backups too, is present and has its size. */
+    BackupManifest.ShardCut createCut(Reply.ShardInfo info) {
+        BackupManifest.ShardCut cut =
+                files.createCut(files.snapshots.lastKey(), info.readIndex(), info.trimOffset(), info.endOffset());
+        String defect = files.findDefect(cut);
+        if (defect != null) {
+            throw context.directory()
+                    .createFailure("is incomplete: for shard=%d, %s; put it back, or use another directory"
+                            .formatted(files.shard, defect));
+        }
+        try {
+            for (BackupFile file : files.selectRestoredFiles(cut.snapshotIndex(), cut.index(), cut.trimOffset())) {
+                context.directory().openFile(file, reader -> {});
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return cut;
+    }
+
+    /** Waiting for as many bytes of entries as the snapshot has keeps snapshots below about half of the directory. */
+    private boolean canReuseSnapshot(long minIndex) {
+        Map.Entry<Long, BackupFile> latest = files.snapshots.lastEntry();
+        return latest != null
+                && latest.getKey() >= minIndex
+                && records.estimateBytesAfter(latest.getKey())
+                        <= latest.getValue().fileBytes();
+    }
+
+    /** Reads first, as every change of a checkpoint does. A trim or a duplicate attempt after that read makes it start again. */
+    private CompletableFuture<Void> changeCheckpoint(ToLongFunction<Reply.ShardInfo> offsetForInfo) {
+        BackupSource source = context.source();
+        return source.repeatStep(() -> source.describeShard(files.shard)
+                .thenCompose(info -> source.call(
+                        files.shard,
+                        new Command.SetCheckpoint(
+                                context.directory().getConsumerName(),
+                                offsetForInfo.applyAsLong(info),
+                                info.readIndex(),
+                                files.generation)))
+                .handle((reply, failure) -> {
+                    if (failure != null
+                            && !(Futures.unwrapFailure(failure) instanceof FencelogException refusal
+                                    && (refusal.getCode() == ErrorCode.FENCED
+                                            || refusal.getCode() == ErrorCode.OFFSET_TRIMMED))) {
+                        throw new CompletionException(Futures.unwrapFailure(failure));
+                    }
+                    return failure != null;
+                }));
+    }
+}

@@ -1,0 +1,140 @@
+package io.fencelog.backup;
+
+import io.fencelog.api.StateMachine;
+import io.fencelog.protocol.AppliedEntry;
+import io.fencelog.protocol.ClusterMetadata;
+import io.fencelog.protocol.Command;
+import io.fencelog.protocol.LogEntry;
+import io.fencelog.protocol.Membership;
+import io.fencelog.raft.LogBase;
+import io.fencelog.replica.state.EntryBuilder;
+import io.fencelog.replica.state.ShardState;
+import io.fencelog.storage.OfflineStorage;
+import io.fencelog.storage.ShardStore;
+import io.fencelog.storage.file.FileHeader;
+import io.fencelog.storage.segment.Extent;
+import io.fencelog.storage.segment.HistoryChunk;
+import io.fencelog.storage.snapshot.PageRewriter;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/** Builds one replica from a backup as a follower catches up: it installs the snapshot, imports the older records and applies the newer ones. */
+final class ShardRestorer {
+    private final Backup backup;
+    private final int shard;
+    private final BackupManifest.ShardCut cut;
+    private final ClusterMetadata metadata;
+    private final FileHeader header;
+    private final OfflineStorage storage;
+    private final ShardStore store;
+    private final LongConsumer progress;
+    private long appliedIndex;
+
+    ShardRestorer(Backup backup, int shard, ClusterMetadata metadata, OfflineStorage storage, LongConsumer progress) {
+        this.backup = backup;
+        this.shard = shard;
+        this.metadata = metadata;
+        this.storage = storage;
+        this.progress = progress;
+        cut = backup.getCut(shard);
+        header = FileHeader.of(metadata.clusterId());
+        store = storage.getStorage().createShard(shard);
+        appliedIndex = cut.snapshotIndex();
+    }
+
+    /** Ends with a snapshot in {@code term} that has the new cluster's voters. */
+    void restoreShard(StateMachine machine, long term) throws IOException {
+        ShardFiles files = backup.getShardFiles(shard);
+        machine.initialize(shard, metadata.shardCount());
+        ShardState state = installSnapshot(files.getSnapshot(cut.snapshotIndex()), machine);
+        store.setTrimOffset(cut.trimOffset());
+        for (BackupFile file : files.selectRecordFiles(cut.snapshotIndex(), cut.index(), cut.trimOffset())) {
+            backup.directory.readFrames(file, chunk -> restoreChunk(file.getExtent(), chunk, state));
+        }
+        if (appliedIndex != cut.index()
+                || state.getEndOffset() != cut.endOffset()
+                || !store.getGaps().isEmpty()) {
+            throw backup.directory.createFailure(
+                    "does not restore shard=%d through index=%d: reached index=%d with gaps=%s"
+                            .formatted(shard, cut.index(), appliedIndex, store.getGaps()));
+        }
+        // No backup of the original cluster would ever move its checkpoint here, so it would block every trim.
+        List<Command> deletions = state.describe().checkpoints().keySet().stream()
+                .filter(consumer -> consumer.startsWith(BackupDirectory.CONSUMER_PREFIX))
+                .<Command>map(consumer -> new Command.SetCheckpoint(consumer, Command.SetCheckpoint.DELETE))
+                .toList();
+        applyEntry(
+                new LogEntry(
+                        appliedIndex + 1,
+                        term,
+                        LogEntry.Kind.COMMANDS,
+                        EntryBuilder.encode(state.getTimestampMillis(), deletions)),
+                state);
+        Membership membership = new Membership(metadata.version(), metadata.getPlacement(shard), List.of());
+        applyEntry(new LogEntry(appliedIndex + 1, term, LogEntry.Kind.MEMBERSHIP, membership.encode()), state);
+        saveSnapshot(new LogBase(appliedIndex, term, membership), state);
+    }
+
+    private ShardState installSnapshot(BackupFile file, StateMachine machine) throws IOException {
+        PageRewriter rewriter = new PageRewriter(header);
+        backup.directory.readFrames(file, pages -> {
+            long position = rewriter.getPosition();
+            rewriter.rewritePages(pages);
+            storage.awaitCompletion(callback -> store.receiveSnapshot(position, pages, callback));
+            progress.accept(pages.length);
+        });
+        List<ShardState> loaded = new ArrayList<>();
+        ShardStore.SnapshotLoader loader =
+                (base, input) -> loaded.add(ShardState.restore(shard, metadata.shardCount(), machine, input));
+        if (!storage.<Boolean>awaitResult(callback -> store.loadReceivedSnapshot(loader, callback))) {
+            throw backup.directory.createFailure("has a snapshot in file=%s that stateMachine=%s cannot load"
+                    .formatted(file, metadata.stateMachine()));
+        }
+        store.installReceivedSnapshot();
+        return loaded.get(0);
+    }
+
+    private void restoreChunk(Extent fileExtent, byte[] chunk, ShardState state) throws IOException {
+        System.arraycopy(header.encode(), 0, chunk, 0, Math.min(chunk.length, FileHeader.BYTES));
+        if (!store.getGaps().isEmpty()) {
+            storage.awaitCompletion(callback -> store.importHistory(chunk, callback));
+        }
+        if (store.getGaps().isEmpty() && fileExtent.lastIndex() > appliedIndex) {
+            for (AppliedEntry original : HistoryChunk.decode(header, shard, chunk)) {
+                if (original.entry().index() == appliedIndex + 1 && appliedIndex < cut.index()) {
+                    replayEntry(original, state);
+                }
+            }
+            storage.finishWrites();
+        }
+        progress.accept(chunk.length);
+    }
+
+    private void replayEntry(AppliedEntry original, ShardState state) {
+        if (!Arrays.equals(applyEntry(original.entry(), state).results(), original.results())) {
+            throw backup.directory.createFailure(
+                    "has other results at index=%d of shard=%d than stateMachine=%s computes; restore it with the state machine that wrote it"
+                            .formatted(appliedIndex, shard, metadata.stateMachine()));
+        }
+    }
+
+    private AppliedEntry applyEntry(LogEntry entry, ShardState state) {
+        store.appendEntry(entry);
+        AppliedEntry applied = state.apply(entry, null);
+        store.appendApplied(applied);
+        appliedIndex = entry.index();
+        return applied;
+    }
+
+    private void saveSnapshot(LogBase base, ShardState state) throws IOException {
+        storage.awaitCompletion(callback -> store.saveSnapshot(base, state.getEndOffset(), state.snapshot(), callback));
+        ShardStore.SnapshotInfo saved = store.getSnapshot();
+        if (saved == null || saved.index() != base.index()) {
+            throw new IOException(
+                    "cannot write the snapshot of shard=" + shard + "; check the free space of the dataDirectory");
+        }
+    }
+}

@@ -1,0 +1,35 @@
+package io.fencelog.protocol;
+
+/**
+ * A request of a backup to a shard's leader. None changes replicated state. A {@code generation} other than that of {@link
+ * Reply.ShardInfo} is refused with {@code HISTORY_LOST}.
+ */
+public sealed interface BackupRequest extends Request {
+    @Override
+    default int getMinWireVersion() {
+        return WireVersion.V2;
+    }
+
+    /** Answered with a {@link Reply.Value} that holds a chunk as in {@link CatchUpMessage.HistoryChunk}. */
+    record FetchHistory(long generation, long fromIndex, long toIndex, long fromOffset) implements BackupRequest {}
+
+    /** Pins a snapshot at {@code minIndex} or later, which may have to be written; answered with a {@link SnapshotLease}. */
+    record PinSnapshot(long generation, long minIndex) implements BackupRequest {}
+
+    /** Answered with a {@link Reply.Value} that holds whole pages of the file, or none if the lease has ended. */
+    record FetchSnapshot(long leaseId, long position) implements BackupRequest {}
+
+    /** Keeps deliveries and acknowledgements out of the log for up to {@code holdMillis}; answered with a {@link Hold}. */
+    record HoldMessages(int holdMillis) implements BackupRequest {
+        public static final int MAX_HOLD_MILLIS = 4000;
+    }
+
+    /** Ends a hold. Answered as {@link Request.Describe} is if the hold has lasted until then, and otherwise with {@link Reply.Done}. */
+    record TakeCut(long holdId) implements BackupRequest {}
+
+    /** The contents of a {@link Reply.Value}. */
+    record SnapshotLease(long leaseId, long index, long fileBytes) {}
+
+    /** The contents of a {@link Reply.Value}. */
+    record Hold(long holdId) {}
+}

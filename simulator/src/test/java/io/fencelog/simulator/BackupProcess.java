@@ -1,0 +1,112 @@
+package io.fencelog.simulator;
+
+import io.fencelog.api.Routing;
+import io.fencelog.api.TimeoutPolicy;
+import io.fencelog.api.internal.Futures;
+import io.fencelog.backup.Backup;
+import io.fencelog.backup.BackupDirectory;
+import io.fencelog.backup.BackupJob;
+import io.fencelog.backup.BackupManifest;
+import io.fencelog.backup.BackupOptions;
+import io.fencelog.backup.BackupProgress;
+import io.fencelog.backup.BackupSource;
+import io.fencelog.backup.BackupVerifier;
+import io.fencelog.client.core.ClientOptions;
+import io.fencelog.client.core.Replies;
+import io.fencelog.protocol.ClusterMetadata;
+import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.Request;
+import io.fencelog.storage.disk.MemoryDisk;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** One run of {@code backup create}, with the production job and client. */
+final class BackupProcess {
+    private final Simulation simulation;
+    private final MemoryDisk directory;
+    private final ClientProcess client;
+    private final BackupJob job;
+    private final CompletableFuture<BackupManifest> result;
+    private final List<Long> startIndexes;
+    private boolean alive = true;
+
+    BackupProcess(Simulation simulation, ClusterMetadata metadata, MemoryDisk directory, BackupOptions options)
+            throws IOException {
+        this.simulation = simulation;
+        this.directory = directory;
+        SimulationContext context = simulation.context;
+        startIndexes = IntStream.range(0, metadata.shardCount())
+                .mapToObj(shard -> simulation.cluster.getLog(shard).getLastIndex())
+                .toList();
+        client = new ClientProcess(
+                context,
+                simulation.cluster,
+                new ClientOptions(1000, 2000, TimeoutPolicy.RETRY, Routing.LEADER),
+                Release.CURRENT);
+        job = new BackupJob(
+                new BackupSource(
+                        metadata,
+                        this::sendCall,
+                        this::scheduleTask,
+                        new SimulatedClock(context.events()),
+                        context.random().split()),
+                directory,
+                options);
+        result = job.start().whenComplete((manifest, failure) -> scheduleTask(this::kill));
+    }
+
+    boolean isRunning() {
+        return alive;
+    }
+
+    BackupProgress getProgress() {
+        return job.getProgress();
+    }
+
+    CompletableFuture<BackupManifest> getResult() {
+        return result;
+    }
+
+    void kill() {
+        alive = false;
+        client.kill();
+    }
+
+    /** Requires that the backup succeeds, and checks it against the committed history. */
+    Backup awaitBackup() throws IOException {
+        simulation.pollUntil("backup-completes", result::isDone);
+        long number = Futures.await(result).number();
+        BackupDirectory backups = BackupDirectory.open(directory);
+        Backup backup = backups.readBackup(number);
+        BackupChecker.checkEqual("backup-verifies", BackupVerifier.findProblems(backups, bytes -> {}), List.of());
+        if (!simulation.cluster.isHistoryLossPermitted()) {
+            new BackupChecker(simulation.cluster, backup).checkBackup(startIndexes);
+        }
+        return backup;
+    }
+
+    private CompletableFuture<Reply> sendCall(int shard, Request request) {
+        CompletableFuture<Reply> reply = new CompletableFuture<>();
+        scheduleTask(() -> {
+            client.core.call(
+                    shard,
+                    request,
+                    Replies.splitReply(
+                            reply::complete, failure -> reply.completeExceptionally(Replies.toException(failure))));
+            client.core.flush();
+        });
+        return reply;
+    }
+
+    /** Some tasks start late, as on a busy machine, so the calls of one cut reach the shards at different times. */
+    private void scheduleTask(Runnable task) {
+        SimulationContext context = simulation.context;
+        context.events().scheduleMicros(context.drawDelay(context.drawChance(0.05) ? 20_000 : 50), () -> {
+            if (alive) {
+                task.run();
+            }
+        });
+    }
+}

@@ -1,0 +1,151 @@
+package io.fencelog.simulator;
+
+import io.fencelog.api.ErrorCode;
+import io.fencelog.api.LogRecord;
+import io.fencelog.api.MessagePair;
+import io.fencelog.api.MessageStream;
+import io.fencelog.api.RequestId;
+import io.fencelog.backup.Backup;
+import io.fencelog.backup.BackupManifest;
+import io.fencelog.backup.NodeRestorer;
+import io.fencelog.client.core.ClientOptions;
+import io.fencelog.ledger.LedgerStateMachine;
+import io.fencelog.node.Node;
+import io.fencelog.protocol.Command;
+import io.fencelog.protocol.RecordVerdict;
+import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.SessionId;
+import io.fencelog.protocol.TimeSource;
+import io.fencelog.replica.state.ShardState;
+import io.fencelog.storage.OfflineStorage;
+import io.fencelog.storage.disk.MemoryDisk;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** A second simulation, whose nodes were restored from a backup of the first. */
+final class RestoredCluster {
+    final Simulation simulation;
+    final RecoveryOperator operator;
+    private final Simulation original;
+    private final Backup backup;
+
+    /** Advances at each reading, because no event runs during a restore. */
+    private record RunningClock(SimulatedClock clock) implements TimeSource {
+        @Override
+        public long getMonotonicNanos() {
+            clock.advanceMonotonicClock(1);
+            return clock.getMonotonicNanos();
+        }
+
+        @Override
+        public long getWallMillis() {
+            return clock.getWallMillis();
+        }
+    }
+
+    /** Restores and starts every node. */
+    RestoredCluster(Simulation original, Backup backup, int nodeCount, int replicaCount) throws IOException {
+        this.original = original;
+        this.backup = backup;
+        simulation = new Simulation(
+                original.context.profile().withNodes(nodeCount, replicaCount),
+                original.context.random().split());
+        simulation.cluster.permitHistoryLoss();
+        operator = new RecoveryOperator(simulation);
+        for (SimulatedNode node : simulation.cluster.getNodes()) {
+            restoreNode(node, backup);
+        }
+        simulation.healAll();
+    }
+
+    /** Leaves {@code node} stopped. A power loss follows the restore. */
+    void restoreNode(SimulatedNode node, Backup source) throws IOException {
+        MemoryDisk files = node.disk.getFiles().createEmptyDirectory();
+        try (OfflineStorage storage = new OfflineStorage(
+                files,
+                SimulatedCluster.CLUSTER_ID,
+                node.id,
+                simulation.context.profile().storageOptions(),
+                new RunningClock(node.clock))) {
+            new NodeRestorer(source, simulation.cluster.getMetadata(), LedgerStateMachine::new)
+                    .restoreNode(storage, node.id, bytes -> {});
+            simulation.cluster.setInitialMetadata(
+                    Node.findStoredMetadata(storage.getStorage()).orElseThrow());
+        }
+        files.crash(simulation.context.random());
+        node.replaceDirectory(files);
+    }
+
+    ShardState getState(int shard) {
+        return operator.findOpenLeader(shard).orElseThrow().getState();
+    }
+
+    /** Requires that the cluster serves the state at the cut, and completes exactly the messages that were in transit. */
+    void checkRestore() throws IOException {
+        List<ShardState> expected = new BackupChecker(original.cluster, backup).replayThroughCut();
+        simulation.pollUntil(
+                "restored-messages-acknowledged",
+                () -> operator.areAllShardsOpen()
+                        && IntStream.range(0, expected.size())
+                                .allMatch(shard -> getState(shard).getMessages().describePairs().stream()
+                                        .allMatch(pair -> pair.acknowledgedCount() == pair.sentCount())));
+        operator.awaitConvergence();
+        for (int shard = 0; shard < expected.size(); shard++) {
+            for (MessagePair pair : getState(shard).getMessages().describePairs()) {
+                MessagePair sent = expected.get(pair.otherShard())
+                        .getMessages()
+                        .describePairs()
+                        .get(shard);
+                BackupChecker.checkEqual(
+                        "restored-credit-once",
+                        List.of(pair.receivedCount(), pair.orphanedCount()),
+                        List.of(sent.sentCount(), 0L));
+                // An upgraded cluster skips the transfers that its previous release had trimmed.
+                if (original.cluster.foundingRelease == Release.CURRENT) {
+                    BackupChecker.checkEqual("restored-credit-once", pair.skippedCount(), 0L);
+                }
+            }
+            checkVerdicts(shard);
+        }
+    }
+
+    /** Resolves the requests of the last record before the cut, and of the first one after it. */
+    private void checkVerdicts(int shard) {
+        RecordHistory history = original.cluster.getHistory(shard);
+        BackupManifest.ShardCut cut = backup.getManifest().cuts().get(shard);
+        if (cut.endOffset() > 0) {
+            LogRecord last = history.getRecord(cut.endOffset() - 1);
+            RecordVerdict verdict = ((Reply.Verdicts) resolveRequest(last.requestId()))
+                    .verdicts()
+                    .get(0);
+            if (verdict.status() != RecordVerdict.Status.DETAILS_TRIMMED
+                    || last.offset() >= getState(shard).getTrimOffset()) {
+                history.checkCommitted(last.requestId(), verdict.offset(), verdict.result());
+            }
+        }
+        LongStream.range(cut.endOffset(), history.getEndOffset())
+                .mapToObj(offset -> history.getRecord(offset).requestId())
+                .filter(id -> MessageStream.of(id).isEmpty())
+                .findFirst()
+                .map(this::resolveRequest)
+                .ifPresent(reply -> BackupChecker.checkEqual(
+                        "restored-loss-reported",
+                        reply instanceof Reply.Failure failure ? failure.code() : reply,
+                        ErrorCode.HISTORY_LOST));
+    }
+
+    private Reply resolveRequest(RequestId id) {
+        ClientProcess client = new ClientProcess(simulation.context, simulation.cluster, ClientOptions.DEFAULT);
+        CompletableFuture<Reply> reply = new CompletableFuture<>();
+        client.core.call(
+                id.shard(),
+                new Command.Resolve(new SessionId(id.clientId(), id.epoch()), id.sequence(), 1),
+                reply::complete);
+        simulation.waitUntil("call-answered", reply::isDone);
+        client.kill();
+        return reply.join();
+    }
+}
