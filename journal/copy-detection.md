@@ -60,3 +60,10 @@ page in which it looks for a frame is damage, also in a spare file: after a boot
 
 The seeds check the node itself: it restarts untrusted or with everything that it had fsynced, and a restore yields the backup's logs.
 A wrong answer to a client would take two more faults at the right moment, which `DiskEvidenceScenarioTest` arranges.
+
+## Backups that are less than a second old
+
+With one rename per second, three real nodes lost a deposit silently: deposit, copy the running nodes, deposit, stop, and `cp -a` the copy
+back. The marker had kept its name and inode. A rename after every write would add a directory fsync to each commit. The marker is now also
+renamed at both ends of a pause of 20 ms, from a budget of 128 renames that refills at one per second. The same steps then end in `COPIED`,
+after a kill too. Under continuous load, a copy from the last second before the stop still leaves no evidence.

@@ -25,8 +25,11 @@ entries were needed, and the interval fell from 10 s to 1 s, because a wrong lea
 once. A random seed halted a correct replica. The stored hash described the state of whoever wrote the snapshot, not the restored
 state. A replica now reports only hashes that it computed, and a leader repeats the check for a member that reports none.
 
-**What remains.** A diverged replica can donate a snapshot or stored results before it halts. If it is restarted on its own directory
-before it has saved a snapshot, replay repairs its state but not the results in its segments.
+**What remains.** A diverged replica can donate a snapshot or stored results before it halts.
+
+**A second wrong guess.** At first the halt was only in memory. After a plain restart, replay repaired the state but not the results in the
+segments, and the replica served again; while halted, it still exported them. The halt is now stored, but only if a majority agrees on one
+other hash: otherwise all replicas could stay halted. Discarding the replica automatically would destroy the evidence.
 
 ## Clocks
 

@@ -29,6 +29,13 @@ Dropping that tail would make every verdict final, but it would also drop acknow
 learns of a commit only after the client does. The survivor cannot tell the two cases apart, so the tail stays. Positions with a term,
 in place of a generation, would give readers the exact offset, but they change at each election and need a table of all terms.
 
+One case can be told apart. A leader that stepped down knows that it acknowledged none of its own entries beyond its commit index. On five
+real nodes, such a sole survivor turned 30 never verdicts into committed. It now stores where that tail starts, and a recovery discards it.
+A follower, or a leader that crashed in office, still keeps its tail.
+
+Treating a reader without a generation as generation 0 would protect every reader, but after one recovery it would refuse all their reads
+of newer records for good. The Java client instead remembers the generation of its latest pages.
+
 ## What the simulator found
 
 Two of the first 500 seeds of the generations mix left a sole voter that was itself catching up. No node had the records in its gap,

@@ -97,7 +97,8 @@ wrote 38 MB/s and the history 5 MB/s, or about 155 GB an hour.
 
 **The wait for a silent peer is 1 s, not 2 s.** No length makes a third fault safe; the wait only has to tell a fault from a healthy peer. It is now
 [counted only while a majority is in contact](stale-acknowledgements.md#a-second-fault-of-the-same-kind), which protects more than the second second did. I did not try 500 ms,
-which a handshake on a cold JVM could exceed. A peer that is known to be ahead keeps its 2 s.
+which a handshake on a cold JVM could exceed. A peer that is known to be ahead keeps its 2 s. So does one whose other messages arrive:
+with 1 s, a recovering replica skipped the tail of a running peer at a round trip of 1,024 ms. The table predates that exception.
 
 | `MIX=chaos`, seeds by their longest stall | Seeds | 2.5 to 3 s | 3 to 4 s | 4 to 5 s | over 5 s |
 | --- | --- | --- | --- | --- | --- |
