@@ -4,6 +4,7 @@ import io.fencelog.protocol.Setting;
 import io.fencelog.raft.Leadership;
 import io.fencelog.replica.Replica;
 import java.util.List;
+import java.util.Map;
 
 /** Decides which replica of a shard should lead: who campaigns first, and when a leader transfers its role. */
 final class LeaderPolicy {
@@ -78,12 +79,31 @@ final class LeaderPolicy {
                 // without reaching some followers and clients.
                 if (node.peers.canLead(nodeId)
                         && node.peers.getContactMillis(nodeId) >= node.tuning.warmUpMillis()
+                        && isTransferDue(replica.getShard(), nodeId)
                         && !hasLaggedRecently(nodeId)
                         && leader.transferTo(nodeId)) {
                     return;
                 }
             }
         }
+    }
+
+    /**
+     * Spaces the transfers of all leaders to one node, the first ones most widely: until a process has led a shard, it has
+     * not compiled a leader's code. See journal/slow-nodes.md.
+     */
+    private boolean isTransferDue(int shard, int targetId) {
+        double elapsedShare = (double) node.peers.getEligibleMillis(targetId) / Math.max(1, node.tuning.warmUpMillis());
+        int earlierCount = 0;
+        int totalCount = 1;
+        for (Map.Entry<Integer, List<Integer>> placement :
+                node.getMetadata().placement().entrySet()) {
+            if (placement.getValue().indexOf(targetId) == 0) {
+                totalCount++;
+                earlierCount += placement.getKey() > shard ? 1 : 0;
+            }
+        }
+        return elapsedShare * elapsedShare * totalCount >= earlierCount;
     }
 
     /**

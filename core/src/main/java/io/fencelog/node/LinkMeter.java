@@ -12,6 +12,7 @@ final class LinkMeter {
 
     private LinkTiming received = LinkTiming.NONE;
     private long receiveMicros;
+    private boolean echoDue;
     private long sentCount;
     private int sequenceGapCount;
     private long baseMicros = MAX_BASE_MICROS;
@@ -22,7 +23,9 @@ final class LinkMeter {
 
     /** Returns the timing of the next heartbeat to the peer. */
     LinkTiming createTiming(long nowMicros, int delayMicros, int lossCount) {
-        long echoMicros = received.sequence() == 0 ? 0 : received.sendMicros() + nowMicros - receiveMicros;
+        // A repeated echo could reach the peer's next boot, which would take it for a short round trip.
+        long echoMicros = echoDue ? received.sendMicros() + nowMicros - receiveMicros : 0;
+        echoDue = false;
         return new LinkTiming(++sentCount, sequenceGapCount, nowMicros, echoMicros, delayMicros, lossCount);
     }
 
@@ -30,26 +33,32 @@ final class LinkMeter {
     void onTiming(LinkTiming timing, long nowMicros, long loopDelayMicros) {
         boolean lost = false;
         if (received.sequence() > 0) {
-            boolean sequenceGap = timing.sequence() > received.sequence() + 1;
-            sequenceGapCount += sequenceGap ? 1 : 0;
-            lost = sequenceGap || timing.sequenceGapCount() > received.sequenceGapCount();
+            long delayRiseMicros = nowMicros - receiveMicros - (timing.sendMicros() - received.sendMicros());
+            boolean missed = timing.sequence() > received.sequence() + 1
+                    || delayRiseMicros > 2 * loopDelayMicros + MIN_RETRANSMISSION_MICROS;
+            sequenceGapCount += missed ? 1 : 0;
+            // To the peer, a stall before this node's socket write looks like a retransmission.
+            lost = missed
+                    || (timing.sequenceGapCount() > received.sequenceGapCount()
+                            && loopDelayMicros < MIN_RETRANSMISSION_MICROS * 3 / 4);
         }
         if (timing.echoMicros() > 0 && timing.echoMicros() <= nowMicros) {
             long roundTripMicros = nowMicros - timing.echoMicros();
             baseMicros = Math.min(baseMicros, roundTripMicros);
             long delayMicros = roundTripMicros - baseMicros;
-            lost |= delayMicros > 2 * (lastDelayMicros + loopDelayMicros) + MIN_RETRANSMISSION_MICROS;
             lastDelayMicros = delayMicros;
             maxDelayMicros = Math.max(maxDelayMicros, delayMicros);
         }
         lossBits = lossBits << 1 | (lost ? 1 : 0);
         received = timing;
         receiveMicros = nowMicros;
+        echoDue = timing.sequence() > 0;
     }
 
     /** Forgets the peer's clock and counters, which its next boot does not continue. */
     void onDisconnected() {
         received = LinkTiming.NONE;
+        echoDue = false;
     }
 
     /** Returns the most by which a round trip since the last call, or else the latest one, exceeded the shortest. */

@@ -35,6 +35,7 @@ final class PeerTable implements Peers {
         long messageMillis;
         long contactStartMillis;
         long heartbeatMillis;
+        long cannotLeadMillis;
         long replicationIteration;
         /** A decaying maximum of the gaps between heartbeats, which raises the timeout on a busy machine. */
         double gapMillis;
@@ -87,6 +88,9 @@ final class PeerTable implements Peers {
         if (peer.heartbeat != null && gapMillis <= MAX_LEARNED_GAP_MILLIS) {
             peer.gapMillis = Math.max((double) gapMillis, peer.gapMillis * GAP_DECAY_PER_HEARTBEAT);
         }
+        if (!peer.wasHealthy()) {
+            peer.cannotLeadMillis = clock.getAsLong();
+        }
         peer.heartbeat = heartbeat;
         peer.heartbeatMillis = clock.getAsLong();
         positions.observePeer(nodeId, heartbeat.diskPosition());
@@ -115,6 +119,11 @@ final class PeerTable implements Peers {
 
     void endIteration() {
         iteration++;
+    }
+
+    /** Returns for how long a peer that {@link #canLead} has announced that. */
+    long getEligibleMillis(int nodeId) {
+        return clock.getAsLong() - getPeer(nodeId).cannotLeadMillis;
     }
 
     boolean canLead(int nodeId) {

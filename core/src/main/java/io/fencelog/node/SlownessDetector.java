@@ -31,6 +31,9 @@ final class SlownessDetector {
     private static final int RECENT_PERIODS_MASK = 0b111111;
     private static final int MIN_LOSS_COUNT = 4;
 
+    /** The stalls of slower peers cannot be told from retransmissions. */
+    private static final long MAX_PEER_DELAY_FOR_LOSS_MICROS = 10_000;
+
     /** Fewer delayed periods or losses keep a node slow than make it slow. */
     private static final int MIN_CONTINUING_COUNT = 2;
 
@@ -147,7 +150,8 @@ final class SlownessDetector {
                     + " ms and its best link by " + linkDelayMicros / 1000 + " ms, theirs by " + peerDelayMicros / 1000
                     + " ms";
         }
-        return lossCount >= 4 * peerLossCount + (problem == null ? MIN_LOSS_COUNT : MIN_CONTINUING_COUNT)
+        return Math.max(peerDelayMicros, meanPeerDelayMicros) < MAX_PEER_DELAY_FOR_LOSS_MICROS
+                        && lossCount >= 4 * peerLossCount + (problem == null ? MIN_LOSS_COUNT : MIN_CONTINUING_COUNT)
                 ? "the node is slower than its peers: its median link had " + lossCount + " losses in 64 heartbeats"
                 : null;
     }

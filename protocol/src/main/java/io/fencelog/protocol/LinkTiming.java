@@ -4,7 +4,7 @@ package io.fencelog.protocol;
  * The part of a heartbeat that measures the link to its receiver, and reports how fast its sender is.
  *
  * @param sequence counts the heartbeats to this receiver, from 1
- * @param sequenceGapCount how often the sender has found heartbeats of the receiver missing
+ * @param sequenceGapCount how often the sender has found heartbeats of the receiver missing or retransmitted
  * @param sendMicros the sender's monotonic clock
  * @param echoMicros the receiver's last {@code sendMicros} plus the time since it arrived, or 0 if none has
  * @param delayMicros the recent delay of the sender's event loop or of its median link, whichever is longer

@@ -11,6 +11,9 @@ abstract class Attempt {
     /** Whether {@link EarlyResender} waits for the reply. */
     boolean timed;
 
+    /** When {@link EarlyResender} queued this attempt, or -1 if it is not in that queue. */
+    long queuedMillis = -1;
+
     Attempt(int shard, NodeLink link, long sentMillis) {
         this.shard = shard;
         this.link = link;

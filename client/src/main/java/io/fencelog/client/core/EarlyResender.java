@@ -19,7 +19,7 @@ final class EarlyResender {
     private static final int LATENCY_FACTOR = 3;
     private static final int LATENCY_SAMPLE_COUNT = 256;
 
-    /** In sending order. An element stays for the request timeout at most. */
+    /** Ordered by {@link Attempt#queuedMillis}. An element stays for the request timeout at most. */
     private final ArrayDeque<Attempt> forwardedAttempts = new ArrayDeque<>();
 
     private double meanLatencyMillis;
@@ -30,7 +30,7 @@ final class EarlyResender {
         // The others wait by design, or are administrative.
         attempt.timed = attempt.shard >= 0 && (request instanceof Command || request instanceof Request.Query);
         if (attempt.timed && forwarded) {
-            forwardedAttempts.add(attempt);
+            queueAttempt(attempt, attempt.sentMillis);
         }
     }
 
@@ -47,23 +47,38 @@ final class EarlyResender {
         attempt.timed = false;
     }
 
-    /** Offers each late attempt once to {@code resender}, which returns whether it resends the attempt. */
+    /** Offers each late attempt to {@code resender}, and again after the same delay if that returns false. */
     void resendLateAttempts(long nowMillis, Predicate<Attempt> resender) {
         long lateThroughMillis = nowMillis - (long) getDelayMillis();
         while (!forwardedAttempts.isEmpty()
                 && (!forwardedAttempts.element().timed
-                        || forwardedAttempts.element().sentMillis <= lateThroughMillis)) {
+                        || forwardedAttempts.element().queuedMillis <= lateThroughMillis)) {
             Attempt attempt = forwardedAttempts.remove();
-            if (attempt.timed && successCount >= SUCCESSES_PER_RESEND && resender.test(attempt)) {
-                successCount -= SUCCESSES_PER_RESEND;
+            attempt.queuedMillis = -1;
+            if (attempt.timed && successCount >= SUCCESSES_PER_RESEND) {
+                if (resender.test(attempt)) {
+                    successCount -= SUCCESSES_PER_RESEND;
+                } else {
+                    queueAttempt(attempt, nowMillis);
+                }
             }
         }
+    }
+
+    /** Returns whether {@code attempt} will be offered for a resend if its reply is late. */
+    boolean isTracking(Attempt attempt) {
+        return attempt.queuedMillis >= 0 && successCount >= SUCCESSES_PER_RESEND;
     }
 
     void discardAnswered() {
         while (!forwardedAttempts.isEmpty() && !forwardedAttempts.element().timed) {
             forwardedAttempts.remove();
         }
+    }
+
+    private void queueAttempt(Attempt attempt, long nowMillis) {
+        attempt.queuedMillis = nowMillis;
+        forwardedAttempts.add(attempt);
     }
 
     private double getDelayMillis() {

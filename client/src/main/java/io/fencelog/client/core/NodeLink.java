@@ -9,7 +9,7 @@ import io.fencelog.protocol.Request;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The connection to one node and the attempts that wait for a reply on it. */
@@ -130,9 +130,9 @@ final class NodeLink {
         }
     }
 
-    void rerouteShards(IntPredicate shardFilter) {
+    void rerouteAttempts(Predicate<Attempt> filter) {
         for (Attempt attempt : attempts.values()) {
-            if (shardFilter.test(attempt.shard)) {
+            if (filter.test(attempt)) {
                 attempt.onRouteChanged();
             }
         }

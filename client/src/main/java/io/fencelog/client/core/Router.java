@@ -157,7 +157,7 @@ final class Router {
         } else if (message instanceof Message.Leaders leaders) {
             leaders.leaders().forEach(this::onLeader);
         } else if (message instanceof Message.Readiness readiness && !readiness.ready() && hasReadyLink()) {
-            link.rerouteShards(shard -> shard >= 0 && getRoute(shard).leaderId != nodeId);
+            link.rerouteAttempts(attempt -> attempt.shard >= 0 && getRoute(attempt.shard).leaderId != nodeId);
         }
     }
 
@@ -211,7 +211,10 @@ final class Router {
     private boolean resendToLeader(Attempt attempt) {
         Route route = getRoute(attempt.shard);
         NodeLink leader = links.get(route.leaderId);
-        if (leader == null || leader == attempt.link || !leader.isResponsive()) {
+        if (leader == null
+                || leader == attempt.link
+                || !leader.isResponsive()
+                || scheduler.getNowMillis() - route.changeMillis < EarlyResender.MIN_DELAY_MILLIS) {
             return false;
         }
         route.resendCount++;
@@ -227,9 +230,14 @@ final class Router {
         }
         route.term = leader.term();
         route.leaderId = leader.nodeId();
+        route.changeMillis = scheduler.getNowMillis();
         for (NodeLink link : links.values()) {
             if (link.getNodeId() != leader.nodeId()) {
-                link.rerouteShards(shard -> shard == leader.shard());
+                // A working node passes the calls that it holds to the new leader, so a resend would double the
+                // backlog.
+                boolean working = link.isReady() && link.isResponsive();
+                link.rerouteAttempts(
+                        attempt -> attempt.shard == leader.shard() && !(working && resender.isTracking(attempt)));
             }
         }
         route.waitingTasks.endOutage();
@@ -259,6 +267,7 @@ final class Router {
         final WaitingTasks waitingTasks = new WaitingTasks();
         long term = -1;
         int leaderId = NodeInfo.NO_NODE;
+        long changeMillis;
 
         /** The late attempts that the next flush sends to the leader. */
         int resendCount;
