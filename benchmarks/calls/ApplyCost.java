@@ -1,3 +1,4 @@
+import io.fencelog.api.Sharding;
 import io.fencelog.ledger.Accounts;
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.ledger.LedgerStateMachine;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
 import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
@@ -124,9 +126,14 @@ final class ApplyCost {
     }
 
     private void fundAccounts() {
+        List<KeyedPayload> deposits = new ArrayList<>();
         for (int account = 1; account <= ACCOUNT_COUNT; account++) {
-            addRecord(account, new LedgerOperation.Deposit(account, 1L << 50).encode());
-            if (account % 4000 == 0) {
+            deposits.add(new KeyedPayload(Accounts.getKey(account), new LedgerOperation.Deposit(account, 1L << 50).encode()));
+            if (account % 40_000 == 0) {
+                deposits.stream()
+                        .collect(Collectors.groupingBy(deposit -> Sharding.getShard(deposit.key(), SHARD_COUNT)))
+                        .forEach(this::addBatch);
+                deposits.clear();
                 shards.forEach(Shard::proposeEntry);
                 applyLog();
             }
@@ -140,7 +147,8 @@ final class ApplyCost {
             random.nextBytes(payload);
             LedgerOperation transfer =
                     new LedgerOperation.Transfer(payer, 1 + random.nextInt(ACCOUNT_COUNT), 1 + random.nextInt(10_000));
-            addRecord(payer, ByteBuffer.wrap(payload).put(transfer.encode()).array());
+            ByteBuffer.wrap(payload).put(transfer.encode());
+            addBatch(Accounts.getShard(payer, SHARD_COUNT), List.of(new KeyedPayload(Accounts.getKey(payer), payload)));
             if (count % transfersPerIteration == 0) {
                 boolean acknowledging = count % TRANSFERS_PER_ACKNOWLEDGEMENT < transfersPerIteration;
                 shards.forEach(destination -> shards.forEach(source -> destination.receiveFrom(source, acknowledging)));
@@ -151,13 +159,12 @@ final class ApplyCost {
         }
     }
 
-    private void addRecord(long account, byte[] payload) {
-        Shard shard = shards.get(Accounts.getShard(account, SHARD_COUNT));
+    private void addBatch(int shardIndex, List<KeyedPayload> records) {
+        Shard shard = shards.get(shardIndex);
         int clientIndex = random.nextInt(sessions.size());
-        shard.commands.add(new Command.Append(RecordBatch.encode(
-                sessions.get(clientIndex),
-                ++shard.sequences[clientIndex],
-                List.of(new KeyedPayload(Accounts.getKey(account), payload)))));
+        shard.commands.add(
+                new Command.Append(RecordBatch.encode(sessions.get(clientIndex), shard.sequences[clientIndex] + 1, records)));
+        shard.sequences[clientIndex] += records.size();
     }
 
     private long measureApplyNanos() {

@@ -182,6 +182,10 @@ final class CreditAccounts {
         return new CreditTotals(ledger, List.copyOf(pairs), List.copyOf(ranges));
     }
 
+    void prefetchPairs(int accessCount) {
+        values.prefetch(accessCount);
+    }
+
     long getContentHash() {
         return Hashing.combine(Hashing.combine(values.getContentHash(), held.getContentHash()), missingHash);
     }

@@ -77,6 +77,10 @@ final class InternalAccounts {
         return new LedgerTotals(accountCount, getBalance(BALANCE_SUM), getBalance(EXTERNAL), pairs);
     }
 
+    void prefetchPairs(int accessCount) {
+        values.prefetch(accessCount);
+    }
+
     long getContentHash() {
         return values.getContentHash();
     }

@@ -139,6 +139,15 @@ public final class LedgerStateMachine implements StateMachine {
         }
     }
 
+    private void prefetchAnnounced() {
+        balances.prefetch(announcedAccounts, announcedCount);
+        internalAccounts.prefetchPairs(announcedCount);
+        if (credits != null) {
+            credits.prefetchPairs(announcedCount);
+        }
+        announcedCount = 0;
+    }
+
     private void announceAccount(long account) {
         if (announcedCount < announcedAccounts.length) {
             announcedAccounts[announcedCount++] = account;
@@ -148,8 +157,7 @@ public final class LedgerStateMachine implements StateMachine {
     @Override
     public byte[] apply(RecordView record) {
         if (announcedCount > 0) {
-            balances.prefetch(announcedAccounts, announcedCount);
-            announcedCount = 0;
+            prefetchAnnounced();
         }
         byte[] array = record.getArray();
         int index = record.getPayloadIndex();

@@ -143,7 +143,7 @@ public final class EntryCompression {
             if (literalCount >= MAX_COUNT) {
                 output[outputIndex++] = (byte) (literalCount - MAX_COUNT);
             }
-            System.arraycopy(input, index, output, outputIndex, literalCount);
+            copyLiterals(input, index, output, outputIndex, literalCount);
             outputIndex += literalCount;
             index = zeroIndex + zeroCount;
         }
@@ -178,14 +178,10 @@ public final class EntryCompression {
         for (int index = HEADER_BYTES; index < input.length; ) {
             int counts = Byte.toUnsignedInt(input[index++]);
             int literalCount = counts & MAX_COUNT;
-            if (literalCount < MAX_COUNT && hasTwoWords(input, index) && hasTwoWords(output, outputIndex)) {
-                // A fixed length avoids a mispredicted branch per run.
-                LittleEndian.putLong(output, outputIndex, LittleEndian.getLong(input, index));
-                LittleEndian.putLong(output, outputIndex + Long.BYTES, LittleEndian.getLong(input, index + Long.BYTES));
-            } else {
-                literalCount += literalCount == MAX_COUNT ? Byte.toUnsignedInt(input[index++]) : 0;
-                System.arraycopy(input, index, output, outputIndex, literalCount);
+            if (literalCount == MAX_COUNT) {
+                literalCount += Byte.toUnsignedInt(input[index++]);
             }
+            copyLiterals(input, index, output, outputIndex, literalCount);
             index += literalCount;
             int zeroIndex = outputIndex + literalCount;
             outputIndex = zeroIndex + (counts >>> COUNT_BITS);
@@ -197,6 +193,16 @@ public final class EntryCompression {
             }
         }
         return outputIndex;
+    }
+
+    /** May overwrite further bytes of {@code output}: a fixed length avoids a mispredicted branch per run. */
+    private static void copyLiterals(byte[] input, int index, byte[] output, int outputIndex, int count) {
+        if (count < MAX_COUNT && hasTwoWords(input, index) && hasTwoWords(output, outputIndex)) {
+            LittleEndian.putLong(output, outputIndex, LittleEndian.getLong(input, index));
+            LittleEndian.putLong(output, outputIndex + Long.BYTES, LittleEndian.getLong(input, index + Long.BYTES));
+        } else {
+            System.arraycopy(input, index, output, outputIndex, count);
+        }
     }
 
     private static boolean hasTwoWords(byte[] array, int index) {

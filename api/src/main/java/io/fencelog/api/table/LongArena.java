@@ -16,6 +16,10 @@ public final class LongArena {
     private static final int PAGE_VALUES = 1 << PAGE_SHIFT;
     private static final int GENERATION = 0;
     private static final int FIRST_VALUE = 1;
+    private static final int CACHE_LINE_VALUES = 8;
+
+    /** Loading this many consecutive values takes less time than one cache miss. */
+    private static final int PREFETCHED_VALUES_PER_ACCESS = 128;
 
     private final List<long[]> pages = new ArrayList<>();
 
@@ -24,6 +28,9 @@ public final class LongArena {
 
     private long size;
     private long contentHash;
+
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads of prefetch.
+    private long prefetchSink;
 
     /** Reads exactly the bytes that a {@link #snapshot} wrote. */
     public static LongArena restore(DataInput input) throws IOException {
@@ -66,6 +73,23 @@ public final class LongArena {
         }
         contentHash += Hashing.hashChange(address, page[getValueIndex(address)], value);
         page[getValueIndex(address)] = value;
+    }
+
+    /** Loads all values into the processor's cache, if that is faster than the misses of {@code accessCount} random accesses. */
+    public void prefetch(int accessCount) {
+        if (size > (long) accessCount * PREFETCHED_VALUES_PER_ACCESS) {
+            return;
+        }
+        long sum = 0;
+        long remaining = size;
+        for (long[] page : pages) {
+            int endIndex = FIRST_VALUE + (int) Math.min(remaining, PAGE_VALUES);
+            for (int index = 0; index < endIndex; index += CACHE_LINE_VALUES) {
+                sum += page[index];
+            }
+            remaining -= PAGE_VALUES;
+        }
+        prefetchSink = sum;
     }
 
     public long size() {

@@ -95,6 +95,15 @@ public final class Inbox {
         return 0;
     }
 
+    /** Reads every position, and returns a meaningless sum. */
+    long prefetchPositions() {
+        long sum = 0;
+        for (InboundPosition position : positions.values()) {
+            sum += position.getCount();
+        }
+        return sum;
+    }
+
     long countSkipped(int sourceShard) {
         return getCountChanges(sourceShard).filter(change -> change > 0).sum();
     }

@@ -13,6 +13,7 @@ public final class MessageQueue {
     private static final int END_INDEX = 2;
     private static final int COLUMN_COUNT = 3;
     static final int ROW_BYTES = COLUMN_COUNT * Long.BYTES;
+    private static final int MAX_INITIAL_BYTES = 16 << 10;
     private static final byte[] NO_RECORDS = new byte[0];
     private static final long[] NO_ROWS = new long[0];
 
@@ -20,6 +21,9 @@ public final class MessageQueue {
     private long[] rows = NO_ROWS;
     private long firstNumber;
     private int messageCount;
+
+    /** How many messages the arrays last held before they were released, so that they do not grow step by step again. */
+    private int expectedCount = 1;
 
     public MessageQueue(long firstNumber) {
         this.firstNumber = firstNumber;
@@ -138,6 +142,7 @@ public final class MessageQueue {
         }
         records = keptCount == 0 ? NO_RECORDS : keptRecords;
         rows = keptCount == 0 ? NO_ROWS : keptRows;
+        expectedCount = messageCount + messageCount / 2;
         firstNumber = number + 1;
         messageCount = keptCount;
     }
@@ -146,6 +151,11 @@ public final class MessageQueue {
     private int addRow(int recordBytes) {
         int startIndex = getEndIndex(getLastNumber());
         int endIndex = Math.addExact(startIndex, recordBytes);
+        if (rows.length == 0) {
+            int count = Math.max(1, Math.min(expectedCount, MAX_INITIAL_BYTES / (recordBytes + ROW_BYTES)));
+            records = new byte[count * recordBytes];
+            rows = new long[count * COLUMN_COUNT];
+        }
         if (endIndex > records.length) {
             records = Arrays.copyOf(records, Math.max(endIndex, 2 * records.length));
         }

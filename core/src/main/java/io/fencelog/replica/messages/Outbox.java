@@ -158,6 +158,15 @@ public final class Outbox {
         return sendBuffer;
     }
 
+    /** Reads a field in each cache line of every pair, and returns a meaningless sum. */
+    long prefetchPairs() {
+        long sum = 0;
+        for (OutboundPair pair : pairs.values()) {
+            sum += pair.getSentCount() + pair.getDestinationGeneration();
+        }
+        return sum;
+    }
+
     int getShard() {
         return shard;
     }

@@ -19,6 +19,9 @@ public final class ShardMessages {
     private final Outbox outbox;
     private final Inbox inbox;
 
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads of prefetchPairs.
+    private long prefetchSink;
+
     public ShardMessages(int shard, int shardCount, StateMachine machine) {
         this.shardCount = shardCount;
         this.machine = machine;
@@ -49,6 +52,13 @@ public final class ShardMessages {
             return 0;
         }
         return inbox.apply(command, machine);
+    }
+
+    /** Loads all pairs into the processor's cache, with overlapping misses, if {@code recordCount} records will use many. */
+    public void prefetchPairs(int recordCount) {
+        if (recordCount >= shardCount / 2) {
+            prefetchSink = outbox.prefetchPairs() + inbox.prefetchPositions();
+        }
     }
 
     /** Returns one element for each shard. */

@@ -10,8 +10,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The latest applied entries, found by offset or by request ID. Only a lookup by request ID extends the index, so a follower
- * never builds one. It grows and shrinks by whole blocks, so it is never rehashed and keeps nothing per session.
+ * The latest applied entries, found by offset or by request ID. The index grows only around lookups by request ID, so a
+ * follower never builds one. It grows and shrinks by whole blocks, so it is never rehashed and keeps nothing per session.
  *
  * <p>Invariant: the cached records have dense offsets that end at {@code endOffset}.
  */
@@ -22,18 +22,24 @@ final class RecentRecords {
     /** The cache misses of an entry take as long as indexing this many bytes. */
     private static final int ENTRY_COST_BYTES = 384;
 
+    /** After a lookup, this many records are indexed as they are added, while they are in the processor's cache. */
+    private static final int EAGER_RECORD_COUNT = 4096;
+
     /** The elements before {@link #startPosition} are evicted, and null. */
     private final List<@Nullable AppliedEntry> entries = new ArrayList<>();
 
     private final List<RunBlock> blocks = new ArrayList<>();
+    private final ShardState state;
     private final SessionTable sessions;
     private int startPosition;
     private long endOffset;
     private long indexedEndOffset;
+    private long eagerEndOffset;
     private long resultBytes;
 
-    RecentRecords(SessionTable sessions) {
-        this.sessions = sessions;
+    RecentRecords(ShardState state) {
+        this.state = state;
+        sessions = state.getSessions();
     }
 
     void add(AppliedEntry entry) {
@@ -43,10 +49,14 @@ final class RecentRecords {
         if (entry.firstOffset() != endOffset) {
             evictThrough(Long.MAX_VALUE);
             indexedEndOffset = 0;
+            eagerEndOffset = 0;
         }
         resultBytes += entry.results().length;
         endOffset = entry.getEndOffset();
         entries.add(entry);
+        if (entry.firstOffset() < eagerEndOffset) {
+            indexEntry(entry);
+        }
     }
 
     void evictThrough(long index) {
@@ -90,6 +100,7 @@ final class RecentRecords {
     @Nullable
     RecordRun findRun(SessionId session, long sequence) {
         indexLatestEntries();
+        eagerEndOffset = endOffset + EAGER_RECORD_COUNT;
         long row = sessions.findLatestRow(session);
         RecordRun run = null;
         for (int index = blocks.size() - 1; index >= 0 && run == null; index--) {
@@ -107,9 +118,13 @@ final class RecentRecords {
             byteCount += ENTRY_COST_BYTES + getEntry(--position).entry().data().length;
         }
         for (; position < entries.size(); position++) {
-            RecordRun.splitEntry(getEntry(position), this::addRun);
+            indexEntry(getEntry(position));
         }
-        indexedEndOffset = endOffset;
+    }
+
+    private void indexEntry(AppliedEntry entry) {
+        RecordRun.splitEntry(entry, state.openCommands(entry.entry()), this::addRun);
+        indexedEndOffset = entry.getEndOffset();
     }
 
     private AppliedEntry getEntry(int position) {

@@ -2,6 +2,7 @@ package io.fencelog.replica.state;
 
 import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.AppliedEntry;
+import io.fencelog.protocol.CommandCursor;
 import io.fencelog.protocol.EntryCompression;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.SessionId;
@@ -47,7 +48,7 @@ public final class RecordReader {
     public RecordReader(ShardState state, ShardStore store) {
         this.state = state;
         this.store = store;
-        recent = new RecentRecords(state.getSessions());
+        recent = new RecentRecords(state);
     }
 
     /** Caches the entry that was just applied. */
@@ -152,7 +153,7 @@ public final class RecordReader {
     private static Reply createVerdicts(
             SessionId session, VerdictCollector collector, List<AppliedEntry> entries, boolean absenceProvesTrim) {
         for (AppliedEntry entry : entries) {
-            RecordRun.splitEntry(entry, (run, batch) -> {
+            RecordRun.splitEntry(entry, new CommandCursor(entry.entry()), (run, batch) -> {
                 if (batch.hasSession(session)) {
                     collector.collectRun(run);
                 }

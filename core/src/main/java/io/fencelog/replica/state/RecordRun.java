@@ -18,8 +18,8 @@ record RecordRun(
     static final int GROUP_SEQUENCES = 16;
 
     /** Passes the runs of {@code entry} to {@code consumer} in order, each with its batch. It reads no record. */
-    static void splitEntry(AppliedEntry entry, BiConsumer<RecordRun, RecordBatch> consumer) {
-        CommandCursor commands = new CommandCursor(entry.entry());
+    static void splitEntry(AppliedEntry entry, CommandCursor commands, BiConsumer<RecordRun, RecordBatch> consumer) {
+
         byte[] results = entry.results();
         long offset = entry.firstOffset();
         int resultIndex = 0;

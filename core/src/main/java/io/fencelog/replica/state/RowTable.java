@@ -28,6 +28,8 @@ final class RowTable {
     private static final int MAP_ENTRY_BYTES = 88;
     private static final int CACHE_SLOTS_PER_ROW = 4;
     private static final int MAX_CACHE_SLOTS = 8192;
+    private static final int CACHE_LINE_SLOTS = 16;
+    private static final int PREFETCHED_ROWS_PER_LOOKUP = 32;
 
     private final int columnCount;
     private final ToLongFunction<RowKey> hashFunction;
@@ -41,6 +43,9 @@ final class RowTable {
 
     /** The last row found for each value of a hash's low bits. A hit saves the three or more cache misses of {@link #index}. */
     private int[] cachedRows = new int[1];
+
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads of prefetchRows.
+    private long prefetchSink;
 
     RowTable(int columnCount) {
         this(columnCount, RowKey::computeHash);
@@ -66,6 +71,16 @@ final class RowTable {
                 cachedRows[slot] = (int) row;
                 return row;
             }
+        }
+    }
+
+    /** Loads a table that is small relative to {@code lookupCount} into the processor's cache. */
+    void prefetchRows(int lookupCount) {
+        if (index.getRowCount() <= (long) lookupCount * PREFETCHED_ROWS_PER_LOOKUP) {
+            for (int slot = 0; slot < cachedRows.length; slot += CACHE_LINE_SLOTS) {
+                prefetchSink += cachedRows[slot];
+            }
+            prefetchSink += arena.prefetchBlocks();
         }
     }
 

@@ -179,6 +179,10 @@ final class SessionTable {
         return committed;
     }
 
+    void prefetchRows(int lookupCount) {
+        latest.prefetchRows(lookupCount);
+    }
+
     long getHeapBytes() {
         return latest.getHeapBytes() + superseded.getHeapBytes();
     }

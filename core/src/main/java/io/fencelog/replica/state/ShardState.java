@@ -57,7 +57,11 @@ public final class ShardState {
     private long machineBytes;
 
     private int lastCommandCount;
+
+    // The compressed entry that was applied last.
     private byte[] decompressionBuffer = new byte[0];
+    private CommandCursor decompressedCommands = new CommandCursor(decompressionBuffer);
+    private long decompressedIndex = -1;
 
     private final RecordBatch batch = new RecordBatch();
 
@@ -128,6 +132,11 @@ public final class ShardState {
         CommandCursor commands = new CommandCursor(entry, decompressionBuffer);
         if (EntryCompression.isCompressed(entry)) {
             decompressionBuffer = commands.getData();
+            decompressedCommands = commands.copyRemaining();
+            decompressedIndex = entry.index();
+            // Other entries have few commands for their size, and so few cache misses in these tables.
+            sessions.prefetchRows(EntryCompression.countRecords(entry));
+            messages.prefetchPairs(EntryCompression.countRecords(entry));
         }
         RecordPrefetcher prefetcher = new RecordPrefetcher(machine, view, commands.copyRemaining());
         for (lastCommandCount = 0; commands.next(); lastCommandCount++) {
@@ -318,6 +327,11 @@ public final class ShardState {
 
     public int getMachineVersion() {
         return versions.getMachineVersion();
+    }
+
+    /** Returns a cursor over an applied entry, valid until the next {@link #apply}. The latest is not decompressed again. */
+    CommandCursor openCommands(LogEntry entry) {
+        return entry.index() == decompressedIndex ? decompressedCommands.copyRemaining() : new CommandCursor(entry);
     }
 
     SessionTable getSessions() {

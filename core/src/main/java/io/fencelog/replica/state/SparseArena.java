@@ -31,6 +31,7 @@ final class SparseArena {
 
     private static final int SIGN_MASK = 3;
     private static final int FIRST_VALUE = 4;
+    private static final int CACHE_LINE_VALUES = 8;
     /** The words before the values, the array's header and its reference. */
     private static final int BLOCK_OVERHEAD_BYTES = FIRST_VALUE * Long.BYTES + 20;
 
@@ -161,6 +162,18 @@ final class SparseArena {
 
     private static boolean isSmall(long value) {
         return value >= -1 && value <= 1;
+    }
+
+    /** Reads each cache line of every block, and returns a meaningless sum. */
+    long prefetchBlocks() {
+        long sum = 0;
+        for (int blockIndex = 0; blockIndex < blockCount; blockIndex++) {
+            long[] block = getBlock(blockIndex);
+            for (int index = 0; index < block.length; index += CACHE_LINE_VALUES) {
+                sum += block[index];
+            }
+        }
+        return sum;
     }
 
     private long[] getBlock(int blockIndex) {
