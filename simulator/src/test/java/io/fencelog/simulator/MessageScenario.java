@@ -15,7 +15,11 @@ abstract class MessageScenario extends Scenario {
     static final int SHARD_COUNT = 3;
 
     final void startFundedCluster(Release release) {
-        startCluster(Profile.createFixed(SHARD_COUNT), release);
+        startFundedCluster(Profile.createFixed(SHARD_COUNT), release);
+    }
+
+    final void startFundedCluster(Profile profile, Release release) {
+        startCluster(profile, release);
         for (int shard = 0; shard < SHARD_COUNT; shard++) {
             callWithRetries(new Request.TransferLeader(shard + 1), shard);
         }

@@ -1,5 +1,7 @@
 package io.fencelog.client.core;
 
+import io.fencelog.protocol.Command;
+import io.fencelog.protocol.Request;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -12,9 +14,14 @@ final class CallQueue {
     /** The limit after a failure. Each success raises it by one, so a healthy shard is not limited by its round trip. */
     static final int MIN_LIMIT = 512;
 
+    /** The same for the application's Resolves. Those of the sessions would wait behind them at the node, and so would all writes. */
+    static final int MIN_RESOLVE_LIMIT = 16;
+
     private static final int MAX_LIMIT = 16_384;
 
     private final Int2ObjectHashMap<ShardCalls> callsByShard = new Int2ObjectHashMap<>();
+
+    private final Int2ObjectHashMap<ShardCalls> resolvesByShard = new Int2ObjectHashMap<>();
 
     private static final class ShardCalls {
         final Queue<RetriedCall> queued = new ArrayDeque<>();
@@ -24,7 +31,7 @@ final class CallQueue {
 
     /** A queued call needs no timer: the active ones are older, so they finish before its deadline. */
     void add(RetriedCall call) {
-        ShardCalls calls = getCalls(call.shard);
+        ShardCalls calls = getCalls(call.shard, call.request);
         if (calls.activeCount < calls.limit) {
             calls.activeCount++;
             call.schedule();
@@ -33,12 +40,12 @@ final class CallQueue {
         }
     }
 
-    void onAttemptFailed(int shard) {
-        getCalls(shard).limit = MIN_LIMIT;
+    void onAttemptFailed(int shard, Request request) {
+        getCalls(shard, request).limit = request instanceof Command.Resolve ? MIN_RESOLVE_LIMIT : MIN_LIMIT;
     }
 
-    void onCallFinished(int shard, boolean succeeded) {
-        ShardCalls calls = getCalls(shard);
+    void onCallFinished(int shard, Request request, boolean succeeded) {
+        ShardCalls calls = getCalls(shard, request);
         calls.activeCount--;
         if (succeeded && calls.limit < MAX_LIMIT) {
             calls.limit++;
@@ -49,7 +56,8 @@ final class CallQueue {
         }
     }
 
-    private ShardCalls getCalls(int shard) {
-        return callsByShard.computeIfAbsent(shard, unused -> new ShardCalls());
+    private ShardCalls getCalls(int shard, Request request) {
+        return (request instanceof Command.Resolve ? resolvesByShard : callsByShard)
+                .computeIfAbsent(shard, unused -> new ShardCalls());
     }
 }

@@ -19,7 +19,7 @@ record ClientContext(
 
     void startCall(int shard, Request request, long deadlineMillis, Consumer<Reply> callback) {
         calls.add(new RetriedCall(this, shard, request, deadlineMillis, reply -> {
-            calls.onCallFinished(shard, !(reply instanceof Reply.Failure));
+            calls.onCallFinished(shard, request, !(reply instanceof Reply.Failure));
             callback.accept(reply);
         }));
     }

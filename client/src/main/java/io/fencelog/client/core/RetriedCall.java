@@ -12,7 +12,7 @@ final class RetriedCall extends RoutedTask {
     private static final Reply.Failure NO_ROUTE = new Reply.Failure(ErrorCode.NO_QUORUM, "no node answered");
     private static final Reply.Failure CLOSED = new Reply.Failure(ErrorCode.UNAVAILABLE, "the client was closed");
 
-    private final Request request;
+    final Request request;
     private final long startMillis;
     private final long deadlineMillis;
     private final Consumer<Reply> callback;
@@ -66,7 +66,7 @@ final class RetriedCall extends RoutedTask {
     private void sendAttempt(long nowMillis) {
         NodeLink link = acquireLink(nowMillis);
         if (link == null) {
-            context.calls().onAttemptFailed(shard);
+            context.calls().onAttemptFailed(shard, request);
             lastFailure = Objects.requireNonNullElse(lastFailure, NO_ROUTE);
         } else {
             currentAttempt = new CallAttempt(link, nowMillis);
@@ -97,7 +97,7 @@ final class RetriedCall extends RoutedTask {
             } else if (currentAttempt == this) {
                 currentAttempt = null;
                 lastFailure = failure;
-                context.calls().onAttemptFailed(shard);
+                context.calls().onAttemptFailed(shard, request);
                 recordFailure(link, failure.code());
             }
         }

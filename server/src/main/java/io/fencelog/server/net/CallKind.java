@@ -15,7 +15,7 @@ enum CallKind {
     static final int LOOKUP_WINDOW_BYTES = 1 << 20;
 
     /** A lookup of one old record reads a block. */
-    private static final int LOOKUP_BYTES = 16 << 10;
+    private static final int LOOKUP_BYTES = 8 << 10;
 
     private static final int RECORD_BYTES = 256;
 

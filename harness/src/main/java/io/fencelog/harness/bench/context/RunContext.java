@@ -12,15 +12,19 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** What the parts of one run share. It owns their transports and threads. */
 public final class RunContext implements AutoCloseable {
     private static final Duration MIN_DEADLINE = Duration.ofSeconds(10);
-    private static final Executor RETRY_EXECUTOR =
-            CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, Runnable::run);
+    /** Not the JDK's shared timer: after a long outage, the retries would delay the status probes on it for seconds. */
+    private static final ScheduledExecutorService RETRY_EXECUTOR =
+            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("bench-retry", true));
+
+    private static final int RETRY_DELAY_MILLIS = 100;
 
     public final Workload workload;
     public final BenchTarget target;
@@ -80,11 +84,14 @@ public final class RunContext implements AutoCloseable {
 
     /** Runs {@code task} after a short delay, unless the run is closed by then. */
     public void scheduleRetry(Runnable task) {
-        RETRY_EXECUTOR.execute(() -> {
-            if (!closed) {
-                task.run();
-            }
-        });
+        RETRY_EXECUTOR.schedule(
+                () -> {
+                    if (!closed) {
+                        task.run();
+                    }
+                },
+                RETRY_DELAY_MILLIS,
+                TimeUnit.MILLISECONDS);
     }
 
     public void reportProgress(String line) {
