@@ -216,6 +216,11 @@
   <sbe:message name="EncodedBackupRequest" id="160" description="A BackupRequest in the layout of BackupLayouts">
     <data name="body" id="1" type="bytes"/>
   </sbe:message>
+  <sbe:message name="LookUpKey" id="177">
+    <field name="epoch" id="1" type="int64"/>
+    <field name="sequence" id="2" type="int64"/>
+    <data name="clientId" id="3" type="text"/>
+  </sbe:message>
   <sbe:message name="EncodedCommand" id="199" description="A command without a message of its own, as the log stores it">
     <field name="commandType" id="1" type="int8"/>
     <data name="body" id="2" type="bytes"/>
@@ -385,6 +390,21 @@
     <field name="snapshotIndex" id="4" type="int64"/>
     <field name="totalBytes" id="5" type="int64"/>
     <data name="bytes" id="6" type="bytes"/>
+  </sbe:message>
+  <sbe:message name="KeyFetch" id="420">
+    <field name="shard" id="1" type="int32"/>
+    <field name="nonce" id="2" type="int64"/>
+    <field name="generation" id="3" type="int64"/>
+    <field name="fromOrdinal" id="4" type="int64"/>
+    <field name="endOrdinal" id="5" type="int64"/>
+    <field name="afterTimeMillis" id="6" type="int64"/>
+    <field name="afterHighBits" id="7" type="int64"/>
+    <field name="afterLowBits" id="8" type="int64"/>
+  </sbe:message>
+  <sbe:message name="KeyReply" id="421">
+    <field name="shard" id="1" type="int32"/>
+    <field name="nonce" id="2" type="int64"/>
+    <data name="chunk" id="3" type="bytes"/>
   </sbe:message>
   <sbe:message name="DigestFetch" id="410">
     <field name="shard" id="1" type="int32"/>

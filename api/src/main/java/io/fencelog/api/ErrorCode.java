@@ -25,7 +25,9 @@ public enum ErrorCode {
     /** The request would add replicated state for which a node has no heap left. */
     STATE_FULL(false),
     /** An operator discarded history that may have held the request or the offset. The request may have committed there. */
-    HISTORY_LOST(false);
+    HISTORY_LOST(false),
+    /** The idempotency key is older than the retention. Its request may have committed, and cannot commit now. */
+    KEY_EXPIRED(false);
 
     private final boolean retriable;
 

@@ -9,6 +9,7 @@ public final class Limits {
     public static final int MAX_KEY_BYTES = 1024;
     public static final int MAX_RESULT_BYTES = 1024;
     public static final int MAX_NAME_LENGTH = 64;
+    public static final int MAX_IDEMPOTENCY_KEY_LENGTH = 255;
     public static final int MAX_PORT = 65_535;
 
     private static final Pattern HOST =
@@ -57,5 +58,18 @@ public final class Limits {
                         .formatted(field, Texts.replaceControlCharacters(name), (int) character, index));
             }
         }
+    }
+
+    /** Returns {@code key}, or throws {@link IllegalArgumentException} unless it is 1 to 255 printable ASCII characters. */
+    public static String checkIdempotencyKey(String key) {
+        checkRange("idempotencyKey length", key.length(), 1, MAX_IDEMPOTENCY_KEY_LENGTH);
+        for (int index = 0; index < key.length(); index++) {
+            if (key.charAt(index) < ' ' || key.charAt(index) > '~') {
+                throw new IllegalArgumentException(
+                        "idempotencyKey has character U+%04X at index %d; expected printable ASCII"
+                                .formatted((int) key.charAt(index), index));
+            }
+        }
+        return key;
     }
 }

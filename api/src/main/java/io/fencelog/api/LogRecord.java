@@ -4,15 +4,29 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An applied record.
  *
  * @param timestampMillis the leader's logged wall-clock time
  * @param result what the state machine returned for this record
+ * @param idempotencyKey null unless the record was appended with one
  */
 public record LogRecord(
-        long offset, RequestId requestId, long timestampMillis, byte[] key, byte[] payload, byte[] result) {
+        long offset,
+        RequestId requestId,
+        long timestampMillis,
+        byte[] key,
+        byte[] payload,
+        byte[] result,
+        @Nullable String idempotencyKey) {
+    /** Creates a record without an idempotency key. */
+    public LogRecord(
+            long offset, RequestId requestId, long timestampMillis, byte[] key, byte[] payload, byte[] result) {
+        this(offset, requestId, timestampMillis, key, payload, result, null);
+    }
+
     /** Returns the key as text, or nothing if it is not valid UTF-8. */
     public Optional<String> decodeKey() {
         try {

@@ -97,7 +97,8 @@ final class ObservedLog {
             if (request == null || request.isCredit()) {
                 continue;
             }
-            RequestState previous = lastByClient.put(request.session.clientId(), request);
+            RequestState previous =
+                    request.getKey().hasIdempotencyKey() ? null : lastByClient.put(request.session.clientId(), request);
             if (previous != null
                     && (previous.session.epoch() == request.session.epoch()
                             ? previous.sequence > request.sequence

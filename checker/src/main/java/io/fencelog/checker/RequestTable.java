@@ -15,6 +15,7 @@ import org.agrona.collections.Long2ObjectHashMap;
 /** Merges the log's records and the clients' answers of one shard by request ID, and reports where they disagree. */
 final class RequestTable {
     private final Map<Session, SessionRequests> sessions = new HashMap<>();
+    private final Map<RequestKey, RequestState> keyedRequests = new HashMap<>();
     private final List<RequestState> requests = new ArrayList<>();
     private final Violations violations;
 
@@ -53,7 +54,11 @@ final class RequestTable {
     }
 
     void addResolve(Event.Resolve resolve) {
-        addAnswer(getOrCreate(resolve.request()), resolve.answer(), resolve.completeMicros(), resolve);
+        RequestState request = getOrCreate(resolve.request());
+        if (resolve.answer().state() == Answer.State.UNKNOWN && request.settledMicros < resolve.invokeMicros()) {
+            violations.add(Promise.LINEARIZABLE_READ, "a lookup missed a key that had a verdict", request, resolve);
+        }
+        addAnswer(request, resolve.answer(), resolve.completeMicros(), resolve);
     }
 
     long countUnsettled() {
@@ -109,6 +114,12 @@ final class RequestTable {
     }
 
     private RequestState getOrCreate(RequestKey key) {
+        if (key.hasIdempotencyKey()) {
+            return keyedRequests.computeIfAbsent(key, unused -> {
+                requests.add(new RequestState(new Session(key.clientId(), key.shard(), key.epoch()), key.sequence()));
+                return requests.get(requests.size() - 1);
+            });
+        }
         SessionRequests session = sessions.computeIfAbsent(
                 new Session(key.clientId(), key.shard(), key.epoch()),
                 id -> new SessionRequests(id, new Long2ObjectHashMap<>()));

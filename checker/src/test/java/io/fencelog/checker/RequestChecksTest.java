@@ -21,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 class RequestChecksTest {
     private static final RequestKey FIRST = createKey("a", 1);
     private static final RequestKey SECOND = createKey("a", 2);
+    private static final RequestKey KEYED = new RequestKey("key", 0, 800_000_000_000_000_009L, 7);
 
     private final TestHistory history;
 
@@ -69,6 +70,36 @@ class RequestChecksTest {
         history.commitTransfer(FIRST, 5, 0, 10);
         history.appendTransfer(SECOND, 5);
         history.assertViolation(Promise.AT_MOST_ONCE, "did not send");
+    }
+
+    @Test
+    void acceptsRepeatedAndUnorderedKeys() throws IOException {
+        history.addEvents(new Event.Resolve(KEYED, 1, 2, Answer.UNKNOWN));
+        history.commitTransfer(KEYED, 5, 0, 10);
+        history.commitTransfer(new RequestKey("key", 0, KEYED.epoch() - 1, 1), 5, 11, 12);
+        history.addWrite(KEYED, 5, 13, 14, createPosted(0));
+        history.assertNoViolation();
+    }
+
+    @Test
+    void reportsKeyAppliedTwice() throws IOException {
+        history.commitTransfer(KEYED, 5, 0, 10);
+        history.appendTransfer(KEYED, 5);
+        history.assertViolation(Promise.AT_MOST_ONCE, "at two offsets");
+    }
+
+    @Test
+    void reportsRepetitionWithAnotherResult() throws IOException {
+        history.commitTransfer(KEYED, 5, 0, 10);
+        history.addWrite(KEYED, 5, 11, 12, Answer.of(0, Answer.Result.INSUFFICIENT_FUNDS, 0));
+        history.assertViolation(Promise.FINAL_VERDICT, "changed");
+    }
+
+    @Test
+    void reportsLookupThatMissesASettledKey() throws IOException {
+        history.commitTransfer(KEYED, 5, 0, 10);
+        history.addEvents(new Event.Resolve(KEYED, 11, 12, Answer.UNKNOWN));
+        history.assertViolation(Promise.LINEARIZABLE_READ, "missed a key");
     }
 
     @Test

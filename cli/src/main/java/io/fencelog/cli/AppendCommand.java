@@ -1,7 +1,6 @@
 package io.fencelog.cli;
 
 import io.fencelog.api.Limits;
-import io.fencelog.client.FencelogClient;
 import io.fencelog.client.PreparedAppend;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -43,10 +42,21 @@ final class AppendCommand implements Callable<Integer> {
                 ? System.in.readNBytes(Limits.MAX_PAYLOAD_BYTES + 1)
                 : payload.getBytes(StandardCharsets.UTF_8);
         Limits.checkRecord(keyBytes.length, payloadBytes.length);
-        try (FencelogClient client = clientId.connectClient(cluster)) {
-            PreparedAppend request = client.prepare(keyBytes, payloadBytes);
-            Output.printProgress("sending " + request.id());
-            return new RecordFormat(client).printOutcome(output, request.send().join());
-        }
+        return clientId.runWriter(
+                cluster,
+                client -> {
+                    PreparedAppend request = client.prepare(keyBytes, payloadBytes);
+                    Output.printProgress("sending " + request.id());
+                    return new RecordFormat(client)
+                            .printOutcome(output, request.send().join());
+                },
+                (log, idempotencyKey) -> {
+                    Output.printProgress("sending " + log.getRequestId(keyBytes, idempotencyKey));
+                    return new RecordFormat(log)
+                            .printOutcome(
+                                    output,
+                                    log.append(keyBytes, payloadBytes, idempotencyKey)
+                                            .join());
+                });
     }
 }

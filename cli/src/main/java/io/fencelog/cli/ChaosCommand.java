@@ -1,5 +1,6 @@
 package io.fencelog.cli;
 
+import io.fencelog.harness.bench.workload.KeyMode;
 import io.fencelog.harness.chaos.ScenarioOptions;
 import io.fencelog.harness.chaos.ScenarioResult;
 import io.fencelog.harness.chaos.ScenarioRunner;
@@ -58,6 +59,12 @@ final class ChaosCommand implements Callable<Integer> {
             description = "The records that each shard retains during random; 0 retains all.")
     long retentionBytes;
 
+    @Option(
+            names = "--idempotency-keys",
+            paramLabel = "KIND",
+            description = "The keys of the load: none, random or ordered.")
+    KeyMode idempotencyKeys = KeyMode.NONE;
+
     @Option(names = "--temp-dir", paramLabel = "DIR", description = "Where to create the temporary cluster.")
     Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
 
@@ -76,6 +83,7 @@ final class ChaosCommand implements Callable<Integer> {
                     seed == null ? new Random().nextInt(Integer.MAX_VALUE) : seed,
                     durationSeconds,
                     retentionBytes,
+                    idempotencyKeys,
                     parentDirectory,
                     historyFile);
             ScenarioRunner.checkScenario(scenario, options);

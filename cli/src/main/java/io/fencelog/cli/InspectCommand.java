@@ -22,7 +22,7 @@ import picocli.CommandLine.Parameters;
                 "Verifies every checksum in a stopped node's data directory and lists its replicas, or prints a lost-history file. Changes nothing; exits 1 if the directory has damage or lost history.",
         footer = "%nExample: fencelog inspect fencelog-data/node-1/data")
 final class InspectCommand implements Callable<Integer> {
-    private static final String ROW_FORMAT = "%5s %-6s %6s %12s %12s %8s %14s  %s";
+    private static final String ROW_FORMAT = "%5s %-6s %6s %12s %12s %8s %14s %12s  %s";
 
     @Parameters(paramLabel = "PATH", description = "The data directory of one node, or a lost-history file.")
     Path path;
@@ -47,7 +47,15 @@ final class InspectCommand implements Callable<Integer> {
         lines.add("cluster %s, node %d, format version %d, %d WAL bytes"
                 .formatted(report.clusterId(), report.nodeId(), report.formatVersion(), report.walBytes()));
         lines.add(ROW_FORMAT.formatted(
-                "SHARD", "TRUST", "TERM", "SNAPSHOT", "LAST INDEX", "SEGMENTS", "BYTES", "OFFSETS IN SEGMENTS"));
+                "SHARD",
+                "TRUST",
+                "TERM",
+                "SNAPSHOT",
+                "LAST INDEX",
+                "SEGMENTS",
+                "BYTES",
+                "KEYS",
+                "OFFSETS IN SEGMENTS"));
         report.shards().forEach(shard -> lines.add(formatShard(shard)));
         report.damage().forEach(description -> lines.add("damage: " + description));
         if (report.damage().isEmpty()) {
@@ -75,6 +83,7 @@ final class InspectCommand implements Callable<Integer> {
                 shard.lastIndex(),
                 shard.history().segmentCount(),
                 shard.history().bytes(),
+                shard.keyCount(),
                 offsets);
     }
 }

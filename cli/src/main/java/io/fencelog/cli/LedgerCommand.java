@@ -2,12 +2,13 @@ package io.fencelog.cli;
 
 import io.fencelog.api.RequestId;
 import io.fencelog.api.internal.Futures;
-import io.fencelog.client.FencelogClient;
 import io.fencelog.client.FencelogTransport;
+import io.fencelog.client.LogOperations;
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.ledger.LedgerStatus;
 import io.fencelog.ledger.client.AuditReport;
 import io.fencelog.ledger.client.CreditPendingException;
+import io.fencelog.ledger.client.KeyedLedgerClient;
 import io.fencelog.ledger.client.LedgerAudit;
 import io.fencelog.ledger.client.LedgerClient;
 import io.fencelog.ledger.client.LedgerOutcome;
@@ -15,7 +16,6 @@ import io.fencelog.ledger.client.PreparedPosting;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -35,10 +35,7 @@ final class LedgerCommand {
             @Parameters(paramLabel = "AMOUNT", description = "A positive integer, in minor units.") Long amount)
             throws IOException {
         UsageException.checkArguments(() -> new LedgerOperation.Deposit(account, amount));
-        return post(
-                clientId.connectClient(cluster),
-                output,
-                ledger -> ledger.prepareDeposit(account, amount, memo.getBytes()));
+        return post(cluster, clientId, output, new LedgerOperation.Deposit(account, amount), memo.getBytes());
     }
 
     @Command(
@@ -56,9 +53,11 @@ final class LedgerCommand {
             throws IOException {
         UsageException.checkArguments(() -> new LedgerOperation.Transfer(debitAccount, creditAccount, amount));
         return post(
-                clientId.connectClient(cluster),
+                cluster,
+                clientId,
                 output,
-                ledger -> ledger.prepareTransfer(debitAccount, creditAccount, amount, memo.getBytes()));
+                new LedgerOperation.Transfer(debitAccount, creditAccount, amount),
+                memo.getBytes());
     }
 
     @Command(name = "balance", description = "Reads an account's balance linearizably.")
@@ -127,33 +126,48 @@ final class LedgerCommand {
         }
     }
 
-    private static int post(FencelogClient client, Output output, Function<LedgerClient, PreparedPosting> preparer) {
-        try (client) {
-            LedgerClient ledger = new LedgerClient(client);
-            PreparedPosting posting = preparer.apply(ledger);
-            Output.printProgress("sending " + posting.id());
-            LedgerOutcome outcome = posting.send().join();
-            if (outcome instanceof LedgerOutcome.Posted posted) {
-                try {
-                    Futures.await(ledger.postCredit(posted));
-                } catch (CreditPendingException e) {
-                    return printIncomplete(
+    private static int post(
+            ClusterOptions cluster, ClientIdOption clientId, Output output, LedgerOperation operation, byte[] memo)
+            throws IOException {
+        return clientId.runWriter(
+                cluster,
+                client -> {
+                    PreparedPosting posting = new LedgerClient(client).prepare(operation, memo);
+                    Output.printProgress("sending " + posting.id());
+                    return awaitCreditAndPrint(client, output, posting.send().join());
+                },
+                (log, idempotencyKey) -> {
+                    KeyedLedgerClient ledger = new KeyedLedgerClient(log);
+                    Output.printProgress("sending " + log.getRequestId(operation.getKey(), idempotencyKey));
+                    return awaitCreditAndPrint(
+                            log,
                             output,
-                            posting.id(),
-                            "creditPending",
-                            "its credit is pending: "
-                                    + Objects.requireNonNull(e.getCause()).getMessage());
-                }
-                return printCommitted(output, posting.id(), posted.offset(), LedgerStatus.OK);
+                            ledger.post(idempotencyKey, operation, memo).join());
+                });
+    }
+
+    private static int awaitCreditAndPrint(LogOperations log, Output output, LedgerOutcome outcome) {
+        RequestId id = outcome.requestId();
+        if (outcome instanceof LedgerOutcome.Posted posted) {
+            try {
+                Futures.await(new KeyedLedgerClient(log).postCredit(posted));
+            } catch (CreditPendingException e) {
+                return printIncomplete(
+                        output,
+                        id,
+                        "creditPending",
+                        "its credit is pending: "
+                                + Objects.requireNonNull(e.getCause()).getMessage());
             }
-            if (outcome instanceof LedgerOutcome.Refused refused) {
-                return printCommitted(output, posting.id(), refused.offset(), refused.reason());
-            }
-            if (outcome instanceof LedgerOutcome.DetailsTrimmed) {
-                return printIncomplete(output, posting.id(), "detailsTrimmed", "its result has been trimmed");
-            }
-            return RecordFormat.printUncommitted(output, posting.id(), outcome instanceof LedgerOutcome.Never);
+            return printCommitted(output, id, posted.offset(), LedgerStatus.OK);
         }
+        if (outcome instanceof LedgerOutcome.Refused refused) {
+            return printCommitted(output, id, refused.offset(), refused.reason());
+        }
+        if (outcome instanceof LedgerOutcome.DetailsTrimmed) {
+            return printIncomplete(output, id, "detailsTrimmed", "its result has been trimmed");
+        }
+        return RecordFormat.printUncommitted(output, id, outcome instanceof LedgerOutcome.Never);
     }
 
     /** Never returns the exit code of a failure, after which a script would send the committed request again. */

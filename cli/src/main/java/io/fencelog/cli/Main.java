@@ -36,6 +36,7 @@ public final class Main {
             CheckCommand.class,
             AppendCommand.class,
             ResolveCommand.class,
+            KeysCommand.class,
             ReadCommand.class,
             TailCommand.class,
             TrimCommand.class,
@@ -72,6 +73,7 @@ public final class Main {
         (named.isEmpty() ? SUBCOMMANDS : named).forEach(commandLine::addSubcommand);
         return commandLine
                 .setExpandAtFiles(false)
+                .setCaseInsensitiveEnumValuesAllowed(true)
                 .registerConverter(String.class, Main::checkText)
                 .registerConverter(Duration.class, Main::parseDuration)
                 .registerConverter(RequestId.class, Main::parseRequestId)

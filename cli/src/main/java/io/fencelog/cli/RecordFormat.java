@@ -104,6 +104,10 @@ final class RecordFormat {
     private String formatRecord(LogRecord record) {
         StringBuilder line = new StringBuilder(
                 "shard=" + record.requestId().shard() + " offset=" + record.offset() + " " + record.requestId());
+        String idempotencyKey = record.idempotencyKey();
+        if (idempotencyKey != null) {
+            line.append(" idempotencyKey=").append(formatBytes(idempotencyKey.getBytes(StandardCharsets.US_ASCII)));
+        }
         Map<String, Object> operation = decodeOperation(record);
         if (operation.isEmpty()) {
             return line + " key=" + formatBytes(record.key()) + " payload=" + formatBytes(record.payload()) + " result="

@@ -6,6 +6,7 @@ import io.fencelog.api.internal.Futures;
 import io.fencelog.client.FencelogTransport;
 import java.io.IOException;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -21,19 +22,31 @@ final class ResolveCommand implements Callable<Integer> {
     @Mixin
     Output output = new Output();
 
-    @Parameters(paramLabel = "REQUEST_ID", description = "CLIENT:SHARD:EPOCH:SEQUENCE")
+    @Mixin
+    KeyOptions key = new KeyOptions();
+
+    @Parameters(
+            arity = "0..1",
+            paramLabel = "REQUEST_ID",
+            description = "CLIENT:SHARD:EPOCH:SEQUENCE, as any write prints it.")
+    @Nullable
     RequestId requestId;
 
     @Override
     public Integer call() throws IOException {
+        RequestId id = requestId;
+        if ((id != null) == key.isGiven()) {
+            throw new UsageException("expected either REQUEST_ID or --idempotency-key");
+        }
         try (FencelogTransport transport = cluster.connectTransport()) {
-            return new RecordFormat(transport).printOutcome(output, Futures.await(transport.resolve(requestId)));
+            id = id == null ? key.getRequestId(transport) : id;
+            return new RecordFormat(transport).printOutcome(output, Futures.await(transport.resolve(id)));
         } catch (FencelogException e) {
-            if (!e.getCode().isRetriable()) {
+            if (id == null || !e.getCode().isRetriable()) {
                 throw e;
             }
             Output.printProgress("error: " + e.getMessage());
-            return RecordFormat.printUncommitted(output, requestId, false);
+            return RecordFormat.printUncommitted(output, id, false);
         }
     }
 }

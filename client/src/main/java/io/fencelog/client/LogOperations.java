@@ -2,6 +2,7 @@ package io.fencelog.client;
 
 import io.fencelog.api.Limits;
 import io.fencelog.api.MessagePair;
+import io.fencelog.api.Outcome;
 import io.fencelog.api.RecordPage;
 import io.fencelog.api.RequestId;
 import io.fencelog.api.ShardDescription;
@@ -12,6 +13,8 @@ import io.fencelog.client.core.ClientCore;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Generation;
+import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.MessageReplies;
 import io.fencelog.protocol.RecordPages;
 import io.fencelog.protocol.Reply;
@@ -19,6 +22,7 @@ import io.fencelog.protocol.Request;
 import io.fencelog.protocol.SessionId;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -62,7 +66,48 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
      */
     public final CompletableFuture<Verdict> resolve(RequestId id) {
         checkShard(id.shard());
+        if (KeyId.isKeyEpoch(id.epoch())) {
+            return call(id.shard(), new Command.Resolve(SessionId.of(id), id.sequence(), 1))
+                    .thenApply(reply -> KeyedCalls.toVerdict(id, reply));
+        }
         return PendingCall.start(loop, (core, call) -> core.resolve(id, call::complete, call::fail));
+    }
+
+    /** Returns the final verdict of an idempotency key. After never, no record with these two keys can commit. */
+    public final CompletableFuture<Verdict> resolve(byte[] key, String idempotencyKey) {
+        return resolve(getRequestId(key, idempotencyKey));
+    }
+
+    /**
+     * Appends a record at most once per {@code key} and {@code idempotencyKey}, whichever processes send it. It needs no session,
+     * and has no order among other requests. A repetition gets the first offset and result, so after {@link io.fencelog.api.Unknown}
+     * just send it again. The future fails with {@code PAYLOAD_MISMATCH} if the first record had another payload.
+     *
+     * @param idempotencyKey 1 to 255 printable ASCII characters
+     * @throws io.fencelog.api.FencelogException {@code OVERLOADED} if the buffer is full
+     */
+    public final CompletableFuture<Outcome> append(byte[] key, byte[] payload, String idempotencyKey) {
+        KeyId id = KeyId.of(key, idempotencyKey);
+        return KeyedCalls.append(
+                loop, id.toRequestId(getShard(key)), KeyedBatch.createAppend(id, key, payload, idempotencyKey));
+    }
+
+    /** Reads the verdict of an idempotency key linearizably. An empty result is no verdict: the record may commit later. */
+    public final CompletableFuture<Optional<Verdict>> lookUp(byte[] key, String idempotencyKey) {
+        return lookUp(getRequestId(key, idempotencyKey));
+    }
+
+    /** Like {@link #lookUp(byte[], String)}, for a result of {@link #getRequestId}. */
+    public final CompletableFuture<Optional<Verdict>> lookUp(RequestId id) {
+        checkShard(id.shard());
+        return call(id.shard(), new Request.LookUpKey(SessionId.of(id), id.sequence()))
+                .thenApply(reply ->
+                        reply instanceof Reply.Done ? Optional.empty() : Optional.of(KeyedCalls.toVerdict(id, reply)));
+    }
+
+    /** Returns the request ID of the record with these two keys, whether or not it was sent. */
+    public final RequestId getRequestId(byte[] key, String idempotencyKey) {
+        return KeyId.of(key, idempotencyKey).toRequestId(getShard(key));
     }
 
     /**

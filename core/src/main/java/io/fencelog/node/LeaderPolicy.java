@@ -20,6 +20,11 @@ final class LeaderPolicy {
     }
 
     void tick() {
+        for (Replica replica : node.replicas.getAll()) {
+            if (replica.isServing() && !replica.hasAllKeys()) {
+                transferAway(replica, true);
+            }
+        }
         if (node.isStopping()) {
             stopMillis = Math.min(stopMillis, node.getNowMillis());
         }
@@ -56,7 +61,8 @@ final class LeaderPolicy {
                 rank++;
             }
         }
-        return rank * ELECTION_STAGGER_MILLIS + (node.findImpairment() == null ? 0 : IMPAIRED_ELECTION_DELAY_MILLIS);
+        return (rank + (lacksKeys(shard) ? node.getMetadata().replicaCount() : 0)) * ELECTION_STAGGER_MILLIS
+                + (node.findImpairment() == null ? 0 : IMPAIRED_ELECTION_DELAY_MILLIS);
     }
 
     /** Moves at most one shard toward its preferred leader, so that a returning node takes on load gradually. */
@@ -127,5 +133,10 @@ final class LeaderPolicy {
         if (placement.stream().filter(node.peers::canLead).noneMatch(leader::transferTo) && required) {
             placement.forEach(leader::transferTo);
         }
+    }
+
+    private boolean lacksKeys(int shard) {
+        Replica replica = node.replicas.find(shard);
+        return replica != null && !replica.hasAllKeys();
     }
 }

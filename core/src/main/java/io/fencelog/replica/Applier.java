@@ -29,6 +29,7 @@ final class Applier {
     private final RaftLog log;
     private AppliedState applied;
     private long appliedBytes;
+    private boolean hasRecoveredKeys;
     private @Nullable String failure;
 
     Applier(int shard, ReplicaContext context, ShardStore store, RaftLog log) {
@@ -46,9 +47,14 @@ final class Applier {
         try {
             ShardStore.RecoveredLog recovered = store.recover(this::restoreSnapshot, entry -> {
                 log.restore(entry, true);
+                recoverKeys();
                 applyEntry(entry, null);
+                updateKeyIndex();
                 evictLog(getCachedBytes(entry.index()) - cacheBytes, entry.index());
             });
+            recoverKeys();
+            updateKeyIndex();
+            store.getKeyIndex().finishReplay();
             recovered.tail().forEach(entry -> log.restore(entry, false));
             return recovered.hardState();
         } catch (IOException exception) {
@@ -65,6 +71,8 @@ final class Applier {
     /** Continues from the state in a peer's snapshot. */
     void replaceState(AppliedState loaded) {
         applied = loaded;
+        store.getKeyIndex().skipTo(applied.state.getKeys().getCount());
+        updateKeyIndex();
     }
 
     /** Drops about {@code bytes} of applied entries from memory, through {@code maxIndex} at most. */
@@ -95,6 +103,21 @@ final class Applier {
     @Nullable
     String getFailure() {
         return failure;
+    }
+
+    /** Follows the snapshot, if there is one. If that failed to load, the index stays on disk for the next start. */
+    private void recoverKeys() {
+        if (!hasRecoveredKeys && failure == null) {
+            hasRecoveredKeys = true;
+            store.getKeyIndex().recover(applied.state.getKeys().getCount());
+        }
+    }
+
+    /** Indexes the keys that were applied since the last call. */
+    void updateKeyIndex() {
+        if (failure == null) {
+            applied.state.getKeys().updateIndex(store.getKeyIndex());
+        }
     }
 
     /** After a failure the log is still recovered whole, so that storage discards nothing. */

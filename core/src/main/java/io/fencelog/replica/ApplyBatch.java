@@ -83,6 +83,7 @@ final class ApplyBatch implements Runnable {
     }
 
     void storeEntries() {
+        applier.updateKeyIndex();
         for (int index = 0; index < entries.size(); index++) {
             store.appendApplied(entries.get(index));
         }

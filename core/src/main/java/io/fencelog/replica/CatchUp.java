@@ -11,6 +11,7 @@ final class CatchUp {
     private final ShardStore store;
     private final SnapshotDonor donor;
     private final HistoryTransfer history;
+    private final KeyRepair keys;
     private final EntryDigests digests;
     private final ConflictResolver conflicts;
 
@@ -23,6 +24,7 @@ final class CatchUp {
         this.store = store;
         donor = new SnapshotDonor(replica, context, store);
         history = new HistoryTransfer(replica, context, store);
+        keys = new KeyRepair(replica, context, store.getKeyIndex());
         digests = new EntryDigests(replica, context, store);
         conflicts = new ConflictResolver(replica, context, digests);
     }
@@ -36,6 +38,10 @@ final class CatchUp {
             donor.onFetch(senderId, fetch);
         } else if (message instanceof CatchUpMessage.SnapshotChunk chunk && receiver != null) {
             receiver.onChunk(chunk);
+        } else if (message instanceof CatchUpMessage.KeyFetch fetch) {
+            keys.onFetch(senderId, fetch);
+        } else if (message instanceof CatchUpMessage.KeyReply reply) {
+            keys.onReply(reply);
         } else if (message instanceof CatchUpMessage.DigestFetch fetch) {
             digests.onFetch(senderId, fetch);
         } else if (message instanceof CatchUpMessage.DigestReply reply) {
@@ -75,6 +81,7 @@ final class CatchUp {
             storeTrimOffset();
         }
         donor.tick();
+        keys.tick();
         history.tick();
         conflicts.tick();
     }

@@ -55,10 +55,7 @@ final class HistoryTransfer {
         if (pendingImportCount > chunkCount || fromIndex < gap.fromIndex() || fromIndex > gap.toIndex()) {
             return;
         }
-        List<Integer> donorIds = replica.getMembership().getMembers().stream()
-                .filter(nodeId -> nodeId != context.raft().nodeId()
-                        && context.raft().peers().isAlive(nodeId))
-                .toList();
+        List<Integer> donorIds = replica.findLivePeerIds();
         if (!donorIds.isEmpty() && context.pacer().tryAcquire(chunkCount * chunkBytes, false)) {
             if (fetcher.isOverdue()) {
                 // A live node stays silent if it no longer has the replica.

@@ -3,6 +3,8 @@ package io.fencelog.replica;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.BackupRequest;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.admin.MetadataChange;
@@ -11,6 +13,7 @@ import io.fencelog.raft.RaftLog;
 import io.fencelog.replica.state.ShardState;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the requests of one term, from the application of its term fence until the replica stops leading. */
 final class LeaderService {
@@ -19,6 +22,7 @@ final class LeaderService {
     final ReadQueue reads;
     final DeliveryWaits deliveryWaits;
     final DeferredAppends deferredAppends;
+    final KeyExpiry keyExpiry;
     final BackupCuts backupCuts;
     final BackupDonor backupDonor;
 
@@ -28,6 +32,7 @@ final class LeaderService {
     private final RequestValidator validator;
     private final SessionOpener opener;
     private final SessionRequests sessions;
+    private final KeyRequests keys;
     private final GrowthFilter growth;
     private final DestinationChecks destinations;
     private final CheckpointRequests checkpoints;
@@ -46,7 +51,9 @@ final class LeaderService {
         opener = new SessionOpener(replica.getShard(), context.host(), proposals, replica::requestFlush);
         growth = new GrowthFilter(replica, context.host());
         sessions = new SessionRequests(replica, context, applied, proposals, opener, growth);
-        destinations = new DestinationChecks(replica, context.host(), sessions::append);
+        keys = new KeyRequests(replica, context, proposals, growth);
+        keyExpiry = new KeyExpiry(context, state, proposals);
+        destinations = new DestinationChecks(replica, context.host(), this::append);
         deliveryWaits = new DeliveryWaits(context, applied);
         backupCuts = new BackupCuts(replica, context, proposals, reads);
         backupDonor = new BackupDonor(replica, context, replica.getStore());
@@ -79,6 +86,11 @@ final class LeaderService {
                 && MetadataChange.getMinFormatVersion(administer.change()) > state.getFormatVersion()) {
             callback.accept(new Reply.Failure(
                     ErrorCode.UNAVAILABLE, "this change needs release 0.4.0 on every replica of the metadata shard"));
+        } else if (request instanceof Command.Resolve resolve
+                && resolve.session().isKeyed()) {
+            keys.resolve(resolve, callback);
+        } else if (request instanceof Request.LookUpKey lookup) {
+            lookUpKey(KeyId.of(lookup.session(), lookup.sequence()), callback);
         } else if (request instanceof Command.Resolve resolve) {
             sessions.resolve(resolve, callback);
         } else if (request instanceof Command.GrantEpoch grant) {
@@ -112,6 +124,7 @@ final class LeaderService {
         deliveryWaits.failAll(failure);
         opener.failAll(failure);
         checkpoints.failAll(failure);
+        keys.failAll(failure);
         proposals.failAll(failure);
         reads.failAll(failure);
     }
@@ -127,6 +140,25 @@ final class LeaderService {
         } else {
             backupDonor.add(request, callback);
         }
+    }
+
+    private void append(Command.Append append, DestinationChecks.@Nullable Refusal refusal, Consumer<Reply> callback) {
+        if (KeyedBatch.isKeyed(append.batch())) {
+            keys.append(append, refusal, callback);
+        } else {
+            sessions.append(append, refusal, callback);
+        }
+    }
+
+    /** Any linearizable read confirms that the index holds every key that was committed before. */
+    private void lookUpKey(KeyId id, Consumer<Reply> callback) {
+        reads.add(new Request.Describe(), reply -> {
+            if (reply instanceof Reply.Failure) {
+                callback.accept(reply);
+            } else {
+                keys.lookUpKey(id, callback);
+            }
+        });
     }
 
     private Reply transferTo(int nodeId) {

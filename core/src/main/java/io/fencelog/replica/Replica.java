@@ -25,6 +25,7 @@ import io.fencelog.replica.state.EntryBuilder;
 import io.fencelog.replica.state.RecordReader;
 import io.fencelog.replica.state.ShardState;
 import io.fencelog.storage.ShardStore;
+import io.fencelog.storage.keys.KeyIndex;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -148,6 +149,7 @@ public final class Replica {
         if (service != null) {
             service.reads.servePolls();
             service.deliveryWaits.serveWaits();
+            service.keyExpiry.tick(getMembership());
             service.backupCuts.tick();
             service.backupDonor.tick();
         }
@@ -394,7 +396,21 @@ public final class Replica {
     }
 
     public boolean isHistoryComplete() {
-        return store.getGaps().isEmpty();
+        return store.getGaps().isEmpty() && hasAllKeys();
+    }
+
+    public boolean hasAllKeys() {
+        return getKeyIndex().getGaps().isEmpty();
+    }
+
+    long countMissingKeys() {
+        return getKeyIndex().getGaps().stream()
+                .mapToLong(gap -> gap.endOrdinal() - gap.fromOrdinal())
+                .sum();
+    }
+
+    KeyIndex getKeyIndex() {
+        return store.getKeyIndex();
     }
 
     public long countMissingRecords() {
@@ -403,6 +419,13 @@ public final class Replica {
 
     ShardStore getStore() {
         return store;
+    }
+
+    List<Integer> findLivePeerIds() {
+        return getMembership().getMembers().stream()
+                .filter(nodeId -> nodeId != context.raft().nodeId()
+                        && context.raft().peers().isAlive(nodeId))
+                .toList();
     }
 
     CatchUp getCatchUp() {

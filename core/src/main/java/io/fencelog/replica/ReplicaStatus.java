@@ -39,10 +39,12 @@ public record ReplicaStatus(
         SortedMap<String, Long> checkpoints,
         @Nullable Long generation,
         @Nullable LogStatus log,
+        KeyStatus keys,
         @Nullable String problem,
         List<Integer> laggingVoters) {
     public ReplicaStatus {
-        // The JSON of release 0.3.0 has no such field.
+        // The JSON of release 0.3.0 has no such fields.
+        keys = Objects.requireNonNullElse(keys, KeyStatus.EMPTY);
         laggingVoters = Objects.requireNonNullElse(laggingVoters, List.of());
     }
 

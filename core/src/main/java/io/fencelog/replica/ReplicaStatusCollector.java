@@ -37,6 +37,7 @@ final class ReplicaStatusCollector {
                 info.checkpoints(),
                 info.generation(),
                 raft.getLogStatus(),
+                KeyStatus.of(replica),
                 findProblem(replica),
                 findLaggingVoters(replica));
     }
@@ -91,8 +92,11 @@ final class ReplicaStatusCollector {
         if (!conflictingIds.isEmpty()) {
             return "committed entries of this replica conflict with the logs of nodes " + conflictingIds;
         }
+        if (replica.isLeading() && !replica.hasAllKeys()) {
+            return "the leader lacks idempotency keys; if no node has them, see `fencelog keys reconcile --abandon-before`";
+        }
         if (raft.getLeaderId() != NodeInfo.NO_NODE) {
-            return raft.isRecovering() || replica.countMissingRecords() > 0
+            return raft.isRecovering() || replica.countMissingRecords() > 0 || !replica.hasAllKeys()
                     ? "catching up"
                     : replica.getSnapshots().getFailure();
         }

@@ -8,6 +8,8 @@ import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.Generation;
+import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.SessionId;
@@ -45,6 +47,8 @@ final class RequestValidator {
         } else if (request instanceof Command.Resolve resolve
                 && resolve.session().isMessageStream()) {
             checkStream(resolve.session());
+        } else if (request instanceof Request.LookUpKey lookup) {
+            KeyId.checkSession(lookup.session());
         } else if (request instanceof Command.Open open) {
             checkClientEpoch(open.session().epoch());
         } else if (request instanceof Command.Close close) {
@@ -74,7 +78,9 @@ final class RequestValidator {
 
     private void checkKeys(byte[] bytes) {
         batch.wrap(bytes, 0);
-        checkClientEpoch(batch.getEpoch());
+        if (!KeyedBatch.isKeyed(bytes)) {
+            checkClientEpoch(batch.getEpoch());
+        }
         while (batch.next()) {
             int keyShard = Sharding.getShard(bytes, batch.getKeyIndex(), batch.getKeyLength(), shardCount);
             if (keyShard != shard) {
@@ -94,6 +100,9 @@ final class RequestValidator {
     }
 
     private static void checkClientEpoch(long epoch) {
+        if (KeyId.isKeyEpoch(epoch)) {
+            throw new IllegalArgumentException("epoch=" + epoch + " is reserved for idempotency keys");
+        }
         if (MessageStream.isStreamEpoch(epoch)) {
             throw new IllegalArgumentException("epoch=" + epoch + " is reserved for messages between shards");
         }

@@ -1,9 +1,11 @@
 package io.fencelog.replica;
 
 import io.fencelog.protocol.CatchUpMessage;
+import io.fencelog.protocol.Generation;
 import io.fencelog.raft.Fetcher;
 import io.fencelog.raft.LogBase;
 import io.fencelog.storage.ShardStore;
+import io.fencelog.storage.keys.KeyIndex;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -108,9 +110,22 @@ final class SnapshotReceiver {
     }
 
     private void finish(boolean valid, long donorTerm) {
-        enterStep(Step.FINISHED);
-        if (valid && loadedState != null) {
-            replica.installSnapshot(loadedBase, donorTerm, loadedState);
+        AppliedState loaded = loadedState;
+        if (!valid || loaded == null) {
+            enterStep(Step.FINISHED);
+            return;
+        }
+        Runnable install = () -> {
+            enterStep(Step.FINISHED);
+            replica.installSnapshot(loadedBase, donorTerm, loaded);
+        };
+        KeyIndex keys = store.getKeyIndex();
+        if (Generation.of(donorTerm) > replica.getState().getLostGeneration()
+                && loadedBase.index() > replica.getAppliedIndex()) {
+            // This replica's keys may be those of the lost history.
+            keys.deleteKeys(install);
+        } else {
+            keys.awaitFlush(keys.startFlush(), isFlushed -> install.run());
         }
     }
 

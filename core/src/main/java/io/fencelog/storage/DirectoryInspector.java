@@ -6,6 +6,7 @@ import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.file.FileHeader;
 import io.fencelog.storage.file.FileName;
+import io.fencelog.storage.keys.KeyRun;
 import io.fencelog.storage.segment.HistoryReport;
 import io.fencelog.storage.snapshot.SnapshotFile;
 import java.io.IOException;
@@ -75,7 +76,27 @@ public final class DirectoryInspector {
         }
         HardState state = manifest.hardState();
         return new DirectoryReport.Shard(
-                stored.shard(), state.term(), state.votedFor(), trust, snapshotIndex.orElse(0), lastIndex, history);
+                stored.shard(),
+                state.term(),
+                state.votedFor(),
+                trust,
+                snapshotIndex.orElse(0),
+                lastIndex,
+                history,
+                verifyKeys(stored));
+    }
+
+    private long verifyKeys(StoredShard stored) throws IOException {
+        long keyCount = 0;
+        for (FileName name : stored.files()) {
+            try {
+                keyCount +=
+                        name.kind() == FileName.Kind.KEYS ? KeyRun.verifyFile(disk, header, name, stored.files()) : 0;
+            } catch (DamagedFileException e) {
+                damage.add(name + ": " + e.getMessage());
+            }
+        }
+        return keyCount;
     }
 
     /** Returns the index of the snapshot, 0 if none is expected, or nothing if it is damaged. */

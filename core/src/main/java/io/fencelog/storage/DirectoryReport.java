@@ -25,6 +25,7 @@ public record DirectoryReport(
      *
      * @param snapshotIndex 0 if there is no valid snapshot
      * @param lastIndex the end of the log that survives start-up
+     * @param keyCount the idempotency keys in intact runs
      */
     public record Shard(
             int shard,
@@ -33,5 +34,6 @@ public record DirectoryReport(
             DiskTrust trust,
             long snapshotIndex,
             long lastIndex,
-            HistoryReport history) {}
+            HistoryReport history,
+            long keyCount) {}
 }

@@ -12,6 +12,8 @@ import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.file.FileName;
 import io.fencelog.storage.file.ReplicaId;
 import io.fencelog.storage.file.StorageContext;
+import io.fencelog.storage.keys.KeyIndex;
+import io.fencelog.storage.keys.KeyIndexes;
 import io.fencelog.storage.segment.SegmentResources;
 import io.fencelog.storage.segment.ShardHistory;
 import io.fencelog.storage.segment.SyncPoint;
@@ -36,6 +38,7 @@ final class DiskShardStore implements ShardStore {
 
     final ShardLog log;
     final ShardHistory history;
+    private final KeyIndex keys;
 
     private final StorageContext context;
     private final WriteAheadLog wal;
@@ -61,12 +64,14 @@ final class DiskShardStore implements ShardStore {
             WriteAheadLog wal,
             SegmentResources resources,
             SpaceManager space,
+            KeyIndexes keyIndexes,
             StoredShard stored) {
         this.context = context;
         this.wal = wal;
         this.space = space;
         replica = stored.getReplicaId();
         unrecoveredFiles = stored.files();
+        keys = keyIndexes.createIndex(replica, stored.files());
         log = new ShardLog(wal, stored);
         snapshotWriter = new SnapshotWriter(context, replica);
         history = new ShardHistory(
@@ -202,6 +207,11 @@ final class DiskShardStore implements ShardStore {
     }
 
     @Override
+    public KeyIndex getKeyIndex() {
+        return keys;
+    }
+
+    @Override
     public @Nullable SnapshotInfo getSnapshot() {
         return publishedSnapshot == null || publishedSnapshot.isDamaged() ? null : publishedSnapshot.getInfo();
     }
@@ -215,20 +225,28 @@ final class DiskShardStore implements ShardStore {
     public void saveSnapshot(LogBase base, long endOffset, StateMachine.Snapshot state, Runnable callback) {
         prepareWrite();
         Runnable completion = skipIfDeleted(callback);
+        long keyCount = keys.startFlush();
         snapshotWriter.writeSnapshot(
                 base,
                 endOffset,
                 state,
-                written -> written.ifPresentOrElse(file -> publishSnapshot(file, completion), completion));
+                written -> written.ifPresentOrElse(
+                        file -> keys.awaitFlush(keyCount, isFlushed -> {
+                            if (isFlushed) {
+                                publishSnapshot(file, keyCount, completion);
+                            } else {
+                                discardSnapshot(file, completion);
+                            }
+                        }),
+                        completion));
     }
 
     /** Entries below a snapshot are never applied again, so their results must be durable before the snapshot is. */
-    private void publishSnapshot(SnapshotFile file, Runnable callback) {
+    private void publishSnapshot(SnapshotFile file, long keyCount, Runnable callback) {
         long index = file.base().index();
         syncHistory(index, isSynced -> {
             if (!isSynced || (latestSnapshot != null && latestSnapshot.getInfo().index() > index)) {
-                context.deleter.deleteLater(file.name());
-                callback.run();
+                discardSnapshot(file, callback);
                 return;
             }
             Manifest manifest = log.getManifest();
@@ -236,8 +254,16 @@ final class DiskShardStore implements ShardStore {
                     file.name().getFileId(),
                     Math.max(index, manifest.syncPoint().index())));
             replaceSnapshot(file);
-            wal.runWhenDurable(callback);
+            wal.runWhenDurable(() -> {
+                keys.setSnapshotKeyCount(keyCount);
+                callback.run();
+            });
         });
+    }
+
+    private void discardSnapshot(SnapshotFile file, Runnable callback) {
+        context.deleter.deleteLater(file.name());
+        callback.run();
     }
 
     @Override
@@ -324,6 +350,7 @@ final class DiskShardStore implements ShardStore {
 
     void delete() {
         isDeleted = true;
+        keys.close();
         wal.append(WalRecord.ofNumber(WalRecord.Type.DELETE_SHARD, replica.shard(), 0));
         wal.runWhenDurable(history::deleteAllFiles);
     }

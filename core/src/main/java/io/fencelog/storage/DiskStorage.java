@@ -10,6 +10,7 @@ import io.fencelog.storage.file.FileHeader;
 import io.fencelog.storage.file.FileIds;
 import io.fencelog.storage.file.FileName;
 import io.fencelog.storage.file.StorageContext;
+import io.fencelog.storage.keys.KeyIndexes;
 import io.fencelog.storage.segment.Compactor;
 import io.fencelog.storage.segment.SegmentResources;
 import io.fencelog.storage.segment.SyncPoint;
@@ -53,6 +54,7 @@ public final class DiskStorage implements Storage, AutoCloseable {
     final NavigableMap<Integer, DiskShardStore> shards = new TreeMap<>();
     private final SortedMap<Integer, byte[]> nodeValues;
     private final SpaceManager space;
+    private final KeyIndexes keyIndexes;
     private final Checkpointer checkpointer;
     private final List<Scrubber> scrubbers;
     private final LostHistory lostHistory;
@@ -90,6 +92,7 @@ public final class DiskStorage implements Storage, AutoCloseable {
         context.fileIds.storeBound(FileIds.Creator.values());
         // This also makes durable the renames and deletions of a killed process, on which the scan has relied.
         context.disk.syncDirectory();
+        keyIndexes = new KeyIndexes(context, identity.salt(), space::isFull);
         nodeValues = scan.nodeValues;
         checkpointer = new Checkpointer(wal, context.options, shards.values(), this::releaseWalFilesBefore);
         lostHistory = new LostHistory(context);
@@ -252,7 +255,7 @@ public final class DiskStorage implements Storage, AutoCloseable {
 
     @Override
     public long getBacklogBytes() {
-        return wal.getBacklogBytes() + segmentResources.getBacklogBytes();
+        return wal.getBacklogBytes() + segmentResources.getBacklogBytes() + keyIndexes.getBacklogBytes();
     }
 
     @Override
@@ -284,6 +287,7 @@ public final class DiskStorage implements Storage, AutoCloseable {
         for (Scrubber scrubber : scrubbers) {
             scrubber.tick(nowMillis, getBackgroundShare());
         }
+        keyIndexes.tick(nowMillis);
         lostHistory.tick(nowMillis);
         space.tick(nowMillis);
         pool.tick(nowMillis, space.isSpaceLow());
@@ -306,7 +310,8 @@ public final class DiskStorage implements Storage, AutoCloseable {
                 wal.stop(),
                 context.segmentWriter.stop(() -> {}),
                 context.snapshotWriter.stop(() -> {}),
-                context.reader.stop(() -> {}));
+                context.reader.stop(() -> {}),
+                context.keyReader.stop(() -> {}));
         Closeable files = context.openFiles;
         try (lock;
                 files) {
@@ -331,7 +336,7 @@ public final class DiskStorage implements Storage, AutoCloseable {
     }
 
     private DiskShardStore addShard(StoredShard stored) {
-        DiskShardStore store = new DiskShardStore(context, wal, segmentResources, space, stored);
+        DiskShardStore store = new DiskShardStore(context, wal, segmentResources, space, keyIndexes, stored);
         shards.put(stored.shard(), store);
         return store;
     }

@@ -27,7 +27,7 @@ final class Scrubber {
         this.step = step;
     }
 
-    /** Snapshots get half of the rate, so that a long history does not delay the check of what a restart needs. */
+    /** Snapshots get half of the rate, so that a long history does not delay the check of what a restart needs. Keys get as much again. */
     static List<Scrubber> createAll(NavigableMap<Integer, DiskShardStore> shards, StorageOptions options) {
         if (options.scrubBytesPerSecond() == 0) {
             return List.of();
@@ -35,6 +35,10 @@ final class Scrubber {
         long intervalMillis = 2 * 1000L * options.ioBytes() / options.scrubBytesPerSecond();
         return List.of(
                 new Scrubber(shards, intervalMillis, DiskShardStore::scrubSnapshot),
+                new Scrubber(
+                        shards,
+                        intervalMillis,
+                        (store, callback) -> store.getKeyIndex().scrubNext(callback)),
                 new Scrubber(shards, intervalMillis, (store, callback) -> store.history.reader.scrub(callback)));
     }
 

@@ -7,6 +7,7 @@ import io.fencelog.protocol.SessionId;
 import io.fencelog.raft.HardState;
 import io.fencelog.raft.LogBase;
 import io.fencelog.raft.RaftStore;
+import io.fencelog.storage.keys.KeyIndex;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -64,6 +65,9 @@ public interface ShardStore extends RaftStore {
 
     /** Verifies and stores what a peer exported. {@link #getGaps} reflects it when {@code callback} runs. */
     void importHistory(byte[] chunk, Runnable callback);
+
+    /** Returns the verdicts of idempotency keys. A snapshot becomes durable only after the keys that were added before it. */
+    KeyIndex getKeyIndex();
 
     /** Returns the latest durable snapshot, or null if there is none or it was found damaged. */
     @Nullable

@@ -11,6 +11,18 @@ import java.util.concurrent.Executor;
  * @param segmentWriter appends to segments and deletes files
  * @param snapshotWriter writes, receives and loads snapshots; its tasks may take seconds
  * @param reader reads segments and snapshots, and allocates write-ahead log files
+ * @param keyReader searches the key index; on the critical path of a keyed request whose filter is not in memory
  */
 public record StorageExecutors(
-        Executor eventLoop, Executor wal, Executor segmentWriter, Executor snapshotWriter, Executor reader) {}
+        Executor eventLoop,
+        Executor wal,
+        Executor segmentWriter,
+        Executor snapshotWriter,
+        Executor reader,
+        Executor keyReader) {
+    /** Searches the key index on {@code reader}. */
+    public StorageExecutors(
+            Executor eventLoop, Executor wal, Executor segmentWriter, Executor snapshotWriter, Executor reader) {
+        this(eventLoop, wal, segmentWriter, snapshotWriter, reader, reader);
+    }
+}

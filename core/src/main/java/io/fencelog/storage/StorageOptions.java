@@ -16,6 +16,7 @@ import java.util.function.LongConsumer;
  * @param ioBytes the size of one background write, which bounds how long it can delay a write-ahead log write
  * @param reserveBytes the free space below which {@link Storage#isFull} is true
  * @param scrubBytesPerSecond the rate at which stored checksums are verified; 0 disables the scrub
+ * @param keyMemoryBytes the heap for the filters and memory tables of the key index
  * @param syncNanosListener receives the duration of each write-ahead log write and fsync, on the WAL executor
  */
 public record StorageOptions(
@@ -27,6 +28,7 @@ public record StorageOptions(
         int ioBytes,
         long reserveBytes,
         long scrubBytesPerSecond,
+        long keyMemoryBytes,
         LongConsumer syncNanosListener) {
     private static final int MAX_FILE_BYTES = 1 << 30;
     private static final int MAX_REFERENCES_PER_BLOCK = 256;
@@ -54,10 +56,19 @@ public record StorageOptions(
                 256 << 10,
                 16L * walFileBytes,
                 walFileBytes / 16,
+                Math.max(8 << 20, Math.min(heapBytes / 8, 384 << 20)),
                 nanos -> {});
     }
 
     public StorageOptions withSyncNanosListener(LongConsumer listener) {
+        return copy(keyMemoryBytes, listener);
+    }
+
+    public StorageOptions withKeyMemoryBytes(long memoryBytes) {
+        return copy(memoryBytes, syncNanosListener);
+    }
+
+    private StorageOptions copy(long memoryBytes, LongConsumer listener) {
         return new StorageOptions(
                 walFileBytes,
                 walRetainedBytes,
@@ -67,6 +78,7 @@ public record StorageOptions(
                 ioBytes,
                 reserveBytes,
                 scrubBytesPerSecond,
+                memoryBytes,
                 listener);
     }
 

@@ -31,7 +31,7 @@ class OfflineToolsTest {
         DirectoryReport report = DirectoryInspector.inspectDirectory(node.disk);
         assertThat(report.damage()).isEmpty();
         DirectoryReport.Shard shard = report.shards().get(0);
-        assertThat(shard).isEqualTo(new DirectoryReport.Shard(0, 1, 1, DiskTrust.INTACT, 100, 300, shard.history()));
+        assertThat(shard).isEqualTo(new DirectoryReport.Shard(0, 1, 1, DiskTrust.INTACT, 100, 300, shard.history(), 0));
         assertThat(shard.history().ranges()).containsExactly(new Extent(1, 300, 0, 450));
     }
 

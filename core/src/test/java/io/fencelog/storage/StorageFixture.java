@@ -66,7 +66,16 @@ final class StorageFixture implements TimeSource {
 
     static StorageOptions createOptions(int denseFrameBytes, int segmentBytes) {
         return new StorageOptions(
-                32 << 10, 64 << 10, denseFrameBytes, segmentBytes, 400, 4 << 10, 64 << 10, 400 << 10, nanos -> {});
+                32 << 10,
+                64 << 10,
+                denseFrameBytes,
+                segmentBytes,
+                400,
+                4 << 10,
+                64 << 10,
+                400 << 10,
+                64 << 10,
+                nanos -> {});
     }
 
     /** Returns an open storage whose shard 0 is trusted and has applied {@code entryCount} entries of term 1. */

@@ -27,7 +27,7 @@ class WalPoolTest {
     private static final int ENTRY_COUNT = 400;
     private static final int ENTRIES_PER_FLUSH = 20;
     private static final StorageOptions OPTIONS = new StorageOptions(
-            128 << 10, 256 << 10, 2000, 64 << 10, 4 << 10, 16 << 10, 128 << 10, 400 << 10, nanos -> {});
+            128 << 10, 256 << 10, 2000, 64 << 10, 4 << 10, 16 << 10, 128 << 10, 400 << 10, 64 << 10, nanos -> {});
 
     private final StorageFixture node = createNode();
 
@@ -82,8 +82,8 @@ class WalPoolTest {
 
     @Test
     void trimInsideSegmentsFreesFilesWithoutCopyThroughCrashAtEveryPoint() throws IOException {
-        StorageOptions options =
-                new StorageOptions(128 << 10, 256 << 10, 2000, 64 << 20, 4 << 10, 16 << 10, 128 << 10, 0, nanos -> {});
+        StorageOptions options = new StorageOptions(
+                128 << 10, 256 << 10, 2000, 64 << 20, 4 << 10, 16 << 10, 128 << 10, 0, 64 << 10, nanos -> {});
         node.options = options;
         node.stop();
         startShards(node);

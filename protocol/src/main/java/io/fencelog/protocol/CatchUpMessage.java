@@ -52,4 +52,20 @@ public sealed interface CatchUpMessage extends PeerMessage {
             return wireVersion >= WireVersion.V2 ? this : null;
         }
     }
+
+    /** Requests the idempotency keys at {@code cursor} from a donor whose term has {@code generation}. */
+    record KeyFetch(int shard, long nonce, long generation, KeyCursor cursor) implements CatchUpMessage {
+        @Override
+        public @Nullable Message toWireVersion(int wireVersion) {
+            return wireVersion >= WireVersion.V2 ? this : null;
+        }
+    }
+
+    /** Carries checksummed index entries. It is empty if the donor lacks the first requested key. */
+    record KeyReply(int shard, long nonce, byte[] chunk) implements CatchUpMessage {
+        @Override
+        public @Nullable Message toWireVersion(int wireVersion) {
+            return wireVersion >= WireVersion.V2 ? this : null;
+        }
+    }
 }

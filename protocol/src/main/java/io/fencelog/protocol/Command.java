@@ -47,6 +47,11 @@ public sealed interface Command extends Request {
             return CommandType.APPEND;
         }
 
+        @Override
+        public int getMinWireVersion() {
+            return KeyedBatch.isKeyed(batch) ? WireVersion.V2 : WireVersion.V1;
+        }
+
         /** Returns {@code batch} itself, which equals the derived layout, to save a copy. */
         @Override
         public byte[] encodeBody() {
@@ -66,6 +71,15 @@ public sealed interface Command extends Request {
         @Override
         public void checkFields() {
             checkSequences(session, firstSequence, count);
+            if (session.isKeyed()) {
+                Limits.checkRange("count with an idempotency key", count, 1, 1);
+                KeyId.checkSession(session);
+            }
+        }
+
+        @Override
+        public int getMinWireVersion() {
+            return session.isKeyed() ? WireVersion.V2 : WireVersion.V1;
         }
     }
 
@@ -199,4 +213,22 @@ public sealed interface Command extends Request {
      * committed, so in the lost history other records may have had their offsets.
      */
     record MarkUncommitted(long recordCount) implements Command {}
+
+    /**
+     * Proposed by leaders only. Sets the shard's key clock, or stops it with 0, and expires the idempotency keys whose time is
+     * more than {@code retentionMillis} before it.
+     */
+    record ExpireKeys(long clockMillis, long retentionMillis) implements Command {}
+
+    /**
+     * Makes absent idempotency keys count as new after the loss of history at {@code generation}; answered with {@link Reply.Done}.
+     *
+     * @param abandonedCount the shard's first keys that count as absent too, where a replica lacks them
+     */
+    record ReconcileKeys(long generation, long abandonedCount) implements Command {
+        @Override
+        public void checkFields() {
+            Limits.checkRange("abandonedCount", abandonedCount, 0, Long.MAX_VALUE);
+        }
+    }
 }

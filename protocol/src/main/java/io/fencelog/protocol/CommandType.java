@@ -25,6 +25,8 @@ public enum CommandType {
     CHANGE_MACHINE(40, Command.ChangeMachine.class, Sender.CLIENT, ReplicatedFormat.V2),
     // The message commands, which are not requests, have the IDs 32 to 34. 127 marks a compressed entry.
     RESUME_MESSAGES(35, Command.ResumeMessages.class, Sender.CLIENT, ReplicatedFormat.V2),
+    EXPIRE_KEYS(60, Command.ExpireKeys.class, Sender.LEADER, ReplicatedFormat.V2),
+    RECONCILE_KEYS(61, Command.ReconcileKeys.class, Sender.CLIENT, ReplicatedFormat.V2),
     ;
 
     /** Who may request a command. */

@@ -1,6 +1,7 @@
 package io.fencelog.protocol;
 
 import io.fencelog.api.Limits;
+import io.fencelog.api.RequestId;
 
 /**
  * The arithmetic of generations. A cluster starts in generation 0, and each operator action that may discard history
@@ -58,6 +59,11 @@ public final class Generation {
     public static long of(long counter) {
         long generation = counter >> COUNTER_BITS;
         return generation < MIN ? 0 : generation;
+    }
+
+    /** Returns the generation of a request's epoch, or {@link #UNSPECIFIED} if the request has an idempotency key. */
+    public static long ofRequest(RequestId id) {
+        return KeyId.isKeyEpoch(id.epoch()) ? UNSPECIFIED : of(id.epoch());
     }
 
     /** Throws {@link IllegalArgumentException} unless a caller's {@code generation} is one, or {@link #UNSPECIFIED}. */

@@ -78,7 +78,11 @@ public final class RecordBatch {
             cursor.next();
             Limits.checkRecord(cursor.keyLength, cursor.payloadLength);
         }
-        Limits.checkRange("batch length", batch.length, cursor.nextIndex, cursor.nextIndex);
+        if (KeyedBatch.isKeyed(batch)) {
+            KeyedBatch.checkIdentity(cursor);
+        } else {
+            Limits.checkRange("batch length", batch.length, cursor.nextIndex, cursor.nextIndex);
+        }
     }
 
     /** Positions this cursor before the first record of the batch at {@code startIndex}. */

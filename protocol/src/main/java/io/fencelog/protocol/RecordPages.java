@@ -53,6 +53,7 @@ public final class RecordPages {
                 cursor.getTimestampMillis(),
                 Arrays.copyOfRange(batch.getArray(), batch.getKeyIndex(), payloadIndex),
                 Arrays.copyOfRange(batch.getArray(), payloadIndex, payloadIndex + batch.getPayloadLength()),
-                cursor.copyResult());
+                cursor.copyResult(),
+                KeyedBatch.findIdempotencyKey(batch));
     }
 }

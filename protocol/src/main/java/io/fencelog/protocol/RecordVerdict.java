@@ -7,6 +7,13 @@ public record RecordVerdict(Status status, long offset, byte[] result) {
         return new RecordVerdict(status, -1, new byte[0]);
     }
 
+    /** Returns the first verdict in the successful reply to an Append or a Resolve. */
+    public static RecordVerdict ofFirstRecord(Reply reply) {
+        return reply instanceof Reply.Applied applied
+                ? new RecordVerdict(Status.APPLIED, applied.firstOffset(), Results.copyResult(applied.results(), 0))
+                : ((Reply.Verdicts) reply).verdicts().get(0);
+    }
+
     /** How a sequence was settled. */
     public enum Status {
         /** Committed by this attempt; has details. */

@@ -25,7 +25,7 @@ public sealed interface Reply {
         /** {@code FENCED} makes a client of version 1 stop, and report its pending requests as unknown. */
         @Override
         public Reply toWireVersion(int wireVersion) {
-            return code == ErrorCode.HISTORY_LOST && wireVersion == WireVersion.V1
+            return (code == ErrorCode.HISTORY_LOST || code == ErrorCode.KEY_EXPIRED) && wireVersion == WireVersion.V1
                     ? new Failure(ErrorCode.FENCED, code + ": " + message)
                     : this;
         }

@@ -6,6 +6,7 @@ public sealed interface Request
                 BackupRequest,
                 Request.Read,
                 Request.Query,
+                Request.LookUpKey,
                 Request.GetEpoch,
                 Request.Describe,
                 Request.GetMembership,
@@ -39,6 +40,14 @@ public sealed interface Request
 
     /** A linearizable state machine query; answered with {@link Reply.Value}. */
     record Query(byte[] query) implements Request {}
+
+    /** A linearizable read of the verdict of a {@link KeyId}; answered with {@link Reply.Verdicts}, or {@link Reply.Done} if it has none. */
+    record LookUpKey(SessionId session, long sequence) implements Request {
+        @Override
+        public int getMinWireVersion() {
+            return WireVersion.V2;
+        }
+    }
 
     /**
      * A linearizable read of the last granted epoch on the client's home shard; answered with {@link Reply.Epoch}.

@@ -17,4 +17,9 @@ public record SessionId(String clientId, long epoch) {
     public boolean isMessageStream() {
         return MessageStream.isStreamEpoch(epoch);
     }
+
+    /** Returns whether this is part of a {@link KeyId} instead of a client's session. */
+    public boolean isKeyed() {
+        return KeyId.isKeyEpoch(epoch);
+    }
 }

@@ -12,7 +12,9 @@ public enum Setting {
     /** The rate at which one node fetches snapshots and segments. */
     CATCH_UP_BYTES_PER_SECOND("catchUpBytesPerSecond", 300 << 20, 1024, 1L << 40),
     /** 1 moves leaders to their preferred nodes; 0 leaves them where they are elected. */
-    LEADER_BALANCING("leaderBalancing", 1, 0, 1);
+    LEADER_BALANCING("leaderBalancing", 1, 0, 1),
+    /** How long an idempotency key that contains its time is kept; 0 keeps every key. */
+    KEY_RETENTION_MILLIS("idempotencyKeyRetentionMillis", 0, 0, 1L << 45);
 
     private final String key;
     private final long defaultValue;

@@ -67,7 +67,8 @@ final class BackgroundThreads implements AutoCloseable {
                 createSerialExecutor("wal"),
                 createSerialExecutor("segment-writer"),
                 createSerialExecutor("snapshot-writer"),
-                new ThrottledExecutor(createSerialExecutor("reader"), eventLoop, isLoopHalted));
+                new ThrottledExecutor(createSerialExecutor("reader"), eventLoop, isLoopHalted),
+                createSerialExecutor("key-reader"));
     }
 
     Executor createSerialExecutor(String name) {

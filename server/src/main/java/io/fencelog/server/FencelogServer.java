@@ -106,7 +106,7 @@ public final class FencelogServer implements AutoCloseable {
                 threads.startStep("start-loop", () -> new NodeLoop("loop-" + node.id(), options.fatalErrorHandler()));
         NodeMetrics metrics = new NodeMetrics();
         StorageOptions storageOptions =
-                StorageOptions.forHeap(options.heapBytes()).withSyncNanosListener(metrics::recordSyncLatency);
+                config.createStorageOptions(options.heapBytes()).withSyncNanosListener(metrics::recordSyncLatency);
         StorageExecutors executors = threads.createStorageExecutors(
                 task -> loop.join().executeGuarded(task), () -> loop.join().isHalted());
         Disk localDisk = new LocalDisk(node.dataDirectory());

@@ -35,6 +35,7 @@ final class ConvergenceChecker {
         scans.forEach(RecordScan::readNextRecords);
         simulation.pollUntil(
                 "retained-records-on-every-replica", () -> scans.stream().allMatch(scan -> scan.finished));
+        KeyScan.checkAllReplicas(simulation);
     }
 
     /** One wrong clock must not have moved a shard's time, which never decreases, into the future. */

@@ -14,6 +14,7 @@ import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.protocol.FailureDetails;
 import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.RecordPages;
+import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.SessionId;
@@ -39,6 +40,8 @@ final class GenerationChecker {
     private final List<RequestId> sentIds = new ArrayList<>();
     private final Map<RequestId, Long> committedOffsets = new LinkedHashMap<>();
     private final Set<RequestId> neverIds = new HashSet<>();
+    private final List<KeyedPayment> keyedPayments = new ArrayList<>();
+    private int pendingKeyedCount;
 
     /** The committed requests that the last audit did not find in the log. */
     private final Set<RequestId> lostIds = new HashSet<>();
@@ -99,6 +102,58 @@ final class GenerationChecker {
         return id;
     }
 
+    /** Sends a payment that every later audit repeats. */
+    void sendKeyed(KeyedPayment payment) {
+        keyedPayments.add(payment);
+        repeatKeyed(payment);
+    }
+
+    private void repeatKeyed(KeyedPayment payment) {
+        RequestId id = payment.getRequestId();
+        pendingKeyedCount++;
+        client.call(id.shard(), payment.createAppend(), reply -> {
+            pendingKeyedCount--;
+            if (reply instanceof Reply.Failure failure) {
+                checkProperty(
+                        "valid-request-accepted",
+                        failure.code().isRetriable() || failure.code() == ErrorCode.HISTORY_LOST,
+                        failure);
+                return;
+            }
+            checkProperty("at-most-once", !isAcknowledged(id) || !(reply instanceof Reply.Applied), id);
+            committedOffsets.put(id, RecordVerdict.ofFirstRecord(reply).offset());
+        });
+    }
+
+    /** The index has exactly the keys of the surviving log, and an acknowledged key that it lacks is reported as lost. */
+    private void auditKeys(Subscriber log) {
+        Map<RequestId, CompletableFuture<Reply>> lookups = new LinkedHashMap<>();
+        keyedPayments.stream()
+                .filter(payment -> payment.payment().shard() == log.shard)
+                .forEach(payment -> lookups.put(payment.getRequestId(), sendCall(log.shard, payment.createLookup())));
+        lookups.forEach((id, lookup) -> {
+            simulation.pollUntil("call-answered", lookup::isDone);
+            int offset = log.ids.indexOf(id);
+            Reply reply = lookup.join();
+            String details = "requestId=%s at offset=%d was answered %s".formatted(id, offset, reply);
+            checkProperty("at-most-once", offset == log.ids.lastIndexOf(id), details);
+            if (offset >= 0) {
+                checkProperty(
+                        "verdict-true",
+                        reply instanceof Reply.Verdicts
+                                && RecordVerdict.ofFirstRecord(reply).offset() == offset,
+                        details);
+            } else {
+                checkProperty(
+                        "verdict-true",
+                        reply instanceof Reply.Failure failure
+                                ? failure.code() == ErrorCode.HISTORY_LOST
+                                : reply instanceof Reply.Done && !isAcknowledged(id),
+                        details);
+            }
+        });
+    }
+
     boolean isAcknowledged(RequestId id) {
         return committedOffsets.containsKey(id);
     }
@@ -135,11 +190,15 @@ final class GenerationChecker {
 
     /** Resolves every request so far, and compares the answers and the subscribers with the logs. Requires no load. */
     void auditHistory(Set<RequestId> expectedSurvivors) {
+        simulation.pollUntil("call-answered", () -> pendingKeyedCount == 0);
+        keyedPayments.forEach(this::repeatKeyed);
+        simulation.pollUntil("call-answered", () -> pendingKeyedCount == 0);
         Map<RequestId, Object> answers = resolveAll();
         lostIds.clear();
         for (Subscriber subscriber : subscribers) {
             int shard = subscriber.shard;
             Subscriber log = readLog(shard);
+            auditKeys(log);
             long survivingOffset = findSurvivingOffset(shard);
             for (RequestId id : sentIds) {
                 if (id.shard() == shard) {

@@ -198,6 +198,32 @@ class GenerationScenarioTest {
         auditHistory(Set.of());
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void absentKeyIsLostUntilReconciledUnlessItsTimeIsLater(Access access) {
+        startCluster(Profile.createFixed(1));
+        KeyedPayment kept = commitKeyed(true);
+        simulation.context.events().runFor(500);
+        stopNodes(List.of(5));
+        List<KeyedPayment> lost = List.of(commitKeyed(true), commitKeyed(false));
+        stopNodes(List.of(1, 2, 3, 4));
+        cluster.getNode(5).start();
+        long generation = startGeneration(access, createDecision(1, 2, 3, 4)).generation();
+
+        for (KeyedPayment payment : lost) {
+            for (Request request : List.of(payment.createAppend(), payment.createResolve(), payment.createLookup())) {
+                assertThat(((Reply.Failure) checker.awaitReply(SHARD, request)).code())
+                        .isEqualTo(ErrorCode.HISTORY_LOST);
+            }
+        }
+        assertThat(checker.awaitReply(SHARD, kept.createAppend())).isInstanceOf(Reply.Verdicts.class);
+        commitKeyed(true);
+        auditHistory(Set.of());
+        assertThat(checker.awaitReply(SHARD, new Command.ReconcileKeys(0, 0))).isInstanceOf(Reply.Failure.class);
+        checker.awaitReply(SHARD, new Command.ReconcileKeys(generation, 0));
+        assertThat(checker.awaitReply(SHARD, lost.get(1).createAppend())).isInstanceOf(Reply.Applied.class);
+    }
+
     @Test
     void refusesToRecoverAShardWithATrustedMajority() {
         startCluster(Profile.createFixed(1));
@@ -289,6 +315,16 @@ class GenerationScenarioTest {
             ids.add(id);
         }
         return ids;
+    }
+
+    private KeyedPayment commitKeyed(boolean isOrdered) {
+        Payment deposit = Payment.createDeposit(simulation.context, SHARD, 0);
+        KeyedPayment payment = isOrdered
+                ? KeyedPayment.createOrdered(simulation.context, deposit)
+                : KeyedPayment.createUnordered(simulation.context, deposit);
+        checker.sendKeyed(payment);
+        simulation.waitUntil("payment-commits", () -> checker.isAcknowledged(payment.getRequestId()));
+        return payment;
     }
 
     private Replica getLeader() {

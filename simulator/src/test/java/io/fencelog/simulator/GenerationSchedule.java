@@ -103,7 +103,7 @@ final class GenerationSchedule {
         incompleteShards.clear();
         cluster.getNodes().stream()
                 .flatMap(node -> node.getReplicas().stream())
-                .filter(replica -> replica.countMissingRecords() > 0)
+                .filter(replica -> !replica.isHistoryComplete())
                 .forEach(replica -> incompleteShards.add(replica.getShard()));
         recoverCluster(disaster.isRestore());
         context.events().runFor(context.random().nextLong(2000));
@@ -122,6 +122,14 @@ final class GenerationSchedule {
         for (int shard : incompleteShards) {
             context.events().runFor(Simulation.WRITE_RESUME_MILLIS);
             Replica leader = operator.findOpenLeader(shard).orElseThrow();
+            if (!leader.hasAllKeys()) {
+                checker.awaitReply(
+                        shard,
+                        new Command.ReconcileKeys(
+                                leader.getState().getLostGeneration(),
+                                leader.getState().getKeys().getCount()));
+                trimmed = true;
+            }
             if (String.valueOf(leader.getStatus().problem()).contains("until they are trimmed")) {
                 checker.awaitReply(shard, new Command.Trim(leader.getState().getEndOffset()));
                 trimmed = true;
@@ -227,6 +235,8 @@ final class GenerationSchedule {
                 int shard = context.random().nextInt(shardCount);
                 if (context.drawChance(0.3)) {
                     checker.sendTransfer(epoch, shard, context.random().nextInt(shardCount));
+                } else if (context.drawChance(0.4)) {
+                    checker.sendKeyed(KeyedPayment.draw(context, Payment.createDeposit(context, shard, 100)));
                 } else {
                     checker.sendDeposit(epoch, shard);
                 }

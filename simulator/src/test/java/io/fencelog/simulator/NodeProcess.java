@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,7 @@ final class NodeProcess {
 
     private int pauseCount;
     private int diskHangCount;
+    private int keyReaderHangCount;
     private boolean tickQueued;
 
     NodeProcess(SimulationContext context, SimulatedCluster cluster, SimulatedNode machine, long loadMillis) {
@@ -154,6 +156,15 @@ final class NodeProcess {
         };
     }
 
+    /** Stops the searches of the key index only. */
+    ActiveFault hangKeyReader() {
+        keyReaderHangCount++;
+        return () -> {
+            keyReaderHangCount--;
+            resumeThreads();
+        };
+    }
+
     private void finishLoading() {
         node.finishStartup(startupMonitor);
         startupMonitor = null;
@@ -195,7 +206,12 @@ final class NodeProcess {
 
     private Storage openStorage() {
         StorageExecutors executors = new StorageExecutors(
-                eventLoop, createDiskThread(), createDiskThread(), createDiskThread(), createDiskThread());
+                eventLoop,
+                createDiskThread(),
+                createDiskThread(),
+                createDiskThread(),
+                createDiskThread(),
+                createDiskThread(() -> keyReaderHangCount == 0));
         try {
             return DiskStorage.open(
                     machine.disk.getFiles(),
@@ -218,10 +234,14 @@ final class NodeProcess {
     }
 
     private Executor createDiskThread() {
+        return createDiskThread(() -> true);
+    }
+
+    private Executor createDiskThread(BooleanSupplier isRunnable) {
         SimulatedThread thread = new SimulatedThread(
                 context.events(),
                 this::drawDiskDelayMicros,
-                () -> isScheduled() && diskHangCount == 0,
+                () -> isScheduled() && diskHangCount == 0 && isRunnable.getAsBoolean(),
                 tasks -> machine.runTask(tasks.remove()));
         threads.add(thread);
         return thread;

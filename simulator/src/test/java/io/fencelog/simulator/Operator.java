@@ -45,11 +45,12 @@ final class Operator {
         long version = cluster.getMetadata().version();
         SplittableRandom random = context.random();
         int shard = random.nextInt(context.profile().shardCount());
-        switch (random.nextInt(5)) {
+        switch (random.nextInt(6)) {
             case 0 -> sendChange(new MetadataChange.PreferLeader(version, shard, nodeId));
             case 1 -> setSetting(Setting.LEADER_BALANCING, random.nextInt(2));
             case 2 -> setSetting(Setting.RETENTION_BYTES, random.nextInt(16 << 10));
             case 3 -> setSetting(Setting.CATCH_UP_BYTES_PER_SECOND, random.nextInt(128 << 10, 1 << 20));
+            case 4 -> setSetting(Setting.KEY_RETENTION_MILLIS, random.nextInt(4) * 1000L);
             default -> sendRequest(shard, new Request.TransferLeader(nodeId), reply -> {});
         }
     }

@@ -32,8 +32,8 @@ record Profile(
     private static final Tuning DEFAULT_TUNING = Tuning.forHeap(1 << 30);
 
     /** Sizes at which a few hundred small writes roll, recycle, seal and scrub files. */
-    private static final StorageOptions SMALL_FILES =
-            new StorageOptions(64 << 10, 128 << 10, 1024, 16 << 10, 512, 8 << 10, 256 << 10, 16 << 10, nanos -> {});
+    private static final StorageOptions SMALL_FILES = new StorageOptions(
+            64 << 10, 128 << 10, 1024, 16 << 10, 512, 8 << 10, 256 << 10, 16 << 10, 8 << 10, nanos -> {});
 
     private static final List<Integer> REPLICA_COUNTS = List.of(1, 2, 3, 3, 3, 3, 3, 3, 3, 4, 5, 5, 5, 5, 5, 5);
 
@@ -97,6 +97,14 @@ record Profile(
     }
 
     Profile withNodes(int nodeCount, int replicaCount) {
+        return copy(nodeCount, replicaCount, storageOptions);
+    }
+
+    Profile withStorageOptions(StorageOptions options) {
+        return copy(nodeCount, replicaCount, options);
+    }
+
+    private Profile copy(int nodeCount, int replicaCount, StorageOptions storageOptions) {
         return new Profile(
                 nodeCount,
                 replicaCount,
@@ -152,6 +160,7 @@ record Profile(
                 random.nextInt(1, 5) * Disk.PAGE_BYTES,
                 4L * walFileBytes,
                 drawSize(random, 1024, 64 << 10),
+                segmentBytes / 2,
                 nanos -> {});
     }
 

@@ -5,6 +5,7 @@ import io.fencelog.api.MessageStream;
 import io.fencelog.api.RequestId;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.CommandCursor;
+import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.RecordPages;
 import io.fencelog.protocol.Reply;
@@ -17,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The applied records of one shard and the verdicts given so far. It shares no logic with the session table. */
 final class RecordHistory {
@@ -52,6 +54,17 @@ final class RecordHistory {
 
     boolean isApplied(RequestId id) {
         return recordById.containsKey(id);
+    }
+
+    boolean isSettled(RequestId id) {
+        return isApplied(id) || neverIds.contains(id);
+    }
+
+    /** Returns the requests with an idempotency key that are applied or were answered never. */
+    List<RequestId> findKeyedIds() {
+        return Stream.concat(records.stream().map(LogRecord::requestId), neverIds.stream())
+                .filter(id -> KeyId.isKeyEpoch(id.epoch()))
+                .toList();
     }
 
     void addEntry(AppliedEntry entry) {
@@ -116,7 +129,7 @@ final class RecordHistory {
         }
         RequestId previousId =
                 lastIdByClient.put(MessageStream.of(id).map(Object::toString).orElse(id.clientId()), id);
-        if (previousId != null && SESSION_ORDER.compare(previousId, id) > 0) {
+        if (previousId != null && !KeyId.isKeyEpoch(id.epoch()) && SESSION_ORDER.compare(previousId, id) > 0) {
             throw new Violation("session-order", "requestId=" + id + " was applied after " + previousId);
         }
         RequestId earlierId = idByPayload.put(ByteBuffer.wrap(record.payload()), id);

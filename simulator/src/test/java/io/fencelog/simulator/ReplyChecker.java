@@ -3,6 +3,8 @@ package io.fencelog.simulator;
 import io.fencelog.api.RequestId;
 import io.fencelog.ledger.LedgerQuery;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.LittleEndian;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.RecordBatch;
@@ -19,6 +21,7 @@ final class ReplyChecker {
     private final Message.Call call;
     private final Coverage coverage;
     private final long arrivalEndOffset;
+    private final boolean wasKeySettled;
     private boolean answered;
 
     ReplyChecker(CommittedLog log, Message.Call call, Coverage coverage) {
@@ -27,6 +30,8 @@ final class ReplyChecker {
         this.coverage = coverage;
         history = log.getHistory();
         arrivalEndOffset = history.getEndOffset();
+        wasKeySettled = call.request() instanceof Request.LookUpKey lookup
+                && history.isSettled(createId(lookup.session(), lookup.sequence()));
     }
 
     void checkReply(Reply reply) {
@@ -39,6 +44,12 @@ final class ReplyChecker {
             checkAppend(new RecordBatch().wrap(append.batch(), 0), reply);
         } else if (request instanceof Command.Resolve resolve) {
             checkVerdicts(resolve.session(), resolve.firstSequence(), resolve.count(), (Reply.Verdicts) reply);
+        } else if (request instanceof Request.LookUpKey lookup) {
+            if (reply instanceof Reply.Verdicts verdicts) {
+                checkVerdicts(lookup.session(), lookup.sequence(), 1, verdicts);
+            } else {
+                checkProperty("linearizable-read", !wasKeySettled, reply);
+            }
         } else if (request instanceof Request.Read read) {
             checkRead(read, (Reply.Entries) reply);
         } else if (request instanceof Request.Query) {
@@ -53,6 +64,13 @@ final class ReplyChecker {
         switch (failure.code()) {
             case DISK_FULL -> coverage.count(RareState.DISK_FULL_REFUSAL);
             case OVERLOADED -> coverage.count(RareState.OVERLOADED_REFUSAL);
+            case KEY_EXPIRED -> {
+                coverage.count(RareState.KEY_EXPIRED);
+                checkProperty(
+                        "retained-keys-answered",
+                        getKeyId().isExpired(log.getState().getKeys().getHorizonMillis()),
+                        failure);
+            }
             case OFFSET_TRIMMED -> {
                 if (call.request() instanceof Request.Read read) {
                     coverage.count(RareState.READ_BELOW_TRIM_OFFSET);
@@ -90,21 +108,47 @@ final class ReplyChecker {
             RequestId id = createId(session, firstSequence + index);
             switch (verdict.status()) {
                 case NEVER -> history.checkNever(id);
-                case APPLIED, DUPLICATE -> history.checkCommitted(id, verdict.offset(), verdict.result());
+                case APPLIED, DUPLICATE -> {
+                    history.checkCommitted(id, verdict.offset(), verdict.result());
+                    checkProperty("payload-compared", !hasOtherKeyedPayload(id), reply);
+                }
                 case DETAILS_TRIMMED -> {
                     coverage.count(RareState.DETAILS_TRIMMED);
                     checkProperty(
                             "retained-details-reported",
-                            history.checkCommitted(id).offset() < log.getState().getTrimOffset(),
+                            !session.isKeyed()
+                                    && history.checkCommitted(id).offset()
+                                            < log.getState().getTrimOffset(),
                             reply);
                 }
-                case PAYLOAD_MISMATCH ->
-                    throw new Violation("valid-request-accepted", "requestId=" + id + " got PAYLOAD_MISMATCH");
+                case PAYLOAD_MISMATCH -> {
+                    coverage.count(RareState.KEY_PAYLOAD_MISMATCH);
+                    checkProperty("valid-request-accepted", hasOtherKeyedPayload(id), reply);
+                }
             }
             if (call.request() instanceof Command.Resolve && verdict.offset() >= arrivalEndOffset) {
                 coverage.count(RareState.RECORD_AHEAD_OF_FENCE);
             }
         }
+    }
+
+    private boolean hasOtherKeyedPayload(RequestId id) {
+        if (!(call.request() instanceof Command.Append append) || !KeyedBatch.isKeyed(append.batch())) {
+            return false;
+        }
+        RecordBatch batch = new RecordBatch().wrap(append.batch(), 0);
+        batch.next();
+        return !ByteBuffer.wrap(append.batch(), batch.getPayloadIndex(), batch.getPayloadLength())
+                .equals(ByteBuffer.wrap(history.checkCommitted(id).payload()));
+    }
+
+    private KeyId getKeyId() {
+        if (call.request() instanceof Command.Resolve resolve) {
+            return KeyId.of(resolve.session(), resolve.firstSequence());
+        }
+        return call.request() instanceof Request.LookUpKey lookup
+                ? KeyId.of(lookup.session(), lookup.sequence())
+                : KeyId.of(new RecordBatch().wrap(((Command.Append) call.request()).batch(), 0));
     }
 
     private void checkRead(Request.Read read, Reply.Entries reply) {

@@ -149,7 +149,9 @@ final class SimulatedCluster {
     boolean isCaughtUp(SimulatedNode node) {
         return node.isRunning()
                 && node.getReplicas().stream()
-                        .allMatch(replica -> !replica.getRaft().isRecovering() && replica.countMissingRecords() == 0)
+                        .allMatch(replica -> !replica.getRaft().isRecovering()
+                                && replica.countMissingRecords() == 0
+                                && replica.hasAllKeys())
                 && node.getProcess().getNode().getStatus().metadata().version()
                         == getMetadata().version();
     }

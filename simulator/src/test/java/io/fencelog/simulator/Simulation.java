@@ -70,6 +70,7 @@ final class Simulation {
     /** Stops {@code workload}, and requires that each of its payments commits. */
     void checkPaymentsSettle(Workload workload) {
         workload.stop();
+        pollUntil("keyed-payments-settle", workload.getKeyedCaller()::isSettled);
         for (TransferEngine engine : workload.getEngines()) {
             if (!context.events().runUntil(engine::isSettled, CONVERGENCE_MILLIS)) {
                 throw createTimeout("payments-settle", engine.toString());

@@ -33,6 +33,7 @@ final class Workload {
     private final @Nullable TransferEngine relay;
 
     private final boolean trimsRecords;
+    private final KeyedCaller keyedCaller;
     private boolean running = true;
 
     Workload(SimulationContext context, SimulatedCluster cluster, boolean trimsRecords) {
@@ -44,6 +45,14 @@ final class Workload {
         relay = cluster.foundingRelease == Release.PREVIOUS
                 ? new TransferEngine(context, cluster, "relay", drawOptions())
                 : null;
+        keyedCaller = new KeyedCaller(context, cluster, this::drawOptions);
+        if (random.nextBoolean()) {
+            context.events()
+                    .repeatWhile(
+                            () -> running,
+                            () -> context.drawDelay(context.profile().requestIntervalMillis()),
+                            () -> keyedCaller.runAction(drawPayment(drawShard())));
+        }
         for (int index = 0; index < context.profile().clientCount(); index++) {
             TransferEngine engine = new TransferEngine(context, cluster, "engine-" + index, drawOptions());
             engines.add(engine);
@@ -53,6 +62,10 @@ final class Workload {
                             () -> context.drawDelay(context.profile().requestIntervalMillis()),
                             () -> runAction(engine));
         }
+    }
+
+    KeyedCaller getKeyedCaller() {
+        return keyedCaller;
     }
 
     List<TransferEngine> getEngines() {

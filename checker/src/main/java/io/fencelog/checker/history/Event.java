@@ -31,7 +31,7 @@ public sealed interface Event {
             Answer answer)
             implements RequestEvent {}
 
-    /** A Resolve that was answered. */
+    /** A Resolve that was answered, or the lookup of an idempotency key. The answer is unknown if that key was absent. */
     record Resolve(RequestKey request, long invokeMicros, long completeMicros, Answer answer) implements RequestEvent {}
 
     /** A balance read that was answered. */

@@ -17,6 +17,7 @@ import io.fencelog.protocol.admin.ShardMembers;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Administers a cluster through a client or transport, which it does not own. With TLS it needs an admin certificate.
@@ -110,6 +111,16 @@ public final class ClusterAdmin {
                     return log.call(shard, new Command.ResumeMessages(Math.min(trimBeforeOffset, info.getTrimLimit())));
                 })
                 .thenApply(reply -> ((Reply.ShardInfo) reply).toDescription(shard));
+    }
+
+    /**
+     * Makes a shard treat absent idempotency keys as new again, after its loss of history at {@code generation}.
+     *
+     * @param abandonedCount normally 0; those of the shard's first keys that no replica can repair count as absent too
+     */
+    public CompletableFuture<@Nullable Void> reconcileKeys(int shard, long generation, long abandonedCount) {
+        return log.call(shard, new Command.ReconcileKeys(generation, abandonedCount))
+                .thenAccept(done -> {});
     }
 
     private CompletableFuture<Long> applyChange(LongFunction<MetadataChange> changeForVersion) {

@@ -37,7 +37,7 @@ public final class Replies {
         };
     }
 
-    static Verdict toVerdict(RequestId id, RecordVerdict verdict) {
+    public static Verdict toVerdict(RequestId id, RecordVerdict verdict) {
         return verdict.status() == RecordVerdict.Status.NEVER
                 ? new Never(id)
                 : new Committed(

@@ -11,13 +11,16 @@ import io.fencelog.protocol.Command;
 import io.fencelog.protocol.CommandCursor;
 import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.EntryCompression;
+import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.Results;
 import io.fencelog.protocol.SessionId;
 import io.fencelog.replica.messages.MessageCommands;
 import io.fencelog.replica.messages.ShardMessages;
+import io.fencelog.storage.keys.KeyLookup;
 import java.io.DataInput;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -45,6 +48,7 @@ public final class ShardState {
     private final SessionTable sessions = new SessionTable();
     private final GenerationHistory generations = new GenerationHistory(sessions);
     private final EpochGrants grants = new EpochGrants();
+    private final KeyState keys = new KeyState();
     private final HashCheck hashCheck = new HashCheck();
     private long endOffset;
 
@@ -98,6 +102,9 @@ public final class ShardState {
             state.generations.restore(input);
             state.retention.setGeneration(state.getLostGeneration());
         }
+        if (state.hasKeys()) {
+            state.keys.restore(input);
+        }
         freshMachine.restore(stream);
         state.machineBytes = freshMachine.getHeapBytes();
         return state;
@@ -114,6 +121,7 @@ public final class ShardState {
                 grants.snapshot(),
                 hasMessages() ? messages.snapshot() : StateMachine.Snapshot.ofLongs(),
                 supports(CommandType.START_GENERATION) ? generations.snapshot() : StateMachine.Snapshot.ofLongs(),
+                hasKeys() ? keys.snapshot() : StateMachine.Snapshot.ofLongs(),
                 machine.snapshot());
     }
 
@@ -144,8 +152,7 @@ public final class ShardState {
             if (hasMessages() && MessageCommands.isMessageCommand(commands)) {
                 applyMessageCommand(commands, prefetcher);
             } else if (commands.getType() == CommandCursor.BATCH_TYPE) {
-                int newCount = sessions.commitBatch(batch.wrap(commands.getData(), commands.getBodyIndex()));
-                applyBatch(commands, prefetcher, newCount, replies);
+                applyAppend(commands, prefetcher, replies);
             } else {
                 Command command = CommandType.ofId(commands.getType())
                         .decodeBody(commands.getData(), commands.getBodyIndex(), commands.getBodyLength());
@@ -249,6 +256,15 @@ public final class ShardState {
         return getFormatVersion() >= ReplicatedFormat.V2;
     }
 
+    /** Returns whether the shard's format has idempotency keys. */
+    public boolean hasKeys() {
+        return supports(CommandType.EXPIRE_KEYS);
+    }
+
+    public KeyState getKeys() {
+        return keys;
+    }
+
     public ShardMessages getMessages() {
         return messages;
     }
@@ -296,6 +312,9 @@ public final class ShardState {
         hash = Hashing.combine(hash, retention.getContentHash());
         if (hasMessages()) {
             hash = Hashing.combine(hash, messages.getContentHash());
+        }
+        if (hasKeys()) {
+            hash = Hashing.combine(hash, keys.getContentHash());
         }
         return Hashing.combine(hash, machine.getStateHash());
     }
@@ -349,6 +368,32 @@ public final class ShardState {
         int newCount = messages.apply(command);
         if (command.getType() == CommandCursor.BATCH_TYPE) {
             applyBatch(command, prefetcher, newCount, null);
+        }
+    }
+
+    private void applyAppend(
+            CommandCursor command, RecordPrefetcher prefetcher, @Nullable List<@Nullable Reply> replies) {
+        if (!KeyId.isKeyEpoch(
+                batch.wrap(command.getData(), command.getBodyIndex()).getEpoch())) {
+            applyBatch(command, prefetcher, sessions.commitBatch(batch), replies);
+            return;
+        }
+        KeyId id = KeyId.of(batch);
+        Reply expiry = keys.findExpiry(id);
+        int resultIndex = results.getLength();
+        if (expiry == null) {
+            applyBatch(command, prefetcher, 1, replies);
+            keys.settleKey(
+                    id,
+                    new KeyLookup.Settled(
+                            endOffset - 1,
+                            KeyLookup.Settled.hashPayload(batch),
+                            Results.copyResult(results.getArray(), resultIndex)));
+        } else {
+            applyBatch(command, prefetcher, 0, null);
+            if (replies != null) {
+                replies.add(expiry);
+            }
         }
     }
 
@@ -410,11 +455,16 @@ public final class ShardState {
                         Math.max(getTrimOffset(), endOffset - ((Command.MarkUncommitted) command).recordCount()));
             case START_GENERATION -> startGeneration((Command.StartGeneration) command);
             case RESUME_MESSAGES -> resumeMessages((Command.ResumeMessages) command);
+            case EXPIRE_KEYS -> keys.expireKeys((Command.ExpireKeys) command);
+            case RECONCILE_KEYS -> keys.reconcileKeys((Command.ReconcileKeys) command, getLostGeneration());
             case RAISE_VERSION -> raiseVersions((Command.RaiseVersion) command);
         };
     }
 
     private @Nullable Reply fenceSequences(Command.Resolve resolve) {
+        if (resolve.session().isKeyed()) {
+            return keys.fenceKey(KeyId.of(resolve.session(), resolve.firstSequence()));
+        }
         sessions.fence(resolve.session(), resolve.firstSequence() + resolve.count() - 1);
         return null;
     }

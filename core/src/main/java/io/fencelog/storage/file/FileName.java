@@ -34,6 +34,10 @@ public record FileName(Kind kind, List<Long> fields) {
         /** An empty file that tells the directory from its copies. Its IDs are a sequence of their own. */
         MARKER("marker", 1),
         SNAPSHOT("snapshot", 3),
+        /** A run of the key index. Two more fields are its range of ordinals. */
+        KEYS("keys", 5),
+        /** A run that is being written. */
+        KEYDRAFT("keydraft", 3),
         /** A segment that still grows. */
         OPEN("open", 3),
         /** A sealed segment. Further fields describe it, so that start-up need not open it. */
@@ -90,6 +94,10 @@ public record FileName(Kind kind, List<Long> fields) {
 
     public boolean isReplicaFile() {
         return fields.size() > 1;
+    }
+
+    public boolean isKeyFile() {
+        return kind == Kind.KEYS || kind == Kind.KEYDRAFT;
     }
 
     public int getShard() {

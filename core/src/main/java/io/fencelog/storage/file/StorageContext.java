@@ -19,6 +19,7 @@ public final class StorageContext {
     public final TaskRunner segmentWriter;
     public final TaskRunner snapshotWriter;
     public final TaskRunner reader;
+    public final TaskRunner keyReader;
     public final FileDeleter deleter;
     public final FileIds fileIds;
     public final OpenFiles openFiles;
@@ -45,6 +46,7 @@ public final class StorageContext {
         segmentWriter = new TaskRunner(executors.segmentWriter(), executors.eventLoop());
         snapshotWriter = new TaskRunner(executors.snapshotWriter(), executors.eventLoop());
         reader = new TaskRunner(executors.reader(), executors.eventLoop());
+        keyReader = new TaskRunner(executors.keyReader(), executors.eventLoop());
         deleter = new FileDeleter(disk, reader, segmentWriter, options.ioBytes());
         snapshotBuffer = disk.allocateBuffer(options.ioBytes());
         uncachedFiles = new UncachedFiles(disk, options.ioBytes());

@@ -2,6 +2,7 @@ package io.fencelog.storage.segment;
 
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.AppliedRecordCursor;
+import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.RecordBatch;
 import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -54,6 +55,9 @@ record SequenceTable(IndexRows rows) {
         int clientIdIndex = -1;
         while (cursor.next()) {
             RecordBatch batch = cursor.getBatch();
+            if (KeyId.isKeyEpoch(batch.getEpoch())) {
+                continue;
+            }
             if (row == null || batch.getClientIdIndex() != clientIdIndex) {
                 clientIdIndex = batch.getClientIdIndex();
                 long hash = hashSession(batch.getArray(), clientIdIndex, batch.getClientIdLength(), batch.getEpoch());

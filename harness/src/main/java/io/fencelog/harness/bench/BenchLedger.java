@@ -14,6 +14,7 @@ import io.fencelog.client.FencelogClient;
 import io.fencelog.client.FencelogTransport;
 import io.fencelog.client.admin.ClusterAdmin;
 import io.fencelog.harness.bench.context.RunContext;
+import io.fencelog.harness.bench.workload.KeyMode;
 import io.fencelog.ledger.Accounts;
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.ledger.LedgerQuery;
@@ -87,6 +88,7 @@ final class BenchLedger {
             }
             scanLog(transport, shard.shard(), shard.trimOffset(), shard.endOffset(), record -> {
                 if (!record.requestId().clientId().startsWith(ownPrefix)
+                        && !KeyMode.isOwnKey(record.idempotencyKey(), prefix)
                         && !MessageStream.isStreamEpoch(record.requestId().epoch())) {
                     throw new IllegalStateException("the cluster holds a record that bench did not write: requestId="
                             + record.requestId() + " at offset=" + record.offset() + advice);

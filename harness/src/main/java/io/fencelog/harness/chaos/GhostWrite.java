@@ -15,10 +15,7 @@ import io.fencelog.harness.bench.workload.Fault;
 import io.fencelog.harness.bench.workload.FaultTarget;
 import io.fencelog.harness.bench.workload.Transfer;
 import io.fencelog.harness.bench.workload.Workload;
-import io.fencelog.harness.proxy.Link;
-import io.fencelog.harness.proxy.LinkRule;
 import io.fencelog.harness.proxy.ProxyClient;
-import io.fencelog.protocol.TrafficClass;
 import io.fencelog.storage.file.FileName;
 import java.time.Duration;
 import java.util.List;
@@ -27,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Leaves a transfer in the log of a killed leader, and another in the socket of a paused one. Each is resolved and sent
  * again before the node returns. A control run omits the Resolve, and the checker must report that money moved twice.
+ * Two keyed transfers lose their engine instead; see {@link KilledEngine}.
  */
 final class GhostWrite implements Scenario {
     private static final Workload CONTROL_WORKLOAD =
@@ -38,6 +36,15 @@ final class GhostWrite implements Scenario {
         context.repeatUntilSize(
                 "never verdicts for an entry in a killed leader's WAL", 1, () -> fenceStaleEntry(context));
         context.requireSize("never verdicts for a request in a paused leader's socket", fenceStaleRequest(context), 1);
+        context.requireSize(
+                "repetitions recognized after their engine was killed",
+                new KilledEngine(context).retryAfterCommit(),
+                1);
+        context.view.awaitHealthy();
+        context.repeatUntilSize(
+                "keyed retries applied once after their engine and leader were killed",
+                1,
+                () -> new KilledEngine(context).retryBeforeCommit());
     }
 
     @Override
@@ -67,10 +74,7 @@ final class GhostWrite implements Scenario {
     private static long fenceStaleEntry(ScenarioContext context) {
         Payment payment = new Payment(context, context.run);
         int leaderId = context.view.awaitLeader(SHARD);
-        // Heartbeats still pass, so the leader appends the transfer before anything starts an election.
-        ProxyClient.RuleHandle partition = context.proxy.addRule(
-                LinkRule.createIsolation(Link.createTwoWay(List.of(leaderId), context.getVoters()))
-                        .withTrafficClass(TrafficClass.REPLICATION));
+        ProxyClient.RuleHandle partition = context.blockReplication(leaderId);
         CompletableFuture<Outcome> attempt = payment.sendAttempt(leaderId);
         context.continueLoad(Duration.ofMillis(400));
         ActiveFault kill = context.injectFault(Fault.Action.KILL, leaderId);

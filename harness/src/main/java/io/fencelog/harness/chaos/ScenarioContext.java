@@ -13,7 +13,10 @@ import io.fencelog.harness.bench.load.BurstResult;
 import io.fencelog.harness.bench.workload.Fault;
 import io.fencelog.harness.bench.workload.FaultTarget;
 import io.fencelog.harness.cluster.LocalCluster;
+import io.fencelog.harness.proxy.Link;
+import io.fencelog.harness.proxy.LinkRule;
 import io.fencelog.harness.proxy.ProxyClient;
+import io.fencelog.protocol.TrafficClass;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -96,6 +99,12 @@ final class ScenarioContext implements AutoCloseable {
 
     List<ActiveFault> injectFaults(Fault.Action action, List<Integer> nodeIds) {
         return nodeIds.stream().map(nodeId -> injectFault(action, nodeId)).toList();
+    }
+
+    /** Heartbeats still pass, so the leader appends further entries before anything starts an election. */
+    ProxyClient.RuleHandle blockReplication(int leaderId) {
+        return proxy.addRule(LinkRule.createIsolation(Link.createTwoWay(List.of(leaderId), getVoters()))
+                .withTrafficClass(TrafficClass.REPLICATION));
     }
 
     /** Trims {@link Scenario#SHARD} to {@code beforeOffset}, and returns the new trim offset. */

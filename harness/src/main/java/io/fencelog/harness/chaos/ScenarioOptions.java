@@ -1,6 +1,7 @@
 package io.fencelog.harness.chaos;
 
 import io.fencelog.api.Limits;
+import io.fencelog.harness.bench.workload.KeyMode;
 import io.fencelog.harness.bench.workload.Workload;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param seed selects the load, and the faults of the {@code random} scenario
  * @param durationSeconds the length of the {@code random} scenario
  * @param retentionBytes what each shard retains in the {@code random} scenario; 0 retains all records
+ * @param idempotencyKeys the keys of the load's transfers, of which 1% are then repeated and 1% looked up or resolved
  * @param parentDirectory receives the temporary cluster, and the node logs of a failed run
  * @param historyFile where to keep the history, or null
  */
@@ -22,6 +24,7 @@ public record ScenarioOptions(
         long seed,
         int durationSeconds,
         long retentionBytes,
+        KeyMode idempotencyKeys,
         Path parentDirectory,
         @Nullable Path historyFile) {
     static final int REPLICA_COUNT = 5;

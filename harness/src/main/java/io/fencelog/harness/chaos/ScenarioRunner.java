@@ -4,6 +4,7 @@ import io.fencelog.harness.bench.BenchRun;
 import io.fencelog.harness.bench.context.BenchOptions;
 import io.fencelog.harness.bench.context.BenchTarget;
 import io.fencelog.harness.bench.report.BenchResult;
+import io.fencelog.harness.bench.workload.KeyMode;
 import io.fencelog.harness.bench.workload.Workload;
 import io.fencelog.harness.cluster.ClusterSpec;
 import io.fencelog.harness.cluster.LocalCluster;
@@ -12,6 +13,7 @@ import io.fencelog.ledger.LedgerStateMachine;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -125,6 +127,11 @@ public final class ScenarioRunner {
         Workload peak = Workload.createPeak();
         Map<String, Object> keys = new HashMap<>(overrides);
         keys.put("name", name);
+        if (options.idempotencyKeys() != KeyMode.NONE) {
+            keys.put("idempotencyKeys", options.idempotencyKeys().name().toLowerCase(Locale.ROOT));
+            keys.put("duplicatesPerWrite", 0.01);
+            keys.putIfAbsent("resolvesPerWrite", 0.01);
+        }
         keys.put("seed", options.seed());
         keys.put("retentionBytes", options.retentionBytes());
         keys.put("accounts", options.scaleSize(peak.data().accounts()));

@@ -1,21 +1,13 @@
 package io.fencelog.ledger.client;
 
-import io.fencelog.api.Committed;
-import io.fencelog.api.ErrorCode;
-import io.fencelog.api.FencelogException;
 import io.fencelog.api.RequestId;
-import io.fencelog.api.internal.Futures;
 import io.fencelog.client.BatchResult;
 import io.fencelog.client.FencelogClient;
 import io.fencelog.client.LogOperations;
 import io.fencelog.client.PreparedBatch;
 import io.fencelog.ledger.Accounts;
 import io.fencelog.ledger.LedgerOperation;
-import io.fencelog.ledger.LedgerOperation.Credit;
 import io.fencelog.ledger.LedgerQuery;
-import io.fencelog.ledger.LedgerResult;
-import io.fencelog.ledger.LedgerStatus;
-import io.fencelog.protocol.Generation;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -97,9 +89,7 @@ public final class LedgerClient {
     public CompletableFuture<LedgerOutcome> transferAndCredit(
             long debitAccount, long creditAccount, long amount, byte[] memo) {
         return transfer(debitAccount, creditAccount, amount, memo)
-                .thenCompose(outcome -> outcome instanceof LedgerOutcome.Posted posted
-                        ? postCredit(posted).thenApply(unused -> outcome)
-                        : CompletableFuture.completedFuture(outcome));
+                .thenCompose(outcome -> Postings.awaitCreditIfPosted(client, outcome));
     }
 
     /**
@@ -107,47 +97,16 @@ public final class LedgerClient {
      * fails with {@link CreditPendingException} at the deadline, or at once if the credit is held or missing.
      */
     public CompletableFuture<@Nullable Void> postCredit(LedgerOutcome.Posted transfer) {
-        Credit credit = transfer.credit();
-        if (credit == null) {
-            return CompletableFuture.completedFuture(null);
-        }
-        return new CreditWait(client, credit)
-                .awaitStatus(Generation.of(transfer.requestId().epoch()))
-                .thenAccept(status -> checkPaid(credit, status))
-                .exceptionally(failure -> {
-                    throw new CreditPendingException(transfer, Futures.unwrapFailure(failure));
-                });
+        return Postings.awaitCredit(client, transfer);
     }
 
     /** Settles a deposit or transfer of any client. The outcome is never {@code Unknown}. */
     public CompletableFuture<LedgerOutcome> resolve(RequestId id) {
-        return client.resolve(id).thenCompose(verdict -> {
-            if (verdict instanceof Committed committed
-                    && !committed.detailsTrimmed()
-                    && LedgerResult.decode(committed.result()).needsCredit()) {
-                return client.read(id.shard(), committed.offset(), 1)
-                        .thenApply(page -> LedgerRecords.toLedgerOutcome(
-                                verdict, page.records().get(0).payload()))
-                        .exceptionallyCompose(failure -> LedgerRecords.hasCode(failure, ErrorCode.OFFSET_TRIMMED)
-                                ? CompletableFuture.completedFuture(new LedgerOutcome.DetailsTrimmed(id))
-                                : CompletableFuture.failedFuture(failure));
-            }
-            return CompletableFuture.completedFuture(LedgerRecords.toLedgerOutcome(verdict, new byte[0]));
-        });
+        return client.resolve(id).thenCompose(verdict -> Postings.readOutcome(client, verdict));
     }
 
-    private static void checkPaid(Credit credit, LedgerStatus status) {
-        if (status != LedgerStatus.ALREADY_CREDITED) {
-            throw new FencelogException(
-                    ErrorCode.UNAVAILABLE,
-                    credit
-                            + (status == LedgerStatus.OVERFLOW
-                                    ? " would overflow its account, and is held until it fits"
-                                    : " was not delivered; `fencelog ledger audit` lists it"));
-        }
-    }
-
-    private PreparedPosting prepare(LedgerOperation operation, byte[] memo) {
+    /** Prepares a deposit or a transfer. */
+    public PreparedPosting prepare(LedgerOperation operation, byte[] memo) {
         byte[] payload = operation.encode(memo);
         return new PreparedPosting(client.prepare(operation.getKey(), payload), payload);
     }

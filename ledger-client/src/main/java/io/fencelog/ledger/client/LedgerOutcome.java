@@ -13,7 +13,8 @@ public sealed interface LedgerOutcome {
      * The deposit or the transfer's debit is posted.
      *
      * @param credit the second half of a cross-shard transfer, which the cluster delivers and {@link LedgerClient#postCredit}
-     *     waits for; null if this record completed the operation
+     *     waits for; null if this record completed the operation, or if a Resolve or lookup by idempotency key found the
+     *     record trimmed
      */
     record Posted(
             RequestId requestId, long offset, @Nullable Credit credit) implements LedgerOutcome {}

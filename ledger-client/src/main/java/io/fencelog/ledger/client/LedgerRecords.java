@@ -47,7 +47,9 @@ final class LedgerRecords {
     }
 
     private static @Nullable Credit findCredit(int sourceShard, byte[] payload, LedgerResult result) {
-        return result.needsCredit() && LedgerOperation.decode(payload) instanceof Transfer transfer
+        return result.needsCredit()
+                        && payload.length > 0
+                        && LedgerOperation.decode(payload) instanceof Transfer transfer
                 ? new Credit(sourceShard, result.pairNumber(), transfer.creditAccount(), transfer.amount())
                 : null;
     }

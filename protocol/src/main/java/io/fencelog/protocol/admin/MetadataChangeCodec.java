@@ -3,6 +3,7 @@ package io.fencelog.protocol.admin;
 import io.fencelog.api.Limits;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.ReplicatedFormat;
+import io.fencelog.protocol.Setting;
 import io.fencelog.protocol.admin.MetadataChange.AddNode;
 import io.fencelog.protocol.admin.MetadataChange.DrainNode;
 import io.fencelog.protocol.admin.MetadataChange.Found;
@@ -38,6 +39,9 @@ final class MetadataChangeCodec {
     private static final int MOVE_NODE = 9;
     private static final int START_GENERATION = 20;
     private static final int REINSTATE = 21;
+
+    /** Like {@link #SET_SETTING}, for a setting that release 0.3.0 would refuse. */
+    private static final int SET_LATER_SETTING = 30;
 
     private MetadataChangeCodec() {}
 
@@ -108,7 +112,10 @@ final class MetadataChangeCodec {
             output.writeInt(prefer.nodeId());
         } else {
             SetSetting setting = (SetSetting) change;
-            writeHeader(output, SET_SETTING, change);
+            writeHeader(
+                    output,
+                    setting.key().equals(Setting.KEY_RETENTION_MILLIS.getKey()) ? SET_LATER_SETTING : SET_SETTING,
+                    change);
             output.writeUTF(setting.key());
             output.writeLong(setting.value());
         }
@@ -128,7 +135,7 @@ final class MetadataChangeCodec {
             case REPLACE_NODE -> new ReplaceNode(expectedVersion, input.readInt(), readNode(input));
             case PREFER_LEADER -> new PreferLeader(expectedVersion, input.readInt(), input.readInt());
             case ENROLL -> new MetadataChange.Enroll(expectedVersion, input.readLong(), readDirectoryIds(input));
-            case SET_SETTING -> new SetSetting(expectedVersion, input.readUTF(), input.readLong());
+            case SET_SETTING, SET_LATER_SETTING -> new SetSetting(expectedVersion, input.readUTF(), input.readLong());
             default -> throw new IllegalArgumentException("metadata change type=" + type + " is unknown");
         };
     }

@@ -4,6 +4,8 @@ import static io.fencelog.protocol.codec.MessageOutput.toFlag;
 
 import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.EntryDigest;
+import io.fencelog.protocol.KeyCursor;
+import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.codec.sbe.DigestFetchDecoder;
 import io.fencelog.protocol.codec.sbe.DigestFetchEncoder;
 import io.fencelog.protocol.codec.sbe.DigestReplyDecoder;
@@ -12,6 +14,10 @@ import io.fencelog.protocol.codec.sbe.HistoryChunkDecoder;
 import io.fencelog.protocol.codec.sbe.HistoryChunkEncoder;
 import io.fencelog.protocol.codec.sbe.HistoryFetchDecoder;
 import io.fencelog.protocol.codec.sbe.HistoryFetchEncoder;
+import io.fencelog.protocol.codec.sbe.KeyFetchDecoder;
+import io.fencelog.protocol.codec.sbe.KeyFetchEncoder;
+import io.fencelog.protocol.codec.sbe.KeyReplyDecoder;
+import io.fencelog.protocol.codec.sbe.KeyReplyEncoder;
 import io.fencelog.protocol.codec.sbe.SnapshotChunkDecoder;
 import io.fencelog.protocol.codec.sbe.SnapshotChunkEncoder;
 import io.fencelog.protocol.codec.sbe.SnapshotFetchDecoder;
@@ -31,6 +37,10 @@ final class CatchUpCodec {
     private final DigestReplyEncoder digestReplyEncoder = new DigestReplyEncoder();
     private final DigestFetchDecoder digestFetchDecoder = new DigestFetchDecoder();
     private final DigestReplyDecoder digestReplyDecoder = new DigestReplyDecoder();
+    private final KeyFetchEncoder keyFetchEncoder = new KeyFetchEncoder();
+    private final KeyFetchDecoder keyFetchDecoder = new KeyFetchDecoder();
+    private final KeyReplyEncoder keyReplyEncoder = new KeyReplyEncoder();
+    private final KeyReplyDecoder keyReplyDecoder = new KeyReplyDecoder();
 
     void encode(CatchUpMessage message, MessageOutput output) {
         if (message instanceof CatchUpMessage.SnapshotFetch snapshotFetch) {
@@ -77,6 +87,22 @@ final class CatchUpCodec {
                     .authoritative(toFlag(digestReply.authoritative()))
                     .entryTerm(digestReply.digest().term())
                     .entryChecksum(digestReply.digest().checksum());
+        } else if (message instanceof CatchUpMessage.KeyFetch keyFetch) {
+            KeyCursor cursor = keyFetch.cursor();
+            output.begin(keyFetchEncoder)
+                    .shard(keyFetch.shard())
+                    .nonce(keyFetch.nonce())
+                    .generation(keyFetch.generation())
+                    .fromOrdinal(cursor.fromOrdinal())
+                    .endOrdinal(cursor.endOrdinal())
+                    .afterTimeMillis(cursor.after().timeMillis())
+                    .afterHighBits(cursor.after().highBits())
+                    .afterLowBits(cursor.after().lowBits());
+        } else if (message instanceof CatchUpMessage.KeyReply keyReply) {
+            output.begin(keyReplyEncoder)
+                    .shard(keyReply.shard())
+                    .nonce(keyReply.nonce())
+                    .putChunk(keyReply.chunk(), 0, keyReply.chunk().length);
         } else {
             throw new IllegalArgumentException("no wire format for " + message.getClass());
         }
@@ -135,6 +161,19 @@ final class CatchUpCodec {
                         fields.lastTerm(),
                         fields.authoritative() != 0,
                         new EntryDigest(fields.entryTerm(), fields.entryChecksum()));
+            }
+            case KeyFetchDecoder.TEMPLATE_ID -> {
+                KeyFetchDecoder fields = input.begin(keyFetchDecoder);
+                KeyId after = new KeyId(fields.afterTimeMillis(), fields.afterHighBits(), fields.afterLowBits());
+                yield new CatchUpMessage.KeyFetch(
+                        fields.shard(),
+                        fields.nonce(),
+                        fields.generation(),
+                        new KeyCursor(fields.fromOrdinal(), fields.endOrdinal(), after));
+            }
+            case KeyReplyDecoder.TEMPLATE_ID -> {
+                KeyReplyDecoder fields = input.begin(keyReplyDecoder);
+                yield new CatchUpMessage.KeyReply(fields.shard(), fields.nonce(), input.readBytes());
             }
             default -> throw input.createUnknownTemplateError("CatchUpMessage");
         };

@@ -32,6 +32,8 @@ import io.fencelog.protocol.codec.sbe.GetMembershipDecoder;
 import io.fencelog.protocol.codec.sbe.GetMembershipEncoder;
 import io.fencelog.protocol.codec.sbe.GrantEpochDecoder;
 import io.fencelog.protocol.codec.sbe.GrantEpochEncoder;
+import io.fencelog.protocol.codec.sbe.LookUpKeyDecoder;
+import io.fencelog.protocol.codec.sbe.LookUpKeyEncoder;
 import io.fencelog.protocol.codec.sbe.OpenDecoder;
 import io.fencelog.protocol.codec.sbe.OpenEncoder;
 import io.fencelog.protocol.codec.sbe.QueryDecoder;
@@ -88,6 +90,8 @@ final class RequestCodec {
     private final DescribeMessagesDecoder describeMessagesDecoder = new DescribeMessagesDecoder();
     private final AwaitDeliveryDecoder awaitDeliveryDecoder = new AwaitDeliveryDecoder();
     private final CheckGrowthDecoder checkGrowthDecoder = new CheckGrowthDecoder();
+    private final LookUpKeyEncoder lookUpKeyEncoder = new LookUpKeyEncoder();
+    private final LookUpKeyDecoder lookUpKeyDecoder = new LookUpKeyDecoder();
     private final EncodedBackupRequestDecoder backupDecoder = new EncodedBackupRequestDecoder();
 
     void encode(Request request, MessageOutput output) {
@@ -158,6 +162,11 @@ final class RequestCodec {
         } else if (request instanceof BackupRequest) {
             byte[] body = BackupLayouts.encode(request);
             output.begin(backupEncoder).putBody(body, 0, body.length);
+        } else if (request instanceof Request.LookUpKey lookup) {
+            output.begin(lookUpKeyEncoder)
+                    .epoch(lookup.session().epoch())
+                    .sequence(lookup.sequence())
+                    .clientId(lookup.session().clientId());
         } else if (request instanceof Command command) {
             byte[] body = command.encodeBody();
             output.begin(encodedCommandEncoder)
@@ -267,6 +276,10 @@ final class RequestCodec {
             case EncodedBackupRequestDecoder.TEMPLATE_ID -> {
                 input.begin(backupDecoder);
                 yield BackupLayouts.decode(BackupRequest.class, input.readBytes());
+            }
+            case LookUpKeyDecoder.TEMPLATE_ID -> {
+                LookUpKeyDecoder fields = input.begin(lookUpKeyDecoder);
+                yield new Request.LookUpKey(new SessionId(input.readText(), fields.epoch()), fields.sequence());
             }
             default -> throw input.createUnknownTemplateError("Request");
         };

@@ -4,6 +4,7 @@ import io.fencelog.api.Limits;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.replica.Tuning;
+import io.fencelog.storage.StorageOptions;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;
@@ -95,6 +96,12 @@ public record ClusterConfig(
                 "tuning.failureTimeoutMillis", result.failureTimeoutMillis(), minTimeoutMillis, Long.MAX_VALUE);
         Limits.checkRange("tuning.quorumTimeoutMillis", result.quorumTimeoutMillis(), minTimeoutMillis, Long.MAX_VALUE);
         return result;
+    }
+
+    /** Returns the storage options of a node that may use {@code heapBytes}. */
+    public StorageOptions createStorageOptions(long heapBytes) {
+        StorageOptions defaults = StorageOptions.forHeap(heapBytes);
+        return defaults.withKeyMemoryBytes(getTuning(TuningKey.KEY_MEMORY_BYTES, defaults.keyMemoryBytes()));
     }
 
     /** Returns what a node with an empty data directory knows about its cluster. */

@@ -2,7 +2,7 @@ package io.fencelog.server.config;
 
 import io.fencelog.api.Limits;
 
-/** Overrides one component of {@link io.fencelog.replica.Tuning}. The keys belong to the {@code tuning} section. */
+/** Overrides one component of {@link io.fencelog.replica.Tuning} or of the storage options. The keys belong to the {@code tuning} section. */
 public enum TuningKey implements NumericKey {
     HEARTBEAT_MILLIS("heartbeatMillis", 5, 10_000),
     FAILURE_TIMEOUT_MILLIS("failureTimeoutMillis", 20, 60_000),
@@ -14,7 +14,8 @@ public enum TuningKey implements NumericKey {
     MAX_IN_FLIGHT_BYTES("maxInFlightBytes", 1024, 32 << 20),
     CHUNK_BYTES("chunkBytes", 1024, 512 << 10),
     LOG_CACHE_BYTES("logCacheBytes", 0, 1L << 40),
-    MAX_STATE_BYTES("maxStateBytes", 64 << 10, 1L << 44);
+    MAX_STATE_BYTES("maxStateBytes", 64 << 10, 1L << 44),
+    KEY_MEMORY_BYTES("keyMemoryBytes", 64 << 10, 1L << 44);
 
     private final String key;
     private final long minimum;

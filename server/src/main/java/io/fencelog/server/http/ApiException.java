@@ -74,7 +74,7 @@ final class ApiException extends RuntimeException {
     private static HttpResponseStatus toStatus(ErrorCode code) {
         return switch (code) {
             case PAYLOAD_MISMATCH, UNKNOWN_EPOCH, FENCED, STATE_FULL -> HttpResponseStatus.CONFLICT;
-            case OFFSET_TRIMMED, HISTORY_LOST -> HttpResponseStatus.GONE;
+            case OFFSET_TRIMMED, HISTORY_LOST, KEY_EXPIRED -> HttpResponseStatus.GONE;
             case FORBIDDEN -> HttpResponseStatus.FORBIDDEN;
             default -> code.isRetriable() ? HttpResponseStatus.SERVICE_UNAVAILABLE : HttpResponseStatus.BAD_REQUEST;
         };

@@ -3,13 +3,19 @@ package io.fencelog.server.http;
 import io.fencelog.api.Limits;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One HTTP request as its handler sees it.
  *
  * @param parameters the path and query parameters
+ * @param idempotencyKey from the {@link IdempotencyHeader}, or from an element of a batch
  */
-record Exchange(Gateway gateway, Map<String, String> parameters, JsonBody body) {
+record Exchange(
+        Gateway gateway,
+        Map<String, String> parameters,
+        JsonBody body,
+        @Nullable String idempotencyKey) {
 
     /** Returns a path parameter that holds a client ID, consumer name or setting key. */
     String getName(String name) {

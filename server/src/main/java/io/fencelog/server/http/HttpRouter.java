@@ -60,7 +60,10 @@ final class HttpRouter {
         originGuard.checkRequest(request);
         checkInstanceId(request.headers().get(INSTANCE_ID_HEADER), gateway);
         QueryStringDecoder uri = new QueryStringDecoder(request.uri());
-        List<String> path = Route.splitPath(uri.path());
+        // A segment may contain an encoded slash.
+        List<String> path = Route.splitPath(uri.rawPath()).stream()
+                .map(segment -> segment.contains("%") ? new QueryStringDecoder(segment).path() : segment)
+                .toList();
         // The codec omits the body of a response to HEAD.
         HttpMethod method = request.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : request.method();
         for (Route route : routes) {
@@ -71,7 +74,11 @@ final class HttpRouter {
                 }
                 JsonBody body = JsonBody.parse(bodyParser, ByteBufUtil.getBytes(request.content()), route.bodyFields());
                 return route.handler()
-                        .handle(new Exchange(gateway, route.bindParameters(path, uri.parameters()), body));
+                        .handle(new Exchange(
+                                gateway,
+                                route.bindParameters(path, uri.parameters()),
+                                body,
+                                IdempotencyHeader.findKey(request.headers())));
             }
         }
         return completedFuture(createNoRouteResponse(method, path));

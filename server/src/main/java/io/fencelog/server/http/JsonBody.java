@@ -4,6 +4,7 @@ import io.fencelog.api.Limits;
 import io.fencelog.api.RequestId;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadConstraints;
@@ -74,6 +75,10 @@ final class JsonBody {
         return IntStream.range(0, array.size())
                 .mapToObj(index -> ofObject(name + "[" + index + "]", array.get(index), knownFields))
                 .toList();
+    }
+
+    static JsonBody ofParameters(Map<String, String> parameters) {
+        return new JsonBody(Response.JSON.valueToTree(parameters));
     }
 
     boolean hasField(String name) {

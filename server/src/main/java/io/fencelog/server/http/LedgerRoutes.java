@@ -34,7 +34,8 @@ final class LedgerRoutes {
                     "pairNumber",
                     "account",
                     "amount"),
-            Route.of("POST /v1/ledger/resolve", LedgerRoutes::resolveRequest, "requestId"));
+            Route.of("POST /v1/ledger/resolve", LedgerRoutes::resolveRequest, "requestId", "account", "idempotencyKey"),
+            Route.of("GET /v1/ledger/accounts/{account}/postings/{idempotencyKey}", LedgerRoutes::lookUpPosting));
 
     private LedgerRoutes() {}
 
@@ -57,8 +58,7 @@ final class LedgerRoutes {
         }
         LedgerResult result = LedgerResult.decode(settlement.verdict().result());
         CompletableFuture<Boolean> paid = result.needsCredit()
-                ? new GatewayCreditCalls(
-                                gateway, Generation.of(settlement.requestId().epoch()))
+                ? new GatewayCreditCalls(gateway, Generation.ofRequest(settlement.requestId()))
                         .awaitCredit(
                                 settlement.requestId().shard(),
                                 Accounts.getShard(creditAccount, gateway.getShardCount()),
@@ -92,11 +92,22 @@ final class LedgerRoutes {
     private static CompletableFuture<Settlement> appendOperation(Exchange exchange, LedgerOperation operation) {
         JsonBody body = exchange.body();
         byte[] payload = body.hasField("memo") ? operation.encode(body.getBytes("memo")) : operation.encode();
-        return Settlement.append(requireLedger(exchange), body.getRequestId(), operation.getKey(), payload);
+        requireLedger(exchange);
+        return Settlement.append(exchange, operation.getKey(), payload);
     }
 
     private static CompletableFuture<Response> resolveRequest(Exchange exchange) {
-        return Settlement.resolve(requireLedger(exchange), exchange.body().getRequestId())
+        Gateway gateway = requireLedger(exchange);
+        JsonBody body = exchange.body();
+        CompletableFuture<Settlement> settled = body.hasField("idempotencyKey") || body.hasField("account")
+                ? Settlement.resolveKey(exchange, Accounts.getKey(body.getLong("account", 0)))
+                : Settlement.resolve(gateway, body.getRequestId());
+        return settled.thenApply(LedgerRoutes::toResponse);
+    }
+
+    private static CompletableFuture<Response> lookUpPosting(Exchange exchange) {
+        requireLedger(exchange);
+        return Settlement.lookUpKey(exchange, Accounts.getKey(exchange.getLong("account", 0, Long.MAX_VALUE)))
                 .thenApply(LedgerRoutes::toResponse);
     }
 

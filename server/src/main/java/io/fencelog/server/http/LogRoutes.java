@@ -18,7 +18,8 @@ import tools.jackson.databind.node.ObjectNode;
 final class LogRoutes {
     static final List<Route> ROUTES = List.of(
             Route.of("POST /v1/append", LogRoutes::appendRecord, "requestId", "key", "keyBase64", "payload"),
-            Route.of("POST /v1/resolve", LogRoutes::resolveRequest, "requestId"),
+            Route.of("POST /v1/resolve", LogRoutes::resolveRequest, "requestId", "key", "keyBase64", "idempotencyKey"),
+            Route.of("GET /v1/lookup?key&keyBase64&idempotencyKey", LogRoutes::lookUpKey),
             Route.of("GET /v1/shards/{shard}/records?from&generation&limit&waitMillis&settle", LogRoutes::readRecords),
             Route.of("POST /v1/shards/{shard}/query?settle", LogRoutes::queryStateMachine, "query"));
 
@@ -33,7 +34,7 @@ final class LogRoutes {
 
     private static CompletableFuture<Response> appendRecord(Exchange exchange) {
         JsonBody body = exchange.body();
-        return Settlement.append(exchange.gateway(), body.getRequestId(), getKey(body), body.getBytes("payload"))
+        return Settlement.append(exchange, getKey(body), body.getBytes("payload"))
                 .thenApply(LogRoutes::toResponse);
     }
 
@@ -53,7 +54,16 @@ final class LogRoutes {
     }
 
     private static CompletableFuture<Response> resolveRequest(Exchange exchange) {
-        return Settlement.resolve(exchange.gateway(), exchange.body().getRequestId())
+        JsonBody body = exchange.body();
+        boolean isKeyed = body.hasField("idempotencyKey") || body.hasField("key") || body.hasField("keyBase64");
+        return (isKeyed
+                        ? Settlement.resolveKey(exchange, getKey(body))
+                        : Settlement.resolve(exchange.gateway(), body.getRequestId()))
+                .thenApply(LogRoutes::toResponse);
+    }
+
+    private static CompletableFuture<Response> lookUpKey(Exchange exchange) {
+        return Settlement.lookUpKey(exchange, getKey(JsonBody.ofParameters(exchange.parameters())))
                 .thenApply(LogRoutes::toResponse);
     }
 

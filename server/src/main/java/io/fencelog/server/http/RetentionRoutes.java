@@ -7,12 +7,18 @@ import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Calls that describe and trim a shard, and that manage its consumers' checkpoints. */
 final class RetentionRoutes {
     static final List<Route> ROUTES = List.of(
+            Route.of(
+                    "POST /v1/shards/{shard}/keys/reconcile",
+                    RetentionRoutes::reconcileKeys,
+                    "generation",
+                    "abandonedCount"),
             Route.of("GET /v1/shards/{shard}", exchange -> callForDescription(exchange, new Request.Describe())),
             Route.of("POST /v1/shards/{shard}/trim?trimLimit", RetentionRoutes::trimShard, "beforeOffset"),
             Route.of("GET /v1/shards/{shard}/consumers/{consumer}", RetentionRoutes::getCheckpoint),
@@ -83,5 +89,14 @@ final class RetentionRoutes {
 
     private static CompletableFuture<Reply.ShardInfo> callShard(Exchange exchange, Request request) {
         return exchange.gateway().call(exchange.getShard(), request, Reply.ShardInfo.class);
+    }
+
+    private static CompletableFuture<Response> reconcileKeys(Exchange exchange) {
+        JsonBody body = exchange.body();
+        Command.ReconcileKeys command = new Command.ReconcileKeys(
+                body.getLong("generation", 0), body.hasField("abandonedCount") ? body.getLong("abandonedCount", 0) : 0);
+        return exchange.gateway()
+                .call(exchange.getShard(), command, Reply.Done.class)
+                .thenApply(done -> Response.ofJson(Map.of("generation", command.generation())));
     }
 }

@@ -5,11 +5,14 @@ import io.fencelog.api.Limits;
 import io.fencelog.api.RequestId;
 import io.fencelog.api.Sharding;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Reply;
-import io.fencelog.protocol.Results;
+import io.fencelog.protocol.Request;
 import io.fencelog.protocol.SessionId;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -25,8 +28,24 @@ import tools.jackson.databind.node.ObjectNode;
 record Settlement(RequestId requestId, RecordVerdict verdict, boolean sessionClosed, long neverThrough) {
     private record SingleRecord(byte[] key, byte[] payload) implements RecordBatch.KeyedPayload {}
 
-    /** Makes one attempt of a request. */
-    static CompletableFuture<Settlement> append(Gateway gateway, RequestId requestId, byte[] key, byte[] payload) {
+    /** Makes one attempt of a request, which has either a request ID or an idempotency key. */
+    static CompletableFuture<Settlement> append(Exchange exchange, byte[] key, byte[] payload) {
+        String idempotencyKey = exchange.idempotencyKey();
+        if (idempotencyKey == null) {
+            if (!exchange.body().hasField("requestId")) {
+                throw new IllegalArgumentException("missing field \"requestId\" or header " + IdempotencyHeader.NAME);
+            }
+            return append(exchange.gateway(), exchange.body().getRequestId(), key, payload);
+        }
+        KeyId id = KeyId.of(key, idempotencyKey);
+        return send(
+                exchange.gateway(),
+                getRequestId(exchange, key, id),
+                KeyedBatch.createAppend(id, key, payload, idempotencyKey));
+    }
+
+    private static CompletableFuture<Settlement> append(
+            Gateway gateway, RequestId requestId, byte[] key, byte[] payload) {
         Limits.checkRecord(key.length, payload.length);
         int shardCount = gateway.getShardCount();
         int keyShard = Sharding.getShard(key, shardCount);
@@ -44,6 +63,20 @@ record Settlement(RequestId requestId, RecordVerdict verdict, boolean sessionClo
     static CompletableFuture<Settlement> resolve(Gateway gateway, RequestId requestId) {
         Limits.checkRange("requestId shard", requestId.shard(), 0, gateway.getShardCount() - 1);
         return send(gateway, requestId, new Command.Resolve(SessionId.of(requestId), requestId.sequence(), 1));
+    }
+
+    /** Resolves the idempotency key in the body, for the record key {@code key}. */
+    static CompletableFuture<Settlement> resolveKey(Exchange exchange, byte[] key) {
+        return resolve(
+                exchange.gateway(),
+                getRequestId(exchange, key, KeyId.of(key, exchange.body().getText("idempotencyKey"))));
+    }
+
+    /** Reads the verdict of the idempotency key in the parameters, and fails with 404 if it has none. */
+    static CompletableFuture<Settlement> lookUpKey(Exchange exchange, byte[] key) {
+        RequestId id =
+                getRequestId(exchange, key, KeyId.of(key, exchange.parameters().getOrDefault("idempotencyKey", "")));
+        return send(exchange.gateway(), id, new Request.LookUpKey(SessionId.of(id), id.sequence()));
     }
 
     /** Resolves the request in the {@code settle} parameter, if any, before it starts {@code read}, and adds its outcome. */
@@ -71,7 +104,9 @@ record Settlement(RequestId requestId, RecordVerdict verdict, boolean sessionClo
             case PAYLOAD_MISMATCH ->
                 throw new ApiException(
                         ErrorCode.PAYLOAD_MISMATCH,
-                        "requestId=" + requestId + " was committed with a different key or payload");
+                        KeyId.isKeyEpoch(requestId.epoch())
+                                ? "the idempotency key was committed with different contents"
+                                : "requestId=" + requestId + " was committed with a different key or payload");
             case NEVER -> {
                 if (sessionClosed) {
                     json.put("sessionClosed", true);
@@ -87,17 +122,24 @@ record Settlement(RequestId requestId, RecordVerdict verdict, boolean sessionClo
         return verdict.status() == RecordVerdict.Status.NEVER ? "never" : "committed";
     }
 
-    private static CompletableFuture<Settlement> send(Gateway gateway, RequestId requestId, Command command) {
-        return gateway.call(requestId.shard(), command, Reply.class).thenApply(reply -> {
-            if (reply instanceof Reply.Applied applied) {
-                byte[] result = Results.copyResult(applied.results(), 0);
-                return new Settlement(
-                        requestId,
-                        new RecordVerdict(RecordVerdict.Status.APPLIED, applied.firstOffset(), result),
-                        false,
-                        0);
+    private static RequestId getRequestId(Exchange exchange, byte[] key, KeyId id) {
+        if (exchange.body().hasField("requestId")) {
+            throw new IllegalArgumentException("the request has both a requestId and an idempotency key; expected one");
+        }
+        return id.toRequestId(Sharding.getShard(key, exchange.gateway().getShardCount()));
+    }
+
+    private static CompletableFuture<Settlement> send(Gateway gateway, RequestId requestId, Request request) {
+        return gateway.call(requestId.shard(), request, Reply.class).thenApply(reply -> {
+            if (reply instanceof Reply.Done) {
+                throw new ApiException(
+                        HttpResponseStatus.NOT_FOUND,
+                        "NOT_FOUND",
+                        "the idempotency key has no verdict yet, so its request may still commit");
             }
-            Reply.Verdicts verdicts = (Reply.Verdicts) reply;
+            if (!(reply instanceof Reply.Verdicts verdicts)) {
+                return new Settlement(requestId, RecordVerdict.ofFirstRecord(reply), false, 0);
+            }
             return new Settlement(
                     requestId, verdicts.verdicts().get(0), verdicts.sessionClosed(), verdicts.neverThrough());
         });

@@ -10,6 +10,7 @@ import io.fencelog.protocol.ClusterIdentity;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.raft.LogStatus;
+import io.fencelog.replica.KeyStatus;
 import io.fencelog.replica.ReplicaRole;
 import io.fencelog.replica.ReplicaStatus;
 import io.fencelog.server.metrics.MetricsExporter;
@@ -111,6 +112,7 @@ final class StatusRoutes {
                 Collections.unmodifiableSortedMap(new TreeMap<>(Map.of("", 0L))),
                 0L,
                 new LogStatus(true, 0, 0),
+                KeyStatus.EMPTY,
                 "",
                 List.of());
         NodeStatus sample = new NodeStatus(

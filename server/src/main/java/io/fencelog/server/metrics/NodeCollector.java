@@ -68,7 +68,19 @@ final class NodeCollector implements MultiCollector {
                 new ReplicaGauge(
                         "missing_records",
                         "Retained records yet to be fetched from peers.",
-                        ReplicaStatus::missingRecords));
+                        ReplicaStatus::missingRecords),
+                new ReplicaGauge(
+                        "idempotency_keys",
+                        "Idempotency keys that the shard has settled.",
+                        replica -> replica.keys().count()),
+                new ReplicaGauge(
+                        "missing_idempotency_keys",
+                        "Idempotency keys yet to be fetched from peers.",
+                        replica -> replica.keys().missingCount()),
+                new ReplicaGauge(
+                        "key_index_disk_bytes",
+                        "Size of the runs of the key index.",
+                        replica -> replica.keys().diskBytes()));
 
         GaugeSnapshot createSnapshot(List<ReplicaStatus> replicas) {
             return createGauge(

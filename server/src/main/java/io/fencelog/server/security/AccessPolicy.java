@@ -2,6 +2,7 @@ package io.fencelog.server.security;
 
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.CommandType;
+import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.admin.MetadataChange;
@@ -32,7 +33,7 @@ public final class AccessPolicy {
                             caller.identity(),
                             caller.role());
         }
-        if (!caller.ownsName(ownedName)) {
+        if (!caller.ownsName(ownedName) && !isKeyed(request)) {
             return "identity=%1$s may use the client IDs and consumer names %1$s and %1$s.*, not %2$s"
                     .formatted(caller.identity(), ownedName);
         }
@@ -51,7 +52,9 @@ public final class AccessPolicy {
         if (request instanceof Command.Administer administer) {
             return MetadataChange.decode(administer.change()).toString();
         }
-        if (request instanceof Command.Trim || request instanceof Request.TransferLeader) {
+        if (request instanceof Command.Trim
+                || request instanceof Command.ReconcileKeys
+                || request instanceof Request.TransferLeader) {
             return request.toString();
         }
         String ownedName = findOwnedName(request);
@@ -74,9 +77,18 @@ public final class AccessPolicy {
                 : request instanceof Command command && command.getType().getSender() != CommandType.Sender.CLIENT;
     }
 
+    /** An idempotency key has no owner, since a caller may retry through an engine with another identity. */
+    private static boolean isKeyed(Request request) {
+        return request instanceof Command.Append append
+                ? KeyedBatch.isKeyed(append.batch())
+                : request instanceof Command.Resolve resolve
+                        && resolve.session().isKeyed();
+    }
+
     private static boolean isRead(Request request) {
         return request instanceof Request.Query
                 || request instanceof Request.Read
+                || request instanceof Request.LookUpKey
                 || request instanceof Request.Describe
                 || request instanceof Request.MessageRequest
                 || request instanceof Request.GetMembership

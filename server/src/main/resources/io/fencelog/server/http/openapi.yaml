@@ -98,6 +98,8 @@ paths:
       operationId: appendRecord
       tags: [log]
       summary: Makes one attempt of a request. The shard in requestId must be crc32(key) mod shardCount
+      parameters:
+        - $ref: '#/components/parameters/idempotencyHeader'
       requestBody:
         required: true
         content:
@@ -106,9 +108,10 @@ paths:
               type: object
               additionalProperties: false
               description: Has exactly one of key and keyBase64
-              required: [requestId, payload]
+              required: [payload]
               properties:
                 requestId: {$ref: '#/components/schemas/RequestId'}
+                idempotencyKey: {$ref: '#/components/schemas/IdempotencyKey', description: 'Only in an element of a batch, in place of the header'}
                 key: {type: string, description: 'Text, which is stored and hashed as UTF-8'}
                 keyBase64: {$ref: '#/components/schemas/Base64'}
                 payload: {$ref: '#/components/schemas/Base64'}
@@ -131,9 +134,28 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              required: [requestId]
+              description: Has requestId, or idempotencyKey with one of key and keyBase64
               properties:
                 requestId: {$ref: '#/components/schemas/RequestId'}
+                key: {type: string}
+                keyBase64: {$ref: '#/components/schemas/Base64'}
+                idempotencyKey: {$ref: '#/components/schemas/IdempotencyKey'}
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Verdict'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/lookup:
+    get:
+      operationId: lookUpKey
+      tags: [log]
+      summary: Reads the verdict of an idempotency key linearizably, and settles nothing. 404 is not a verdict
+      parameters:
+        - $ref: '#/components/parameters/recordKey'
+        - $ref: '#/components/parameters/recordKeyBase64'
+        - $ref: '#/components/parameters/idempotencyKeyQuery'
       responses:
         '200':
           description: Success
@@ -257,6 +279,34 @@ paths:
       responses:
         '200': {$ref: '#/components/responses/MessagePairs'}
         default: {$ref: '#/components/responses/Error'}
+  /v1/shards/{shard}/keys/reconcile:
+    post:
+      operationId: reconcileKeys
+      tags: [log]
+      summary: Makes a shard that has lost history treat absent idempotency keys as new again
+      parameters:
+        - $ref: '#/components/parameters/shard'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [generation]
+              properties:
+                generation: {$ref: '#/components/schemas/Generation'}
+                abandonedCount: {type: integer, format: int64, minimum: 0, default: 0, description: Gives up those of the shard's first keys that no replica can repair}
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  generation: {$ref: '#/components/schemas/Generation'}
+        default: {$ref: '#/components/responses/Error'}
   /v1/shards/{shard}/consumers/{consumer}:
     get:
       operationId: getCheckpoint
@@ -323,6 +373,8 @@ paths:
       operationId: postTransfer
       tags: [ledger]
       summary: Appends a transfer to the shard of debitAccount. Money moved only if result is ok
+      parameters:
+        - $ref: '#/components/parameters/idempotencyHeader'
       requestBody:
         required: true
         content:
@@ -330,9 +382,10 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              required: [requestId, debitAccount, creditAccount, amount]
+              required: [debitAccount, creditAccount, amount]
               properties:
                 requestId: {$ref: '#/components/schemas/RequestId'}
+                idempotencyKey: {$ref: '#/components/schemas/IdempotencyKey', description: 'Only in an element of a batch, in place of the header'}
                 debitAccount: {$ref: '#/components/schemas/Int64'}
                 creditAccount: {$ref: '#/components/schemas/Int64'}
                 amount: {$ref: '#/components/schemas/Int64'}
@@ -350,6 +403,8 @@ paths:
       operationId: postDeposit
       tags: [ledger]
       summary: Appends a deposit to the shard of account
+      parameters:
+        - $ref: '#/components/parameters/idempotencyHeader'
       requestBody:
         required: true
         content:
@@ -357,9 +412,10 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              required: [requestId, account, amount]
+              required: [account, amount]
               properties:
                 requestId: {$ref: '#/components/schemas/RequestId'}
+                idempotencyKey: {$ref: '#/components/schemas/IdempotencyKey', description: 'Only in an element of a batch, in place of the header'}
                 account: {$ref: '#/components/schemas/Int64'}
                 amount: {$ref: '#/components/schemas/Int64'}
                 memo: {$ref: '#/components/schemas/Base64'}
@@ -474,9 +530,26 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              required: [requestId]
+              description: Has requestId, or idempotencyKey with the debited or funded account
               properties:
                 requestId: {$ref: '#/components/schemas/RequestId'}
+                account: {$ref: '#/components/schemas/Int64'}
+                idempotencyKey: {$ref: '#/components/schemas/IdempotencyKey'}
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/LedgerVerdict'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/ledger/accounts/{account}/postings/{idempotencyKey}:
+    get:
+      operationId: lookUpPosting
+      tags: [ledger]
+      summary: Reads the verdict of an idempotency key linearizably, and settles nothing. 404 is not a verdict
+      parameters:
+        - $ref: '#/components/parameters/account'
+        - $ref: '#/components/parameters/idempotencyKey'
       responses:
         '200':
           description: Success
@@ -904,6 +977,11 @@ components:
     consumer: {name: consumer, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
     anyShard: {name: shard, in: path, required: true, description: '-1 is the metadata shard', schema: {type: integer, minimum: -1}}
     key: {name: key, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
+    idempotencyHeader: {name: Idempotency-Key, in: header, description: 'An idempotency key, quoted or not, in place of requestId', schema: {type: string}}
+    idempotencyKey: {name: idempotencyKey, in: path, required: true, schema: {$ref: '#/components/schemas/IdempotencyKey'}}
+    idempotencyKeyQuery: {name: idempotencyKey, in: query, required: true, schema: {$ref: '#/components/schemas/IdempotencyKey'}}
+    recordKey: {name: key, in: query, description: The key of the record, schema: {type: string}}
+    recordKeyBase64: {name: keyBase64, in: query, description: In place of key, schema: {$ref: '#/components/schemas/Base64'}}
     from:
       name: from
       in: query
@@ -1004,6 +1082,7 @@ components:
   schemas:
     Base64: {type: string, contentEncoding: base64}
     Name: {type: string, pattern: '^[A-Za-z0-9._-]{1,64}$'}
+    IdempotencyKey: {type: string, pattern: '^[ -~]{1,255}$'}
     RequestId:
       type: string
       description: CLIENT:SHARD:EPOCH:SEQUENCE
@@ -1065,6 +1144,7 @@ components:
         keyBase64: {$ref: '#/components/schemas/Base64'}
         payload: {$ref: '#/components/schemas/Base64'}
         result: {$ref: '#/components/schemas/Base64'}
+        idempotencyKey: {$ref: '#/components/schemas/IdempotencyKey'}
         timestampMillis: {type: integer, format: int64}
     Shard:
       type: object
@@ -1152,6 +1232,16 @@ components:
         trimOffset: {type: integer, format: int64, minimum: 0}
         endOffset: {type: integer, format: int64, minimum: 0}
         snapshotIndex: {type: integer, format: int64, minimum: 0}
+        keys:
+          type: object
+          properties:
+            count: {type: integer, format: int64, minimum: 0}
+            missingCount: {type: integer, format: int64, minimum: 0}
+            horizonMillis: {type: integer, format: int64, minimum: 0}
+            reconciled: {type: boolean}
+            runCount: {type: integer, format: int64, minimum: 0}
+            diskBytes: {type: integer, format: int64, minimum: 0}
+            memoryBytes: {type: integer, format: int64, minimum: 0}
         missingRecords: {type: integer, format: int64, minimum: 0}
         stateHash: {$ref: '#/components/schemas/Int64'}
         formatVersion: {type: integer, format: int64, minimum: 1}

@@ -2,6 +2,7 @@ package io.fencelog.server.status;
 
 import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.raft.LogStatus;
+import io.fencelog.replica.KeyStatus;
 import io.fencelog.replica.ReplicaRole;
 import io.fencelog.replica.ReplicaStatus;
 import java.util.List;
@@ -33,6 +34,7 @@ public final class TestStatuses {
                 new TreeMap<>(Map.of("billing", 20L)),
                 0L,
                 new LogStatus(true, 3, 10),
+                KeyStatus.EMPTY,
                 null,
                 List.of());
     }

@@ -8,13 +8,14 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Calls one node. JSON in arguments uses single quotes. */
-record JsonClient(HttpClient client, URI baseUri) {
+record JsonClient(HttpClient client, URI baseUri, List<String> idempotencyKeys) {
     private static final JsonMapper JSON = new JsonMapper();
     private static final HttpClient PLAIN_CLIENT = HttpClient.newHttpClient();
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -37,17 +38,26 @@ record JsonClient(HttpClient client, URI baseUri) {
         }
     }
 
+    JsonClient(HttpClient client, URI baseUri) {
+        this(client, baseUri, List.of());
+    }
+
+    /** Returns a client that sends one {@code Idempotency-Key} header for each of {@code keys}. */
+    JsonClient withKeys(String... keys) {
+        return new JsonClient(client, baseUri, List.of(keys));
+    }
+
     static JsonClient of(EmbeddedCluster cluster, int nodeId) {
         return new JsonClient(PLAIN_CLIENT, cluster.getHttpUri(nodeId));
     }
 
     CompletableFuture<JsonResponse> sendOnce(String methodAndPath, String body) {
         String[] parts = methodAndPath.split(" ", 2);
-        HttpRequest request = HttpRequest.newBuilder(baseUri.resolve(parts[1]))
+        HttpRequest.Builder request = HttpRequest.newBuilder(baseUri.resolve(parts[1]))
                 .method(parts[0], HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')))
-                .timeout(TIMEOUT)
-                .build();
-        return client.sendAsync(request, HttpResponse.BodyHandlers.ofString())
+                .timeout(TIMEOUT);
+        idempotencyKeys.forEach(key -> request.header("Idempotency-Key", key));
+        return client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
                 .thenApply(response -> new JsonResponse(response.statusCode(), JSON.readTree(response.body())));
     }
 

@@ -6,7 +6,6 @@ import io.fencelog.api.MessageStream;
 import io.fencelog.api.Never;
 import io.fencelog.api.Outcome;
 import io.fencelog.api.RequestId;
-import io.fencelog.api.Verdict;
 import io.fencelog.checker.history.Answer;
 import io.fencelog.checker.history.Event;
 import io.fencelog.checker.history.HistoryFileWriter;
@@ -45,8 +44,9 @@ public final class Recorder {
                 toKey(id), transfer.id(), operation, invokeMicros, clock.getMicros(), toAnswer(outcome)));
     }
 
-    public void recordResolve(RequestId id, long invokeMicros, Verdict verdict) {
-        history.add(new Event.Resolve(toKey(id), invokeMicros, clock.getMicros(), toAnswer(verdict)));
+    /** Also records the lookup of an idempotency key, whose outcome is unknown if the key was absent. */
+    public void recordResolve(RequestId id, long invokeMicros, Outcome outcome) {
+        history.add(new Event.Resolve(toKey(id), invokeMicros, clock.getMicros(), toAnswer(outcome)));
     }
 
     public void recordRead(int shard, long account, long invokeMicros, long balance) {

@@ -1,7 +1,9 @@
 package io.fencelog.harness.bench.load;
 
 import io.fencelog.api.Limits;
+import io.fencelog.api.Outcome;
 import io.fencelog.api.RequestId;
+import io.fencelog.api.Unknown;
 import io.fencelog.api.internal.Futures;
 import io.fencelog.client.FencelogClient;
 import io.fencelog.client.FencelogTransport;
@@ -18,6 +20,7 @@ import io.fencelog.harness.bench.workload.Workload;
 import io.fencelog.harness.bench.workload.Workload.SenderWait;
 import io.fencelog.ledger.Accounts;
 import io.fencelog.ledger.LedgerQuery;
+import io.fencelog.protocol.KeyId;
 import io.fencelog.testkit.Polling;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -226,7 +229,12 @@ public final class LoadGenerator {
             RequestId id = settledRequests.sampleRequest(random);
             if (id != null) {
                 long invokeMicros = context.clock.getMicros();
-                trackCall(transport.resolve(id), measurements.failedResolveCount, verdict -> {
+                CompletableFuture<? extends Outcome> call = KeyId.isKeyEpoch(id.epoch()) && random.nextBoolean()
+                        ? transport
+                                .lookUp(id)
+                                .<Outcome>thenApply(found -> found.isPresent() ? found.orElseThrow() : new Unknown(id))
+                        : transport.resolve(id);
+                trackCall(call, measurements.failedResolveCount, verdict -> {
                     measurements.recordSince(measurements.resolveLatency, intendedMicros);
                     context.recorder.recordResolve(id, invokeMicros, verdict);
                 });

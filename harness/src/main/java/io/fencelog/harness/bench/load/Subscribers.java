@@ -79,7 +79,8 @@ public final class Subscribers {
 
         private void onRecord(LogRecord record) {
             context.recorder.recordDelivery(subscriber, nextOffset, record);
-            if (loadClientIds.contains(record.requestId().clientId())) {
+            if (record.idempotencyKey() != null
+                    || loadClientIds.contains(record.requestId().clientId())) {
                 context.measurements.recordSince(
                         context.measurements.subscriberLag, Transfer.readIntendedMicros(record.payload()));
             }

@@ -8,9 +8,11 @@ import io.fencelog.api.Verdict;
 import io.fencelog.client.FencelogClient;
 import io.fencelog.client.PreparedAppend;
 import io.fencelog.harness.bench.context.RunContext;
+import io.fencelog.harness.bench.workload.KeyMode;
 import io.fencelog.harness.bench.workload.Transfer;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes each transfer to its commit as a correct application would: an unknown outcome is resolved, and only a never
@@ -22,10 +24,12 @@ final class TransferSender {
     private final LongAdder startedCount = new LongAdder();
     private final LongAdder finishedCount = new LongAdder();
     private volatile boolean stopped;
+    private final @Nullable KeyedSender keyedSender;
 
     TransferSender(RunContext context, Consumer<RequestId> settledListener) {
         this.context = context;
         this.settledListener = settledListener;
+        keyedSender = context.workload.clients().idempotencyKeys() == KeyMode.NONE ? null : new KeyedSender(context);
     }
 
     /** How a transfer ended. */
@@ -44,7 +48,7 @@ final class TransferSender {
     /** Returns at least the number of transfers that have not ended. */
     long getPendingCount() {
         long finished = finishedCount.sum();
-        return startedCount.sum() - finished;
+        return startedCount.sum() - finished + (keyedSender == null ? 0 : keyedSender.getPendingRepetitionCount());
     }
 
     /** Starts no further request, so that the final log is not read while it grows. */
@@ -74,6 +78,11 @@ final class TransferSender {
             long invokeMicros = context.clock.getMicros();
             PreparedAppend request;
             try {
+                // The bursts of scenarios use sessions, whose fences they examine.
+                if (keyedSender != null && Transfer.readIntendedMicros(transfer.payload()) != Transfer.UNSCHEDULED) {
+                    keyedSender.sendTransfer(client, transfer, this::onVerdict);
+                    return;
+                }
                 request = client.prepare(transfer.key(), transfer.payload());
             } catch (FencelogException | IllegalStateException e) {
                 onRefusal(client, e);

@@ -50,7 +50,9 @@ public record Workload(
             int timeoutMillis,
             TimeoutPolicy onTimeout,
             Routing routing,
-            SenderWait senderWait) {}
+            SenderWait senderWait,
+            KeyMode idempotencyKeys,
+            double duplicatesPerWrite) {}
 
     /**
      * How the threads that send transfers wait for the next arrival. {@link #SPIN} removes about 75 microseconds of median send

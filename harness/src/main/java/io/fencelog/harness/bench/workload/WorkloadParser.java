@@ -29,7 +29,8 @@ final class WorkloadParser {
              "accounts": 12000000, "zipfExponent": 0.99, "recordBytes": [{"size": 128, "weight": 1.0}],
              "clients": 64, "clientRestartsPerSecond": 0, "readsPerWrite": 0.1, "resolvesPerWrite": 0,
              "resolveAge": "any", "subscribers": 0, "timeoutMillis": 2000, "onTimeout": "retry", "routing": "leader",
-             "senderWait": "park", "faults": []}
+             "senderWait": "park",
+             "idempotencyKeys": "none", "duplicatesPerWrite": 0, "faults": []}
             """;
 
     private static final List<String> KEYS_WITHOUT_DEFAULT = List.of("name", "seed", "retentionBytes", "hotAccounts");
@@ -118,6 +119,11 @@ final class WorkloadParser {
     }
 
     private static Workload.Clients parseClients(JsonSection root) {
+        KeyMode keys = root.getConstant("idempotencyKeys", KeyMode.class);
+        double duplicatesPerWrite = root.getDouble("duplicatesPerWrite", 1);
+        if (keys == KeyMode.NONE && duplicatesPerWrite > 0) {
+            throw root.createError("duplicatesPerWrite", "0 unless idempotencyKeys is random or ordered");
+        }
         return new Workload.Clients(
                 root.getInt("clients", 1, MAX_CLIENTS),
                 root.getDouble("clientRestartsPerSecond", 100_000),
@@ -128,7 +134,9 @@ final class WorkloadParser {
                 root.getInt("timeoutMillis", 1, MAX_MILLIS),
                 root.getConstant("onTimeout", TimeoutPolicy.class),
                 root.getConstant("routing", Routing.class),
-                root.getConstant("senderWait", Workload.SenderWait.class));
+                root.getConstant("senderWait", Workload.SenderWait.class),
+                keys,
+                duplicatesPerWrite);
     }
 
     private static Fault parseFault(JsonSection fault) {

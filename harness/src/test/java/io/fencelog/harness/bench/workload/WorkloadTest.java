@@ -52,7 +52,9 @@ class WorkloadTest {
                                 700,
                                 TimeoutPolicy.RESOLVE,
                                 Routing.RANDOM,
-                                Workload.SenderWait.SPIN),
+                                Workload.SenderWait.SPIN,
+                                KeyMode.NONE,
+                                0),
                         OptionalLong.of(5_000_000_000L),
                         List.of(
                                 new Fault(

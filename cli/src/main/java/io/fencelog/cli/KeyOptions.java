@@ -1,0 +1,37 @@
+package io.fencelog.cli;
+
+import io.fencelog.api.Limits;
+import io.fencelog.api.RequestId;
+import io.fencelog.client.LogOperations;
+import io.fencelog.ledger.Accounts;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Names a request by its idempotency key and its record key or account. */
+final class KeyOptions {
+    @Option(names = "--idempotency-key", paramLabel = "TEXT", description = "The key that the request was sent with.")
+    private @Nullable String idempotencyKey;
+
+    @Option(names = "--key", paramLabel = "KEY", description = "The key of its record.")
+    private @Nullable String key;
+
+    @Option(names = "--account", paramLabel = "ACCOUNT", description = "Its debited or funded account.")
+    private @Nullable Long account;
+
+    boolean isGiven() {
+        return idempotencyKey != null || key != null || account != null;
+    }
+
+    RequestId getRequestId(LogOperations log) {
+        String text = idempotencyKey;
+        if (text == null || (key == null) == (account == null)) {
+            throw new UsageException("expected --idempotency-key with exactly one of --key and --account");
+        }
+        UsageException.checkArguments(() -> Limits.checkIdempotencyKey(text));
+        return log.getRequestId(
+                key == null ? Accounts.getKey(Objects.requireNonNull(account)) : key.getBytes(StandardCharsets.UTF_8),
+                text);
+    }
+}

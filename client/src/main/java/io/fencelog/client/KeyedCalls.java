@@ -1,0 +1,51 @@
+package io.fencelog.client;
+
+import io.fencelog.api.ErrorCode;
+import io.fencelog.api.FencelogException;
+import io.fencelog.api.Outcome;
+import io.fencelog.api.RequestId;
+import io.fencelog.api.Unknown;
+import io.fencelog.api.Verdict;
+import io.fencelog.client.core.Replies;
+import io.fencelog.protocol.Command;
+import io.fencelog.protocol.RecordVerdict;
+import io.fencelog.protocol.Reply;
+import java.util.concurrent.CompletableFuture;
+
+/** The calls with an idempotency key. They are idempotent, so they need no session and are retried like reads. */
+final class KeyedCalls {
+    private KeyedCalls() {}
+
+    /** Does not resolve the request at the deadline: that would use up the key, which the caller may want to send again. */
+    static CompletableFuture<Outcome> append(IoLoop loop, RequestId id, Command.Append append) {
+        int bytes = append.batch().length;
+        loop.getBudget().checkCapacity(bytes);
+        loop.getBudget().charge(bytes);
+        return PendingCall.startUnlimited(
+                loop,
+                (core, call) -> core.call(
+                        id.shard(),
+                        append,
+                        reply -> call.completeWith(() -> {
+                            loop.getBudget().release(bytes);
+                            return reply instanceof Reply.Failure failure
+                                            && failure.code().isRetriable()
+                                    ? new Unknown(id)
+                                    : toVerdict(id, reply);
+                        })));
+    }
+
+    /** Throws {@link FencelogException} for a failure or a mismatch. */
+    static Verdict toVerdict(RequestId id, Reply reply) {
+        if (reply instanceof Reply.Failure failure) {
+            throw Replies.toException(failure);
+        }
+        RecordVerdict verdict = RecordVerdict.ofFirstRecord(reply);
+        if (verdict.status() == RecordVerdict.Status.PAYLOAD_MISMATCH) {
+            throw new FencelogException(
+                    ErrorCode.PAYLOAD_MISMATCH,
+                    "the idempotency key of requestId=" + id + " was committed with a different payload");
+        }
+        return Replies.toVerdict(id, verdict);
+    }
+}

@@ -1,0 +1,69 @@
+package io.fencelog.replica;
+
+import io.fencelog.protocol.Command;
+import io.fencelog.protocol.Membership;
+import io.fencelog.protocol.Setting;
+import io.fencelog.replica.state.ShardState;
+
+/**
+ * Advances a shard's key clock while it leads. The clock starts at the wall clock when a retention is set, and then gains no
+ * more than the loop time for which leaders have run. So no jump of any clock expires a key.
+ */
+final class KeyExpiry {
+    private static final long MIN_INTERVAL_MILLIS = 250;
+
+    /** Bounds the time that the clock loses at a change of leader. */
+    private static final long MAX_INTERVAL_MILLIS = 60_000;
+
+    private static final int INTERVALS_PER_RETENTION = 16;
+
+    private final ReplicaContext context;
+    private final ShardState state;
+    private final ProposalQueue proposals;
+    private final long startWallMillis;
+    private final long startMillis;
+    private long proposalMillis;
+    private long nextCheckMillis;
+
+    KeyExpiry(ReplicaContext context, ShardState state, ProposalQueue proposals) {
+        this.context = context;
+        this.state = state;
+        this.proposals = proposals;
+        startWallMillis = context.time().getWallMillis();
+        startMillis = context.getNowMillis();
+        proposalMillis = startMillis;
+    }
+
+    void tick(Membership membership) {
+        if (context.getNowMillis() < nextCheckMillis) {
+            return;
+        }
+        nextCheckMillis = context.getNowMillis() + MIN_INTERVAL_MILLIS;
+        long retentionMillis = context.host().getMetadata().getSetting(Setting.KEY_RETENTION_MILLIS);
+        long clockMillis = state.getKeys().getClockMillis();
+        if (retentionMillis == 0 || !state.hasKeys()) {
+            if (clockMillis != 0) {
+                proposeExpiry(new Command.ExpireKeys(0, 0));
+            }
+            return;
+        }
+        long nowMillis = context.getNowMillis();
+        long wallMillis = context.host().getTimestampSource().findTimestampMillis(membership);
+        long elapsedMillis = nowMillis - proposalMillis;
+        if (wallMillis != TimestampSource.UNKNOWN
+                && (clockMillis == 0
+                        || elapsedMillis >= Math.min(MAX_INTERVAL_MILLIS, retentionMillis / INTERVALS_PER_RETENTION))) {
+            long limitMillis =
+                    clockMillis == 0 ? startWallMillis + nowMillis - startMillis : clockMillis + elapsedMillis;
+            proposeExpiry(
+                    new Command.ExpireKeys(Math.max(clockMillis, Math.min(wallMillis, limitMillis)), retentionMillis));
+        }
+    }
+
+    private void proposeExpiry(Command.ExpireKeys expiry) {
+        long dueMillis = nextCheckMillis;
+        nextCheckMillis = Long.MAX_VALUE;
+        proposalMillis = context.getNowMillis();
+        proposals.add(expiry, reply -> nextCheckMillis = dueMillis);
+    }
+}

@@ -1,0 +1,177 @@
+package io.fencelog.replica;
+
+import io.fencelog.api.ErrorCode;
+import io.fencelog.protocol.Command;
+import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.RecordBatch;
+import io.fencelog.protocol.RecordVerdict;
+import io.fencelog.protocol.Reply;
+import io.fencelog.replica.state.KeyState;
+import io.fencelog.replica.state.ShardState;
+import io.fencelog.storage.keys.KeyIndex;
+import io.fencelog.storage.keys.KeyLookup;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the appends, Resolves and lookups with an idempotency key, for one term after its term fence.
+ *
+ * <p>Invariant: from before its lookup until its entry is applied and indexed, a key is reserved by one attempt. An entry
+ * commits only after the prefix that its leader had, so no committed log holds a key twice.
+ */
+final class KeyRequests {
+    private final Replica replica;
+    private final ReplicaContext context;
+    private final KeyIndex index;
+    private final ShardState state;
+    private final ProposalQueue proposals;
+    private final GrowthFilter growth;
+    private final Map<KeyId, Attempt> reservations = new LinkedHashMap<>();
+    private Reply.@Nullable Failure stopFailure;
+
+    KeyRequests(Replica replica, ReplicaContext context, ProposalQueue proposals, GrowthFilter growth) {
+        this.replica = replica;
+        this.context = context;
+        this.proposals = proposals;
+        this.growth = growth;
+        index = replica.getKeyIndex();
+        state = replica.getState();
+    }
+
+    void append(
+            Command.Append append, DestinationChecks.@Nullable Refusal destinationRefusal, Consumer<Reply> callback) {
+        new Attempt(KeyId.of(new RecordBatch().wrap(append.batch(), 0)), append, destinationRefusal, callback).start();
+    }
+
+    void resolve(Command.Resolve resolve, Consumer<Reply> callback) {
+        new Attempt(KeyId.of(resolve.session(), resolve.firstSequence()), resolve, null, callback).start();
+    }
+
+    /** Follows a confirmed read round. */
+    void lookUpKey(KeyId id, Consumer<Reply> callback) {
+        index.lookUpKey(
+                id,
+                lookup -> callback.accept(Objects.requireNonNullElseGet(findReply(id, lookup, null), Reply.Done::new)));
+    }
+
+    /** Discards the answers of the lookups in progress, because another leader may settle their keys. */
+    void failAll(Reply.Failure failure) {
+        stopFailure = failure;
+        List.copyOf(reservations.values()).forEach(attempt -> attempt.finish(failure));
+    }
+
+    /** Returns null if the key is absent, and may be settled. */
+    private @Nullable Reply findReply(KeyId id, KeyLookup lookup, @Nullable Command command) {
+        if (lookup == KeyLookup.Missing.EXPIRED || id.isExpired(state.getKeys().getHorizonMillis())) {
+            return KeyState.createExpiry(id);
+        }
+        if (lookup instanceof KeyLookup.Settled settled) {
+            return new Reply.Verdicts(false, List.of(createVerdict(settled, command)));
+        }
+        if (lookup == KeyLookup.Missing.UNKNOWN) {
+            return new Reply.Failure(
+                    ErrorCode.UNAVAILABLE,
+                    "the leader of shard=" + replica.getShard()
+                            + " lacks idempotency keys, which it fetches from its peers");
+        }
+        long lostGeneration = state.getLostGeneration();
+        return lostGeneration == 0
+                ? null
+                : state.getKeys().findLoss(id, lostGeneration, context.time().getWallMillis());
+    }
+
+    private static RecordVerdict createVerdict(KeyLookup.Settled settled, @Nullable Command command) {
+        if (settled.isFence()) {
+            return RecordVerdict.of(RecordVerdict.Status.NEVER);
+        }
+        if (command instanceof Command.Append append) {
+            RecordBatch batch = new RecordBatch().wrap(append.batch(), 0);
+            if (batch.next() && KeyLookup.Settled.hashPayload(batch) != settled.payloadHash()) {
+                return RecordVerdict.of(RecordVerdict.Status.PAYLOAD_MISMATCH);
+            }
+        }
+        return new RecordVerdict(RecordVerdict.Status.DUPLICATE, settled.offset(), settled.result());
+    }
+
+    /** One Append or Resolve. */
+    private final class Attempt implements ProposalQueue.Completion {
+        private final KeyId id;
+        private final Command command;
+        private final DestinationChecks.@Nullable Refusal destinationRefusal;
+        private final Consumer<Reply> callback;
+
+        /** The attempts that arrived during this one's reservation. */
+        private final List<Attempt> waiters = new ArrayList<>(0);
+
+        Attempt(
+                KeyId id,
+                Command command,
+                DestinationChecks.@Nullable Refusal destinationRefusal,
+                Consumer<Reply> callback) {
+            this.id = id;
+            this.command = command;
+            this.destinationRefusal = destinationRefusal;
+            this.callback = callback;
+        }
+
+        void start() {
+            if (stopFailure != null) {
+                callback.accept(stopFailure);
+                return;
+            }
+            Attempt holder = reservations.putIfAbsent(id, this);
+            if (holder == null) {
+                index.lookUpKey(id, this::onLookup);
+            } else {
+                holder.waiters.add(this);
+            }
+        }
+
+        @Override
+        public void complete(@Nullable Reply reply, long firstOffset) {
+            if (stopFailure == null) {
+                finish(Objects.requireNonNull(reply));
+            }
+        }
+
+        private void onLookup(KeyLookup lookup) {
+            if (stopFailure != null) {
+                return;
+            }
+            Reply reply = findReply(id, lookup, command);
+            reply = reply == null ? findRefusal() : reply;
+            if (reply == null) {
+                proposals.add(command, this);
+                replica.requestFlush();
+            } else {
+                finish(reply);
+            }
+        }
+
+        private Reply.@Nullable Failure findRefusal() {
+            if (!state.hasKeys()) {
+                return new Reply.Failure(ErrorCode.UNAVAILABLE, "idempotency keys need release 0.4.0 on every node");
+            }
+            if (!(command instanceof Command.Append append)) {
+                return null;
+            }
+            Reply.Failure refusal = context.admission().findRefusal(replica.getMembership(), !proposals.hasRecords());
+            return refusal == null ? growth.findRefusal(append, 1, 0, destinationRefusal) : refusal;
+        }
+
+        private void finish(Reply reply) {
+            reservations.remove(id);
+            if (reply instanceof Reply.Verdicts verdicts
+                    && verdicts.verdicts().get(0).status() == RecordVerdict.Status.NEVER) {
+                context.metrics().count(ReplicaMetrics.Event.NEVER_VERDICTS, 1);
+            }
+            callback.accept(reply);
+            waiters.forEach(Attempt::start);
+        }
+    }
+}

@@ -1,0 +1,36 @@
+package io.fencelog.replica;
+
+import io.fencelog.replica.state.KeyState;
+import io.fencelog.storage.keys.KeyIndex;
+
+/**
+ * The idempotency keys of one replica.
+ *
+ * @param count the keys that the shard has settled, expired ones included
+ * @param missingCount the keys that this replica has yet to fetch from peers
+ * @param horizonMillis keys with a lower time have expired
+ * @param reconciled false from a loss of history until an operator accepts absent keys again
+ */
+public record KeyStatus(
+        long count,
+        long missingCount,
+        long horizonMillis,
+        boolean reconciled,
+        int runCount,
+        long diskBytes,
+        long memoryBytes) {
+    public static final KeyStatus EMPTY = new KeyStatus(0, 0, 0, true, 0, 0, 0);
+
+    static KeyStatus of(Replica replica) {
+        KeyState keys = replica.getState().getKeys();
+        KeyIndex.Usage usage = replica.getKeyIndex().getUsage();
+        return new KeyStatus(
+                keys.getCount(),
+                replica.countMissingKeys(),
+                keys.getHorizonMillis(),
+                keys.isReconciled(replica.getState().getLostGeneration()),
+                usage.runCount(),
+                usage.diskBytes(),
+                usage.memoryBytes());
+    }
+}

@@ -1,0 +1,154 @@
+package io.fencelog.replica.state;
+
+import io.fencelog.api.ErrorCode;
+import io.fencelog.api.StateMachine;
+import io.fencelog.api.table.Hashing;
+import io.fencelog.protocol.Command;
+import io.fencelog.protocol.Generation;
+import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.RecordVerdict;
+import io.fencelog.protocol.Reply;
+import io.fencelog.storage.keys.KeyIndex;
+import io.fencelog.storage.keys.KeyLookup;
+import java.io.DataInput;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a shard's log determines about its idempotency keys, except their verdicts, which go to the {@link KeyIndex}. Apply
+ * does not look keys up: a leader proposes a record or a fence only for a key that is absent.
+ */
+public final class KeyState {
+    /** A key with a later time than this from now does not show when it was created. */
+    private static final long MAX_CLOCK_LEAD_MILLIS = 60_000;
+
+    private final List<SettledKey> unindexedKeys = new ArrayList<>();
+    private long count;
+    private long contentHash;
+    private long clockMillis;
+    private long horizonMillis;
+    private long reconciledGeneration;
+    private long abandonedCount;
+    private boolean hasUnindexedLimits = true;
+
+    private record SettledKey(KeyId id, KeyLookup.Settled verdict) {}
+
+    /** Returns the number of keys that were ever settled, which is the ordinal of the next one. */
+    public long getCount() {
+        return count;
+    }
+
+    /** See {@link Command.ExpireKeys}. */
+    public long getClockMillis() {
+        return clockMillis;
+    }
+
+    public long getHorizonMillis() {
+        return horizonMillis;
+    }
+
+    public boolean isReconciled(long lostGeneration) {
+        return reconciledGeneration >= lostGeneration;
+    }
+
+    /** Passes on what was applied since the last call. It precedes every reply and lookup that follows those entries. */
+    public void updateIndex(KeyIndex index) {
+        if (hasUnindexedLimits) {
+            hasUnindexedLimits = false;
+            index.setLimits(horizonMillis, abandonedCount);
+        }
+        if (!unindexedKeys.isEmpty()) {
+            unindexedKeys.forEach(key -> index.addKey(key.id, key.verdict));
+            unindexedKeys.clear();
+        }
+    }
+
+    /** Returns {@code KEY_EXPIRED} if {@code id} is below the horizon, or null. */
+    public Reply.@Nullable Failure findExpiry(KeyId id) {
+        return id.isExpired(horizonMillis) ? createExpiry(id) : null;
+    }
+
+    public static Reply.Failure createExpiry(KeyId id) {
+        return new Reply.Failure(
+                ErrorCode.KEY_EXPIRED,
+                "the idempotency key has time=%s, which is older than idempotencyKeyRetentionMillis; it may have committed, and cannot commit now"
+                        .formatted(Instant.ofEpochMilli(id.timeMillis())));
+    }
+
+    /** Returns {@code HISTORY_LOST} if the absent key {@code id} may have been settled in lost history, or null. */
+    public Reply.@Nullable Failure findLoss(KeyId id, long lostGeneration, long wallMillis) {
+        if (isReconciled(lostGeneration)
+                || (id.timeMillis() >= Generation.getStartMillis(lostGeneration)
+                        && id.timeMillis() <= wallMillis + MAX_CLOCK_LEAD_MILLIS)) {
+            return null;
+        }
+        return new Reply.Failure(
+                ErrorCode.HISTORY_LOST,
+                "the idempotency key may have committed in the history that the shard lost at generation=%d; reconcile the lost payments, then run `fencelog keys reconcile`"
+                        .formatted(lostGeneration));
+    }
+
+    void settleKey(KeyId id, KeyLookup.Settled verdict) {
+        unindexedKeys.add(new SettledKey(id, verdict));
+        contentHash = Hashing.combine(contentHash, id.lowBits());
+        count++;
+    }
+
+    Reply fenceKey(KeyId id) {
+        Reply expiry = findExpiry(id);
+        if (expiry != null) {
+            return expiry;
+        }
+        settleKey(id, KeyLookup.Settled.FENCE);
+        return new Reply.Verdicts(false, List.of(RecordVerdict.of(RecordVerdict.Status.NEVER)));
+    }
+
+    Reply expireKeys(Command.ExpireKeys expiry) {
+        clockMillis = expiry.clockMillis();
+        horizonMillis = Math.max(horizonMillis, expiry.clockMillis() - expiry.retentionMillis());
+        hasUnindexedLimits = true;
+        return new Reply.Done();
+    }
+
+    Reply reconcileKeys(Command.ReconcileKeys reconciliation, long lostGeneration) {
+        if (reconciliation.generation() != lostGeneration || reconciliation.abandonedCount() > count) {
+            return new Reply.Failure(
+                    ErrorCode.INVALID_REQUEST,
+                    "generation=%d and abandonedCount=%d do not fit the shard, which has generation=%d and %d keys"
+                            .formatted(
+                                    reconciliation.generation(),
+                                    reconciliation.abandonedCount(),
+                                    lostGeneration,
+                                    count));
+        }
+        reconciledGeneration = lostGeneration;
+        abandonedCount = Math.max(abandonedCount, reconciliation.abandonedCount());
+        hasUnindexedLimits = true;
+        return new Reply.Done();
+    }
+
+    long getContentHash() {
+        return Arrays.stream(getFields()).reduce(0, Hashing::combine);
+    }
+
+    StateMachine.Snapshot snapshot() {
+        return StateMachine.Snapshot.ofLongs(getFields());
+    }
+
+    void restore(DataInput input) throws IOException {
+        count = input.readLong();
+        contentHash = input.readLong();
+        clockMillis = input.readLong();
+        horizonMillis = input.readLong();
+        reconciledGeneration = input.readLong();
+        abandonedCount = input.readLong();
+    }
+
+    private long[] getFields() {
+        return new long[] {count, contentHash, clockMillis, horizonMillis, reconciledGeneration, abandonedCount};
+    }
+}

@@ -1,0 +1,110 @@
+package io.fencelog.storage.keys;
+
+import io.fencelog.api.table.Hashing;
+import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.LittleEndian;
+import java.util.Arrays;
+
+/**
+ * The layout of an index entry in memory, on disk and between peers. Entries sort as their {@link KeyId}s do.
+ *
+ * <pre>
+ * int48 timeMillis, int64 highBits, int64 lowBits,
+ * int48 ordinal, int48 offset (-1 for a fence), int48 payloadHash, int16 resultLength, result          (little-endian)
+ * </pre>
+ */
+final class KeyEntries {
+    static final int ID_BYTES = 22;
+    static final int FIXED_BYTES = 42;
+
+    private static final int HIGH_FIELD = 6;
+    private static final int LOW_FIELD = 14;
+    private static final int OFFSET_FIELD = 28;
+    private static final int PAYLOAD_HASH_FIELD = 34;
+    private static final int RESULT_LENGTH_FIELD = 40;
+
+    private KeyEntries() {}
+
+    static byte[] encodeId(KeyId id) {
+        byte[] bytes = new byte[ID_BYTES];
+        putId(bytes, 0, id);
+        return bytes;
+    }
+
+    static KeyId decodeId(byte[] array, int index) {
+        return new KeyId(
+                getTimeMillis(array, index),
+                LittleEndian.getLong(array, index + HIGH_FIELD),
+                LittleEndian.getLong(array, index + LOW_FIELD));
+    }
+
+    /** Writes the fields in ascending order, so that each overwrites the two excess bytes of its predecessor. */
+    static void putEntry(byte[] array, int index, KeyId id, long ordinal, KeyLookup.Settled verdict) {
+        putId(array, index, id);
+        LittleEndian.putLong(array, index + ID_BYTES, ordinal);
+        LittleEndian.putLong(array, index + OFFSET_FIELD, verdict.offset());
+        LittleEndian.putLong(array, index + PAYLOAD_HASH_FIELD, verdict.payloadHash());
+        LittleEndian.putShort(array, index + RESULT_LENGTH_FIELD, (short) verdict.result().length);
+        System.arraycopy(verdict.result(), 0, array, index + FIXED_BYTES, verdict.result().length);
+    }
+
+    static KeyLookup.Settled decodeVerdict(byte[] array, int index) {
+        return new KeyLookup.Settled(
+                getInt48(array, index + OFFSET_FIELD),
+                getInt48(array, index + PAYLOAD_HASH_FIELD),
+                Arrays.copyOfRange(array, index + FIXED_BYTES, index + getLength(array, index)));
+    }
+
+    static int getLength(byte[] array, int index) {
+        return FIXED_BYTES + Short.toUnsignedInt(LittleEndian.getShort(array, index + RESULT_LENGTH_FIELD));
+    }
+
+    static long getTimeMillis(byte[] array, int index) {
+        return getInt48(array, index);
+    }
+
+    static long getOrdinal(byte[] array, int index) {
+        return getInt48(array, index + ID_BYTES);
+    }
+
+    static int compareIds(byte[] left, int leftIndex, byte[] right, int rightIndex) {
+        int order = Long.compare(getTimeMillis(left, leftIndex), getTimeMillis(right, rightIndex));
+        for (int field = HIGH_FIELD; order == 0 && field <= LOW_FIELD; field += Long.BYTES) {
+            order = Long.compare(
+                    LittleEndian.getLong(left, leftIndex + field), LittleEndian.getLong(right, rightIndex + field));
+        }
+        return order;
+    }
+
+    /** Callers choose the IDs, but do not know {@code seed}. */
+    static long hashId(byte[] array, int index, long seed) {
+        long hash = Hashing.mix(seed ^ LittleEndian.getLong(array, index + HIGH_FIELD));
+        hash = Hashing.mix(hash ^ LittleEndian.getLong(array, index + LOW_FIELD));
+        return Hashing.mix(hash ^ getTimeMillis(array, index));
+    }
+
+    /** Returns the first of {@code rowCount} sorted rows that starts with {@code id} or a higher one, or {@code rowCount}. */
+    static int findCeilingRow(byte[] rows, int rowBytes, int rowCount, byte[] id) {
+        int low = 0;
+        int high = rowCount;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (compareIds(rows, middle * rowBytes, id, 0) < 0) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    private static void putId(byte[] array, int index, KeyId id) {
+        LittleEndian.putLong(array, index, id.timeMillis());
+        LittleEndian.putLong(array, index + HIGH_FIELD, id.highBits());
+        LittleEndian.putLong(array, index + LOW_FIELD, id.lowBits());
+    }
+
+    private static long getInt48(byte[] array, int index) {
+        return (LittleEndian.getLong(array, index) << Short.SIZE) >> Short.SIZE;
+    }
+}

@@ -1,0 +1,214 @@
+package io.fencelog.storage.keys;
+
+import io.fencelog.protocol.KeyCursor;
+import io.fencelog.protocol.KeyId;
+import io.fencelog.storage.file.FileName;
+import io.fencelog.storage.file.ReplicaId;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * The verdicts of one replica's idempotency keys. The log gives each key an ordinal, and a snapshot holds only their count.
+ * The index is complete if its runs and memory tables cover all ordinals; a gap is filled from a peer.
+ *
+ * <p>Except during recovery, only the event loop calls it, and no method blocks.
+ */
+public final class KeyIndex {
+    final RunSet runs;
+    final MemoryTables tables;
+
+    private final KeyIndexes node;
+    private final KeyTransfer transfer;
+    private final RunScrub scrub;
+    private List<FileName> unrecoveredFiles;
+    private boolean isReplaying;
+    private long keyCount;
+    private long snapshotKeyCount;
+    private long horizonMillis;
+    private long abandonedCount;
+
+    /** Valid while {@link #gapsVersion} is that of the runs. */
+    private List<KeyCursor> gaps = List.of();
+
+    private long gapsVersion;
+
+    /** The resources that an index uses. */
+    public record Usage(int runCount, long diskBytes, long memoryBytes) {}
+
+    KeyIndex(KeyIndexes node, ReplicaId replica, List<FileName> files) {
+        this.node = node;
+        unrecoveredFiles = files;
+        runs = new RunSet(node, replica);
+        tables = new MemoryTables(node, runs);
+        transfer = new KeyTransfer(node.context, this);
+        scrub = new RunScrub(node.context, runs);
+    }
+
+    /** Continues from a stored snapshot with {@code storedKeyCount} keys. This and {@link #addKey} block until {@link #finishReplay}. */
+    public void recover(long storedKeyCount) {
+        try {
+            runs.load(unrecoveredFiles, storedKeyCount);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot load the keys of shard=" + runs.replica.shard(), e);
+        }
+        unrecoveredFiles = List.of();
+        keyCount = storedKeyCount;
+        snapshotKeyCount = storedKeyCount;
+        gapsVersion = -1;
+        isReplaying = true;
+    }
+
+    public void finishReplay() {
+        isReplaying = false;
+    }
+
+    /** Adds the key with the next ordinal. Every later lookup finds it. */
+    public void addKey(KeyId id, KeyLookup.Settled verdict) {
+        if (!tables.addEntry(keyCount++, id, verdict)) {
+            return;
+        }
+        if (!isReplaying) {
+            tables.startFlush();
+            return;
+        }
+        try {
+            tables.flushDuringRecovery();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot write the keys of shard=" + runs.replica.shard(), e);
+        }
+    }
+
+    /** Continues from a peer's snapshot with {@code newKeyCount} keys. Those that this index lacks become a gap. */
+    public void skipTo(long newKeyCount) {
+        tables.startFlush();
+        keyCount = newKeyCount;
+        gapsVersion = -1;
+    }
+
+    /** Takes applied values: keys below the horizon may be dropped, and a gap below {@code newAbandonedCount} is ignored. */
+    public void setLimits(long newHorizonMillis, long newAbandonedCount) {
+        horizonMillis = newHorizonMillis;
+        abandonedCount = newAbandonedCount;
+        gapsVersion = -1;
+    }
+
+    /** Answers for the keys that were added before this call. {@code callback} runs at once unless a run must be read. */
+    public void lookUpKey(KeyId id, Consumer<KeyLookup> callback) {
+        byte[] encodedId = KeyEntries.encodeId(id);
+        KeyLookup verdict = tables.findVerdict(encodedId);
+        if (verdict != null) {
+            callback.accept(verdict);
+            return;
+        }
+        KeyLookup fallback = getGaps().isEmpty() ? KeyLookup.Missing.ABSENT : KeyLookup.Missing.UNKNOWN;
+        List<KeyRun.Search> searches = new ArrayList<>();
+        for (int index = runs.getRuns().size() - 1; index >= 0; index--) {
+            KeyRun run = runs.getRuns().get(index);
+            KeyRun.Search search = run.planSearch(encodedId);
+            if (search != null) {
+                searches.add(search);
+            }
+            fallback = id.isExpired(run.footer.horizonMillis()) ? KeyLookup.Missing.EXPIRED : fallback;
+        }
+        if (searches.isEmpty()) {
+            callback.accept(fallback);
+        } else {
+            node.searcher.findVerdict(runs, searches, encodedId, fallback, callback);
+        }
+    }
+
+    /** Returns a cursor at the start of each missing range of ordinals, in order. Usually takes constant time. */
+    public List<KeyCursor> getGaps() {
+        if (gapsVersion != runs.getVersion()) {
+            gapsVersion = runs.getVersion();
+            gaps = findGaps();
+        }
+        return gaps;
+    }
+
+    public KeyTransfer getTransfer() {
+        return transfer;
+    }
+
+    public Usage getUsage() {
+        long diskBytes = 0;
+        long memoryBytes = tables.getHeapBytes();
+        for (KeyRun run : runs.getRuns()) {
+            diskBytes += run.getFileBytes();
+            memoryBytes += run.getTableBytes() + run.getCachedFilterBytes();
+        }
+        return new Usage(runs.getRuns().size(), diskBytes, memoryBytes);
+    }
+
+    /** Starts to write all keys to runs that end here, and returns their count. */
+    public long startFlush() {
+        tables.startFlush();
+        return keyCount;
+    }
+
+    /** {@code callback} receives whether the flush that returned {@code flushedKeyCount} succeeded. It may run at once. */
+    public void awaitFlush(long flushedKeyCount, Consumer<Boolean> callback) {
+        tables.awaitFlush(flushedKeyCount, callback);
+    }
+
+    /** Allows merges below the key count of a durable snapshot. Recovery deletes every run that reaches above it. */
+    public void setSnapshotKeyCount(long durableKeyCount) {
+        snapshotKeyCount = durableKeyCount;
+    }
+
+    /** Verifies the next group of a run. {@code callback} receives true when a pass is complete. */
+    public void scrubNext(Consumer<Boolean> callback) {
+        scrub.verifyNext(callback);
+    }
+
+    /** Deletes every key. When {@code callback} runs, the index is durably empty. */
+    public void deleteKeys(Runnable callback) {
+        tables.clear();
+        runs.deleteAll(() -> {
+            tables.clear();
+            snapshotKeyCount = 0;
+            gapsVersion = -1;
+            callback.run();
+        });
+    }
+
+    /** Ends the work for a deleted replica. */
+    public void close() {
+        node.removeIndex(this);
+        tables.close();
+        runs.close();
+    }
+
+    long getHorizonMillis() {
+        return horizonMillis;
+    }
+
+    List<KeyRun> selectMergeSources() {
+        return RunMerge.selectSources(
+                runs.getRuns(), snapshotKeyCount, horizonMillis, 256L * node.context.options.ioBytes());
+    }
+
+    private List<KeyCursor> findGaps() {
+        SortedMap<Long, Long> endsByStart = new TreeMap<>();
+        // The empty range splits a gap, so that no imported run reaches from below the snapshot to above it.
+        endsByStart.put(Math.min(snapshotKeyCount, keyCount), 0L);
+        endsByStart.put(keyCount, keyCount);
+        runs.getRuns().forEach(run -> endsByStart.merge(run.fromOrdinal, run.endOrdinal, Math::max));
+        tables.getTables().forEach(table -> endsByStart.merge(table.fromOrdinal, table.getEndOrdinal(), Math::max));
+        List<KeyCursor> found = new ArrayList<>();
+        long ordinal = abandonedCount;
+        for (Map.Entry<Long, Long> range : endsByStart.entrySet()) {
+            if (range.getKey() > ordinal) {
+                found.add(new KeyCursor(ordinal, range.getKey(), KeyId.MIN));
+            }
+            ordinal = Math.max(ordinal, Math.max(range.getKey(), range.getValue()));
+        }
+        return List.copyOf(found);
+    }
+}

@@ -1,0 +1,148 @@
+package io.fencelog.storage.keys;
+
+import io.fencelog.protocol.KeyCursor;
+import io.fencelog.protocol.KeyId;
+import io.fencelog.storage.file.DamagedFileException;
+import io.fencelog.storage.file.StorageContext;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Exports and imports the keys of one replica as {@link KeyChunk}s. An export needs no pin: merges only enlarge runs, so a
+ * range that one run held stays within one run. Event loop only.
+ */
+public final class KeyTransfer {
+    private static final byte[] NO_CHUNK = new byte[0];
+
+    private final StorageContext context;
+    private final KeyIndex index;
+    private @Nullable Import unfinished;
+    private boolean isImporting;
+
+    private record Import(RunJob job, KeyCursor next) {}
+
+    KeyTransfer(StorageContext context, KeyIndex index) {
+        this.context = context;
+        this.index = index;
+    }
+
+    /** {@code callback} receives the chunk at {@code cursor}, or at once an empty array if no run has its first ordinal yet. */
+    public void exportChunk(KeyCursor cursor, Consumer<byte[]> callback) {
+        KeyRun run = index.runs.getRuns().stream()
+                .filter(candidate ->
+                        candidate.fromOrdinal <= cursor.fromOrdinal() && cursor.fromOrdinal() < candidate.endOrdinal)
+                .max(Comparator.comparingLong(candidate -> candidate.endOrdinal))
+                .orElse(null);
+        if (run == null) {
+            if (index.tables.getTables().stream()
+                    .anyMatch(table -> table.fromOrdinal <= cursor.fromOrdinal()
+                            && cursor.fromOrdinal() < table.getEndOrdinal())) {
+                index.startFlush();
+            }
+            callback.accept(NO_CHUNK);
+            return;
+        }
+        KeyCursor start = cursor.endOrdinal() <= run.endOrdinal
+                ? cursor
+                : new KeyCursor(cursor.fromOrdinal(), run.endOrdinal, KeyId.MIN);
+        index.runs.readRun(run, () -> readChunk(run, start).encode(), bytes -> callback.accept(bytes.orElse(NO_CHUNK)));
+    }
+
+    /** Returns what to ask a peer for, or null if the index is complete or a chunk is being stored. */
+    public @Nullable KeyCursor findNextCursor() {
+        if (unfinished != null && !isMissing(unfinished.next)) {
+            cancelImport();
+        }
+        if (isImporting || index.getGaps().isEmpty()) {
+            return null;
+        }
+        return unfinished == null ? index.getGaps().get(0) : unfinished.next;
+    }
+
+    /** Stores a chunk that starts a missing range or continues the last one. {@code callback} receives whether it did. */
+    public void importChunk(byte[] bytes, Consumer<Boolean> callback) {
+        KeyChunk chunk;
+        try {
+            chunk = KeyChunk.decode(bytes);
+        } catch (DamagedFileException e) {
+            callback.accept(false);
+            return;
+        }
+        RunJob job = isImporting || !isMissing(chunk.start()) ? null : findJob(chunk.start());
+        if (job == null) {
+            callback.accept(false);
+            return;
+        }
+        unfinished = null;
+        isImporting = true;
+        job.runStep(writer -> writeChunk(chunk, writer), progress -> {
+            isImporting = false;
+            if (progress == RunJob.Progress.UNFINISHED) {
+                unfinished = new Import(job, Objects.requireNonNull(chunk.getNextCursor(0)));
+            }
+            if (!index.runs.isClosed()) {
+                callback.accept(progress != RunJob.Progress.FAILED);
+            }
+        });
+    }
+
+    private @Nullable RunJob findJob(KeyCursor start) {
+        if (start.after().equals(KeyId.MIN)) {
+            cancelImport();
+            return index.runs.startJob(start.fromOrdinal(), start.endOrdinal(), 0);
+        }
+        return unfinished != null && unfinished.next.equals(start) ? unfinished.job : null;
+    }
+
+    private void cancelImport() {
+        if (unfinished != null) {
+            unfinished.job.cancel();
+            unfinished = null;
+        }
+    }
+
+    private boolean isMissing(KeyCursor range) {
+        return range.fromOrdinal() < range.endOrdinal()
+                && index.getGaps().stream()
+                        .anyMatch(gap ->
+                                gap.fromOrdinal() <= range.fromOrdinal() && range.endOrdinal() <= gap.endOrdinal());
+    }
+
+    private static boolean writeChunk(KeyChunk chunk, RunWriter writer) throws IOException {
+        writer.raiseHorizon(chunk.horizonMillis());
+        byte[] entries = chunk.entries();
+        for (int position = 0; position < entries.length; position += KeyEntries.getLength(entries, position)) {
+            writer.addEntry(entries, position);
+        }
+        return chunk.isLast();
+    }
+
+    private KeyChunk readChunk(KeyRun run, KeyCursor start) throws IOException {
+        KeyId after = start.after();
+        byte[] firstId = KeyEntries.encodeId(new KeyId(after.timeMillis(), after.highBits(), after.lowBits() + 1));
+        int group = run.findGroup(firstId);
+        if (group == run.footer.groupCount()) {
+            return new KeyChunk(start, after, true, run.footer.horizonMillis(), NO_CHUNK);
+        }
+        byte[] entries = run.readEntries(context.disk, group);
+        ByteArrayOutputStream selected = new ByteArrayOutputStream(entries.length);
+        for (int position = 0; position < entries.length; position += KeyEntries.getLength(entries, position)) {
+            long ordinal = KeyEntries.getOrdinal(entries, position);
+            if (ordinal >= start.fromOrdinal()
+                    && ordinal < start.endOrdinal()
+                    && KeyEntries.compareIds(entries, position, firstId, 0) >= 0) {
+                selected.write(entries, position, KeyEntries.getLength(entries, position));
+            }
+        }
+        return new KeyChunk(
+                start,
+                run.getLastId(group),
+                group + 1 == run.footer.groupCount(),
+                run.footer.horizonMillis(),
+                selected.toByteArray());
+    }
+}

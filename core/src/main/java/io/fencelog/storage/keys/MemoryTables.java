@@ -1,0 +1,138 @@
+package io.fencelog.storage.keys;
+
+import io.fencelog.protocol.KeyId;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The memory tables of one replica, which it flushes in order. A table stays until its run is published. Event loop only. */
+final class MemoryTables {
+    private static final int FLUSH_RETRY_MILLIS = 1000;
+
+    private final KeyIndexes node;
+    private final RunSet runs;
+
+    /** Oldest first. The last one may be {@link #active}. */
+    private final List<MemoryTable> tables = new ArrayList<>();
+
+    private final Queue<Waiter> waiters = new ArrayDeque<>();
+    private @Nullable MemoryTable active;
+    private long nextFlushMillis;
+
+    private record Waiter(long endOrdinal, Consumer<Boolean> callback) {}
+
+    MemoryTables(KeyIndexes node, RunSet runs) {
+        this.node = node;
+        this.runs = runs;
+    }
+
+    List<MemoryTable> getTables() {
+        return tables;
+    }
+
+    /** Returns whether the active table is full. */
+    boolean addEntry(long ordinal, KeyId id, KeyLookup.Settled verdict) {
+        if (active == null) {
+            active = new MemoryTable(ordinal, node.seed);
+            tables.add(active);
+        }
+        active.addEntry(id, verdict);
+        return active.getEntryBytes() >= node.maxTableBytes;
+    }
+
+    KeyLookup.@Nullable Settled findVerdict(byte[] id) {
+        KeyLookup.Settled verdict = null;
+        for (int index = tables.size() - 1; index >= 0 && verdict == null; index--) {
+            verdict = tables.get(index).findVerdict(id);
+        }
+        return verdict;
+    }
+
+    long getActiveBytes() {
+        return active == null ? 0 : active.getHeapBytes();
+    }
+
+    long getHeapBytes() {
+        return tables.isEmpty()
+                ? 0
+                : tables.stream().mapToLong(MemoryTable::getHeapBytes).sum();
+    }
+
+    void startFlush() {
+        active = null;
+        flushNext();
+    }
+
+    /** Keeps the replay of a long log within the memory budget. Blocks, but leaves the table active while another shard writes. */
+    void flushDuringRecovery() throws IOException {
+        if (!node.isRecoveryWriting.compareAndSet(false, true)) {
+            return;
+        }
+        try {
+            active = null;
+            MemoryTable table = tables.get(tables.size() - 1);
+            if (runs.startJob(table.fromOrdinal, table.getEndOrdinal(), 0).runDuringRecovery(createStep(table))) {
+                tables.remove(table);
+            }
+        } finally {
+            node.isRecoveryWriting.set(false);
+        }
+    }
+
+    void flushNext() {
+        if (tables.size() == (active == null ? 0 : 1) || node.context.time.getMonotonicMillis() < nextFlushMillis) {
+            return;
+        }
+        MemoryTable table = tables.get(0);
+        nextFlushMillis = Long.MAX_VALUE;
+        runs.startJob(table.fromOrdinal, table.getEndOrdinal(), table.getEntryBytes())
+                .runStep(createStep(table), progress -> {
+                    boolean isPublished = progress == RunJob.Progress.PUBLISHED;
+                    nextFlushMillis = isPublished ? 0 : node.context.time.getMonotonicMillis() + FLUSH_RETRY_MILLIS;
+                    if (isPublished) {
+                        tables.remove(table);
+                    }
+                    while (!waiters.isEmpty() && (!isPublished || isFlushed(waiters.element().endOrdinal))) {
+                        waiters.remove().callback.accept(isPublished);
+                    }
+                    flushNext();
+                });
+    }
+
+    void awaitFlush(long endOrdinal, Consumer<Boolean> callback) {
+        if (isFlushed(endOrdinal)) {
+            callback.accept(true);
+        } else {
+            waiters.add(new Waiter(endOrdinal, callback));
+        }
+    }
+
+    void clear() {
+        tables.clear();
+        active = null;
+        while (!waiters.isEmpty()) {
+            waiters.remove().callback.accept(false);
+        }
+    }
+
+    /** Drops the waiters of a deleted replica too. */
+    void close() {
+        waiters.clear();
+        clear();
+    }
+
+    private boolean isFlushed(long endOrdinal) {
+        return tables.isEmpty() || tables.get(0).fromOrdinal >= endOrdinal;
+    }
+
+    private static RunJob.Step createStep(MemoryTable table) {
+        return writer -> {
+            table.writeTo(writer);
+            return true;
+        };
+    }
+}

@@ -1,0 +1,53 @@
+package io.fencelog.storage.keys;
+
+import io.fencelog.protocol.KeyTimes;
+import io.fencelog.protocol.LittleEndian;
+import io.fencelog.storage.file.DamagedFileException;
+import io.fencelog.storage.file.FileHeader;
+import java.nio.ByteBuffer;
+
+/**
+ * The last page of a run.
+ *
+ * @param seed the key of the filters' hash function
+ * @param untimedCount the entries whose keys have no time; the times of the others are in the given range
+ * @param horizonMillis keys with a lower time may have been dropped
+ */
+record RunFooter(
+        long seed,
+        int groupCount,
+        long entryCount,
+        long untimedCount,
+        long minTimeMillis,
+        long maxTimeMillis,
+        long horizonMillis) {
+    private static final int BYTES = Integer.BYTES + 6 * Long.BYTES;
+
+    static RunFooter decode(FileHeader header, byte[] bytes) throws DamagedFileException {
+        ByteBuffer input = LittleEndian.wrap(bytes);
+        header.checkPrefixOf(input);
+        input.position(FileHeader.BYTES);
+        return new RunFooter(
+                input.getLong(),
+                input.getInt(),
+                input.getLong(),
+                input.getLong(),
+                input.getLong(),
+                input.getLong(),
+                input.getLong());
+    }
+
+    byte[] encode(FileHeader header) {
+        byte[] bytes = new byte[FileHeader.BYTES + BYTES];
+        ByteBuffer output = LittleEndian.wrap(bytes).put(header.encode());
+        output.putLong(seed).putInt(groupCount).putLong(entryCount).putLong(untimedCount);
+        output.putLong(minTimeMillis).putLong(maxTimeMillis).putLong(horizonMillis);
+        return bytes;
+    }
+
+    boolean coversTime(long timeMillis) {
+        return timeMillis == KeyTimes.NO_TIME
+                ? untimedCount > 0
+                : timeMillis >= minTimeMillis && timeMillis <= maxTimeMillis;
+    }
+}

@@ -1,0 +1,118 @@
+package io.fencelog.storage.keys;
+
+import io.fencelog.protocol.KeyId;
+import io.fencelog.storage.file.DamagedFileException;
+import io.fencelog.storage.file.StorageContext;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+
+/** Merges adjacent runs without their expired entries. After construction, snapshot writer only. */
+final class RunMerge implements RunJob.Step {
+    private static final int MAX_SOURCES = 16;
+
+    /** A run is rewritten once its successors are this many times as large, so each rewrite quadruples a key's run. */
+    private static final int SIZE_RATIO = 3;
+
+    private final StorageContext context;
+    private final RunSet runs;
+    private final long horizonMillis;
+    private final Queue<KeyRun> unopenedSources;
+    private final Queue<Source> sources = new PriorityQueue<>(
+            (left, right) -> KeyEntries.compareIds(left.entries, left.index, right.entries, right.index));
+
+    private static final class Source {
+        final KeyRun run;
+        byte[] entries = new byte[0];
+        int index;
+        int nextGroup;
+
+        Source(KeyRun run) {
+            this.run = run;
+        }
+    }
+
+    RunMerge(StorageContext context, RunSet runs, List<KeyRun> sources, long horizonMillis) {
+        this.context = context;
+        this.runs = runs;
+        this.horizonMillis = horizonMillis;
+        unopenedSources = new ArrayDeque<>(sources);
+    }
+
+    /**
+     * Returns the adjacent runs below {@code endOrdinal} that are worth rewriting, or none.
+     *
+     * @param maxTimedBytes the size from which a run whose keys all have a time stays as it is: lookups of other times skip it
+     */
+    static List<KeyRun> selectSources(List<KeyRun> runs, long endOrdinal, long horizonMillis, long maxTimedBytes) {
+        for (int first = 0; first < runs.size() && runs.get(first).endOrdinal <= endOrdinal; first++) {
+            if (isMostlyExpired(runs.get(first), horizonMillis)) {
+                return List.of(runs.get(first));
+            }
+            long totalBytes = 0;
+            long largestBytes = 0;
+            int end = first;
+            for (int last = first; last < Math.min(runs.size(), first + MAX_SOURCES); last++) {
+                KeyRun run = runs.get(last);
+                if (run.endOrdinal > endOrdinal
+                        || (last > first && run.fromOrdinal > runs.get(last - 1).endOrdinal)
+                        || (run.footer.untimedCount() == 0 && run.getFileBytes() >= maxTimedBytes)) {
+                    break;
+                }
+                totalBytes += run.getFileBytes();
+                largestBytes = Math.max(largestBytes, run.getFileBytes());
+                end = totalBytes - largestBytes >= SIZE_RATIO * largestBytes ? last + 1 : end;
+            }
+            if (end > first) {
+                return List.copyOf(runs.subList(first, end));
+            }
+        }
+        return List.of();
+    }
+
+    @Override
+    public boolean addEntries(RunWriter writer) throws IOException {
+        writer.raiseHorizon(horizonMillis);
+        while (!unopenedSources.isEmpty()) {
+            enqueueSource(new Source(unopenedSources.remove()));
+        }
+        for (int bytes = 0; bytes < context.options.ioBytes() && !sources.isEmpty(); ) {
+            Source source = sources.remove();
+            writer.addEntry(source.entries, source.index);
+            int length = KeyEntries.getLength(source.entries, source.index);
+            source.index += length;
+            bytes += length;
+            enqueueSource(source);
+        }
+        return sources.isEmpty();
+    }
+
+    private static boolean isMostlyExpired(KeyRun run, long horizonMillis) {
+        if (run.footer.minTimeMillis() >= horizonMillis) {
+            return false;
+        }
+        int expiredGroupCount = findGroupAt(run, horizonMillis) - findGroupAt(run, run.footer.minTimeMillis());
+        return 2 * expiredGroupCount >= run.footer.groupCount();
+    }
+
+    private static int findGroupAt(KeyRun run, long timeMillis) {
+        return run.findGroup(KeyEntries.encodeId(new KeyId(timeMillis, 0, 0)));
+    }
+
+    private void enqueueSource(Source source) throws IOException {
+        if (source.index == source.entries.length && source.nextGroup < source.run.footer.groupCount()) {
+            try {
+                source.entries = source.run.readEntries(context.disk, source.nextGroup++);
+            } catch (DamagedFileException e) {
+                runs.reportDamage(source.run, e);
+                throw e;
+            }
+            source.index = 0;
+        }
+        if (source.index < source.entries.length) {
+            sources.add(source);
+        }
+    }
+}

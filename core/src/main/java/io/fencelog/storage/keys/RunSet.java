@@ -1,0 +1,194 @@
+package io.fencelog.storage.keys;
+
+import io.fencelog.storage.file.DamagedFileException;
+import io.fencelog.storage.file.FileName;
+import io.fencelog.storage.file.ReplicaId;
+import io.fencelog.storage.file.StorageContext;
+import io.fencelog.storage.file.TaskRunner;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The runs of one replica, and the jobs that create more. File names say which ordinals are stored. Event loop only. */
+final class RunSet {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RunSet.class);
+
+    final ReplicaId replica;
+
+    private final KeyIndexes node;
+    private final StorageContext context;
+
+    /** In order of their first ordinals. */
+    private final List<KeyRun> runs = new ArrayList<>();
+
+    /** These stay on disk until their ordinals are stored again, since a read error may pass. */
+    private final List<FileName> damagedFiles = new ArrayList<>();
+
+    private final List<RunJob> jobs = new ArrayList<>();
+    private long version;
+    private boolean isClosed;
+
+    RunSet(KeyIndexes node, ReplicaId replica) {
+        this.node = node;
+        this.replica = replica;
+        context = node.context;
+    }
+
+    /**
+     * Loads the runs that a snapshot with {@code keyCount} keys covers. The log decides which keys follow, and after a loss
+     * of history they may be other ones, so later runs are deleted first. Blocks.
+     */
+    void load(List<FileName> files, long keyCount) throws IOException {
+        List<FileName> obsoleteFiles = new ArrayList<>();
+        for (FileName name : files.stream()
+                .sorted(Comparator.comparingLong(FileName::getFileId).reversed())
+                .toList()) {
+            if (name.kind() == FileName.Kind.KEYDRAFT || KeyRun.getEndOrdinal(name) > keyCount || isCovered(name)) {
+                obsoleteFiles.add(name);
+                continue;
+            }
+            try {
+                addRun(KeyRun.load(context.disk, context.header, name));
+            } catch (DamagedFileException e) {
+                recordDamage(name, e);
+            }
+        }
+        if (!obsoleteFiles.isEmpty()) {
+            deleteDurably(obsoleteFiles);
+        }
+    }
+
+    List<KeyRun> getRuns() {
+        return runs;
+    }
+
+    /** Returns a number that rises whenever {@link #getRuns} changes. */
+    long getVersion() {
+        return version;
+    }
+
+    /** Returns the first ordinal from {@code fromOrdinal} on that is in no run. */
+    long findUncoveredOrdinal(long fromOrdinal) {
+        long ordinal = fromOrdinal;
+        for (KeyRun run : runs) {
+            if (run.fromOrdinal <= ordinal) {
+                ordinal = Math.max(ordinal, run.endOrdinal);
+            }
+        }
+        return ordinal;
+    }
+
+    RunJob startJob(long fromOrdinal, long endOrdinal, long retainableFilterBytes) {
+        RunJob job = new RunJob(node, this, fromOrdinal, endOrdinal, retainableFilterBytes);
+        jobs.add(job);
+        return job;
+    }
+
+    /** Replaces the runs that {@code created} contains in the same step, so that no lookup misses their keys. */
+    void finishJob(RunJob job, @Nullable KeyRun created) {
+        jobs.remove(job);
+        if (created == null) {
+            return;
+        }
+        for (KeyRun run : List.copyOf(runs)) {
+            if (run.fromOrdinal >= created.fromOrdinal && run.endOrdinal <= created.endOrdinal) {
+                runs.remove(run);
+                node.searcher.closeFile(run, () -> context.deleter.deleteLater(run.name));
+            }
+        }
+        addRun(created);
+        for (FileName name : List.copyOf(damagedFiles)) {
+            if (isCovered(name)) {
+                damagedFiles.remove(name);
+                context.deleter.deleteLater(name);
+            }
+        }
+    }
+
+    /** Runs {@code read} on the reader. If it finds damage, {@code run} is withdrawn, and {@code callback} receives nothing. */
+    <T> void readRun(KeyRun run, TaskRunner.IoSupplier<T> read, Consumer<Optional<T>> callback) {
+        context.reader.submit(
+                () -> {
+                    try {
+                        return Optional.of(read.get());
+                    } catch (DamagedFileException e) {
+                        reportDamage(run, e);
+                        return Optional.<T>empty();
+                    }
+                },
+                callback);
+    }
+
+    /** Turns the ordinals of {@code run} into a gap. Called from any thread. */
+    void reportDamage(KeyRun run, DamagedFileException damage) {
+        context.reader.postCompletion(() -> {
+            if (runs.remove(run)) {
+                version++;
+                recordDamage(run.name, damage);
+                node.searcher.closeFile(run, () -> {});
+            }
+        });
+    }
+
+    /** Runs {@code callback} at a moment when the replica durably has no run and no job. */
+    void deleteAll(Runnable callback) {
+        releaseAll();
+        long emptyVersion = version;
+        context.snapshotWriter.execute(
+                () -> deleteDurably(FileName.listFiles(context.disk).stream()
+                        .filter(name -> name.isKeyFile() && replica.isOwnerOf(name))
+                        .toList()),
+                () -> {
+                    if (!isClosed && version == emptyVersion && jobs.isEmpty()) {
+                        callback.run();
+                    } else if (!isClosed) {
+                        deleteAll(callback);
+                    }
+                });
+    }
+
+    void close() {
+        isClosed = true;
+        releaseAll();
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    private void releaseAll() {
+        List.copyOf(jobs).forEach(RunJob::cancel);
+        runs.forEach(run -> node.searcher.closeFile(run, () -> {}));
+        runs.clear();
+        damagedFiles.clear();
+        version++;
+    }
+
+    private void addRun(KeyRun run) {
+        runs.add(run);
+        runs.sort(Comparator.comparingLong(element -> element.fromOrdinal));
+        version++;
+    }
+
+    private boolean isCovered(FileName name) {
+        return findUncoveredOrdinal(KeyRun.getFromOrdinal(name)) >= KeyRun.getEndOrdinal(name);
+    }
+
+    private void recordDamage(FileName name, DamagedFileException damage) {
+        LOGGER.error("{} is damaged, and its keys will be fetched from a peer: {}", name, damage.getMessage());
+        damagedFiles.add(name);
+    }
+
+    private void deleteDurably(List<FileName> names) throws IOException {
+        for (FileName name : names) {
+            context.disk.delete(name.toString());
+        }
+        context.disk.syncDirectory();
+    }
+}

@@ -1,0 +1,195 @@
+package io.fencelog.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fencelog.api.Limits;
+import io.fencelog.api.table.Hashing;
+import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.KeyTimes;
+import io.fencelog.storage.disk.MemoryDisk;
+import io.fencelog.storage.file.DamagedFileException;
+import io.fencelog.storage.keys.KeyChunk;
+import io.fencelog.storage.keys.KeyIndex;
+import io.fencelog.storage.keys.KeyLookup;
+import io.fencelog.storage.keys.KeyTransfer;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class KeyIndexTest {
+    private static final long FIRST_MILLIS = 1_700_000_000_000L;
+
+    private final StorageFixture node = StorageFixture.createWithEntries(3);
+
+    KeyIndexTest() throws IOException {}
+
+    @Test
+    void mergesRunsAndStaysWithinItsMemoryBudget() throws IOException {
+        for (int count = 0; count < 40_000; count += 500) {
+            storeKeys(count, count + 500);
+        }
+        node.runMillis(30_000);
+
+        assertThat(getIndex().getUsage().runCount()).isLessThan(16);
+        assertThat(getIndex().getUsage().memoryBytes())
+                .isBetween(node.options.keyMemoryBytes() / 2, node.options.keyMemoryBytes());
+        assertKeys(node, 40_000);
+        node.stop();
+        assertThat(DirectoryInspector.inspectDirectory(node.disk)
+                        .shards()
+                        .get(0)
+                        .keyCount())
+                .isEqualTo(40_000);
+        restart(40_000);
+        assertKeys(node, 40_000);
+    }
+
+    @Test
+    void recoveryDropsTheKeysAfterTheSnapshot() throws IOException {
+        storeKeys(0, 500);
+        addKeys(500, 3000);
+        node.stop();
+        restart(500);
+
+        assertKeys(node, 500);
+    }
+
+    @Test
+    void crashAtAnyWriteOfAMergeLosesNoKey() throws IOException {
+        storeKeys(0, 600);
+        MemoryDisk original = node.disk.copy(true);
+        int crashPoint = 0;
+        for (boolean crashed = true; crashed; crashPoint++) {
+            node.disk = original.copy(true);
+            restart(600);
+            crashed = node.crashesAt(crashPoint, () -> node.runMillis(2000));
+            node.disk.crash(node.random);
+            restart(600);
+            assertKeys(node, 600);
+        }
+        assertThat(crashPoint).isGreaterThan(15);
+    }
+
+    @Test
+    void noFlippedBitMakesAKeyAbsent() throws IOException {
+        storeKeys(0, 300);
+        node.stop();
+        MemoryDisk original = node.disk;
+        for (String name : node.listFiles("keys_")) {
+            for (int position = 0; position < original.getFileBytes(name); position += 1021) {
+                node.disk = original.copy(true);
+                node.disk.flipBit(name, (long) Byte.SIZE * position);
+                assertThat(DirectoryInspector.inspectDirectory(node.disk).damage())
+                        .singleElement()
+                        .asString()
+                        .startsWith(name);
+                restart(300);
+                assertThat(IntStream.range(0, 300).mapToObj(ordinal -> lookUpKey(node, ordinal)))
+                        .doesNotContain(KeyLookup.Missing.ABSENT);
+                node.runUntil(() -> !getIndex().getGaps().isEmpty());
+            }
+        }
+    }
+
+    @Test
+    void importsOnlyItsGapAndRefusesDamagedChunks() throws IOException {
+        storeKeys(0, 5000);
+        StorageFixture receiver = StorageFixture.createWithEntries(3);
+        KeyIndex index = receiver.getStore().getKeyIndex();
+        index.addKey(createId(0), createVerdict(0));
+        index.skipTo(3333);
+        assertThat(lookUpKey(receiver, 4000)).isEqualTo(KeyLookup.Missing.UNKNOWN);
+
+        KeyTransfer transfer = index.getTransfer();
+        while (!index.getGaps().isEmpty()) {
+            byte[] chunk = node.awaitResult(
+                    callback -> getIndex().getTransfer().exportChunk(transfer.findNextCursor(), callback));
+            byte[] damaged = Arrays.copyOf(
+                    chunk, node.random.nextBoolean() ? chunk.length : 1 + node.random.nextInt(chunk.length));
+            damaged[node.random.nextInt(damaged.length)]++;
+            assertThatThrownBy(() -> KeyChunk.decode(damaged)).isInstanceOf(DamagedFileException.class);
+            assertThat(receiver.<Boolean>awaitResult(callback -> transfer.importChunk(chunk, callback)))
+                    .isTrue();
+            node.runMillis(50); // The donor merges meanwhile.
+        }
+        assertKeys(receiver, 3333);
+    }
+
+    @Test
+    void droppedKeysAreExpiredEvenIfTheHorizonIsForgotten() throws IOException {
+        storeKeys(0, 3000);
+        long diskBytes = getIndex().getUsage().diskBytes();
+        getIndex().setLimits(FIRST_MILLIS + 3000, 0);
+        node.runMillis(10_000);
+        node.stop();
+        restart(3000);
+
+        assertThat(getIndex().getUsage().diskBytes()).isLessThan(diskBytes / 2);
+        assertThat(lookUpKey(node, 1)).isEqualTo(KeyLookup.Missing.EXPIRED);
+        assertThat(lookUpKey(node, 3)).isInstanceOf(KeyLookup.Settled.class);
+    }
+
+    private KeyIndex getIndex() {
+        return node.getStore().getKeyIndex();
+    }
+
+    private void addKeys(int fromOrdinal, int endOrdinal) {
+        IntStream.range(fromOrdinal, endOrdinal)
+                .forEach(ordinal -> getIndex().addKey(createId(ordinal), createVerdict(ordinal)));
+    }
+
+    private void storeKeys(int fromOrdinal, int endOrdinal) {
+        addKeys(fromOrdinal, endOrdinal);
+        node.saveSnapshot(3);
+    }
+
+    private void restart(int snapshotKeyCount) throws IOException {
+        node.start();
+        getIndex().recover(snapshotKeyCount);
+        getIndex().finishReplay();
+    }
+
+    /** Requires the verdicts of the first {@code count} keys, and that as many further keys are absent. */
+    private static void assertKeys(StorageFixture fixture, int count) {
+        for (int ordinal = 0; ordinal < count; ordinal++) {
+            KeyLookup.Settled expected = createVerdict(ordinal);
+            KeyLookup.Settled actual = (KeyLookup.Settled) lookUpKey(fixture, ordinal);
+            assertThat(List.of(
+                            actual.offset(),
+                            actual.payloadHash(),
+                            ByteBuffer.wrap(actual.result()),
+                            lookUpKey(fixture, count + ordinal)))
+                    .isEqualTo(List.of(
+                            expected.offset(),
+                            expected.payloadHash(),
+                            ByteBuffer.wrap(expected.result()),
+                            KeyLookup.Missing.ABSENT));
+        }
+    }
+
+    private static KeyLookup lookUpKey(StorageFixture fixture, int ordinal) {
+        CompletableFuture<KeyLookup> lookup = new CompletableFuture<>();
+        fixture.getStore().getKeyIndex().lookUpKey(createId(ordinal), lookup::complete);
+        fixture.runUntil(lookup::isDone);
+        return lookup.join();
+    }
+
+    /** Every third key has no time. */
+    private static KeyId createId(int ordinal) {
+        return new KeyId(
+                ordinal % 3 == 0 ? KeyTimes.NO_TIME : FIRST_MILLIS + ordinal, Hashing.mix(ordinal) >>> 8, ordinal);
+    }
+
+    private static KeyLookup.Settled createVerdict(int ordinal) {
+        byte[] result = new byte[ordinal % 100 == 1 ? Limits.MAX_RESULT_BYTES : ordinal % 10];
+        Arrays.fill(result, (byte) ordinal);
+        return ordinal % 7 == 0
+                ? KeyLookup.Settled.FENCE
+                : new KeyLookup.Settled((long) ordinal << 20, -ordinal, result);
+    }
+}

@@ -1,0 +1,88 @@
+package io.fencelog.ledger.client;
+
+import io.fencelog.client.LogOperations;
+import io.fencelog.ledger.Accounts;
+import io.fencelog.ledger.LedgerOperation;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deposits and transfers that are identified by the caller's own payment ID. Any process may repeat one at any time: it is
+ * applied at most once, and every repetition gets the first outcome. A key belongs to the debited or funded account.
+ *
+ * <p>After {@code Unknown}, send the same payment with the same key again. Methods throw, and their futures fail, as those of
+ * {@link LogOperations#append(byte[], byte[], String)} do.
+ */
+public final class KeyedLedgerClient {
+    private static final byte[] NO_MEMO = {};
+
+    private final LogOperations log;
+
+    /** Wraps {@code log}, which needs no client ID and which the caller still closes. */
+    public KeyedLedgerClient(LogOperations log) {
+        LedgerRecords.checkStateMachine(log);
+        this.log = log;
+    }
+
+    public CompletableFuture<Long> getBalance(long account) {
+        return LedgerClient.getBalance(log, account);
+    }
+
+    public CompletableFuture<LedgerOutcome> deposit(String idempotencyKey, long account, long amount) {
+        return deposit(idempotencyKey, account, amount, NO_MEMO);
+    }
+
+    public CompletableFuture<LedgerOutcome> deposit(String idempotencyKey, long account, long amount, byte[] memo) {
+        return post(idempotencyKey, new LedgerOperation.Deposit(account, amount), memo);
+    }
+
+    /** Completes when the transfer has committed. The cluster pays a payee on another shard shortly afterwards. */
+    public CompletableFuture<LedgerOutcome> transfer(
+            String idempotencyKey, long debitAccount, long creditAccount, long amount) {
+        return transfer(idempotencyKey, debitAccount, creditAccount, amount, NO_MEMO);
+    }
+
+    public CompletableFuture<LedgerOutcome> transfer(
+            String idempotencyKey, long debitAccount, long creditAccount, long amount, byte[] memo) {
+        return post(idempotencyKey, new LedgerOperation.Transfer(debitAccount, creditAccount, amount), memo);
+    }
+
+    /** Calls {@link #transfer} and then {@link #postCredit}, so that after {@code Posted} both balances show it. */
+    public CompletableFuture<LedgerOutcome> transferAndCredit(
+            String idempotencyKey, long debitAccount, long creditAccount, long amount) {
+        return transferAndCredit(idempotencyKey, debitAccount, creditAccount, amount, NO_MEMO);
+    }
+
+    public CompletableFuture<LedgerOutcome> transferAndCredit(
+            String idempotencyKey, long debitAccount, long creditAccount, long amount, byte[] memo) {
+        return transfer(idempotencyKey, debitAccount, creditAccount, amount, memo)
+                .thenCompose(outcome -> Postings.awaitCreditIfPosted(log, outcome));
+    }
+
+    /** Posts a deposit or a transfer. A repetition must have the same {@code operation} and {@code memo}. */
+    public CompletableFuture<LedgerOutcome> post(String idempotencyKey, LedgerOperation operation, byte[] memo) {
+        byte[] payload = operation.encode(memo);
+        return log.append(operation.getKey(), payload, idempotencyKey)
+                .thenApply(outcome -> LedgerRecords.toLedgerOutcome(outcome, payload));
+    }
+
+    /** See {@link LedgerClient#postCredit}. */
+    public CompletableFuture<@Nullable Void> postCredit(LedgerOutcome.Posted transfer) {
+        return Postings.awaitCredit(log, transfer);
+    }
+
+    /** Settles a payment. After {@code Never}, no payment with this account and key can commit. */
+    public CompletableFuture<LedgerOutcome> resolve(String idempotencyKey, long account) {
+        return log.resolve(Accounts.getKey(account), idempotencyKey)
+                .thenCompose(verdict -> Postings.readOutcome(log, verdict));
+    }
+
+    /** Returns the outcome of a settled payment, linearizably. Nothing is not a verdict: the payment may commit later. */
+    public CompletableFuture<Optional<LedgerOutcome>> lookUp(String idempotencyKey, long account) {
+        return log.lookUp(Accounts.getKey(account), idempotencyKey)
+                .thenCompose(found -> found.map(
+                                verdict -> Postings.readOutcome(log, verdict).thenApply(Optional::of))
+                        .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty())));
+    }
+}

@@ -1,0 +1,95 @@
+package io.fencelog.ledger.client;
+
+import io.fencelog.api.Committed;
+import io.fencelog.api.ErrorCode;
+import io.fencelog.api.FencelogException;
+import io.fencelog.api.RequestId;
+import io.fencelog.api.Verdict;
+import io.fencelog.api.internal.Futures;
+import io.fencelog.client.LogOperations;
+import io.fencelog.ledger.LedgerOperation.Credit;
+import io.fencelog.ledger.LedgerResult;
+import io.fencelog.ledger.LedgerStatus;
+import io.fencelog.protocol.Generation;
+import io.fencelog.protocol.KeyId;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The calls that follow the verdict of a deposit or transfer, with or without a session. */
+final class Postings {
+    private static final byte[] NO_PAYLOAD = {};
+
+    private Postings() {}
+
+    /** Reads the record of a transfer between shards for its credit. The result of a keyed one outlasts the record. */
+    static CompletableFuture<LedgerOutcome> readOutcome(LogOperations log, Verdict verdict) {
+        RequestId id = verdict.requestId();
+        if (!(verdict instanceof Committed committed) || !needsCredit(committed)) {
+            return CompletableFuture.completedFuture(LedgerRecords.toLedgerOutcome(verdict, NO_PAYLOAD));
+        }
+        LedgerOutcome trimmed = KeyId.isKeyEpoch(id.epoch())
+                ? LedgerRecords.toLedgerOutcome(verdict, NO_PAYLOAD)
+                : new LedgerOutcome.DetailsTrimmed(id);
+        return log.read(id.shard(), committed.offset(), 1)
+                .thenApply(page -> LedgerRecords.toLedgerOutcome(
+                        verdict, page.records().get(0).payload()))
+                .exceptionallyCompose(failure -> LedgerRecords.hasCode(failure, ErrorCode.OFFSET_TRIMMED)
+                        ? CompletableFuture.completedFuture(trimmed)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    static CompletableFuture<LedgerOutcome> awaitCreditIfPosted(LogOperations log, LedgerOutcome outcome) {
+        return outcome instanceof LedgerOutcome.Posted posted
+                ? awaitCredit(log, posted).thenApply(unused -> outcome)
+                : CompletableFuture.completedFuture(outcome);
+    }
+
+    /** Implements {@link LedgerClient#postCredit}. */
+    static CompletableFuture<@Nullable Void> awaitCredit(LogOperations log, LedgerOutcome.Posted transfer) {
+        Credit credit = transfer.credit();
+        RequestId id = transfer.requestId();
+        boolean isKeyed = KeyId.isKeyEpoch(id.epoch());
+        CompletableFuture<@Nullable Void> paid = credit == null
+                ? CompletableFuture.completedFuture(null)
+                : new CreditWait(log, credit)
+                        .awaitStatus(Generation.ofRequest(id))
+                        .thenAccept(status -> checkPaid(credit, status));
+        if (isKeyed && (credit == null || log.getMetadata().getGeneration() > 0)) {
+            paid = paid.thenCompose(unused -> log.lookUp(id))
+                    .thenAccept(verdict -> checkKeyedTransfer(transfer, verdict));
+        }
+        return paid.exceptionally(failure -> {
+            throw new CreditPendingException(transfer, Futures.unwrapFailure(failure));
+        });
+    }
+
+    /** A keyed request ID does not tell its generation, in which another transfer may have had the same pair number. */
+    private static void checkKeyedTransfer(LedgerOutcome.Posted transfer, Optional<Verdict> verdict) {
+        if (!(verdict.orElse(null) instanceof Committed committed) || committed.offset() != transfer.offset()) {
+            throw new FencelogException(
+                    ErrorCode.HISTORY_LOST, "the surviving history lacks the transfer at offset=" + transfer.offset());
+        }
+        if (transfer.credit() == null && needsCredit(committed)) {
+            throw new FencelogException(
+                    ErrorCode.OFFSET_TRIMMED,
+                    "the record with the payee was trimmed; repeat the transfer with its idempotency key to wait for the credit");
+        }
+    }
+
+    private static boolean needsCredit(Committed committed) {
+        return !committed.detailsTrimmed()
+                && LedgerResult.decode(committed.result()).needsCredit();
+    }
+
+    private static void checkPaid(Credit credit, LedgerStatus status) {
+        if (status != LedgerStatus.ALREADY_CREDITED) {
+            throw new FencelogException(
+                    ErrorCode.UNAVAILABLE,
+                    credit
+                            + (status == LedgerStatus.OVERFLOW
+                                    ? " would overflow its account, and is held until it fits"
+                                    : " was not delivered; `fencelog ledger audit` lists it"));
+        }
+    }
+}

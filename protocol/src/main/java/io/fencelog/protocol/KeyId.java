@@ -1,0 +1,119 @@
+package io.fencelog.protocol;
+
+import io.fencelog.api.Limits;
+import io.fencelog.api.RequestId;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Comparator;
+import java.util.regex.Pattern;
+
+/**
+ * The identity of a request with an idempotency key: 115 bits of the SHA-256 digest of its record key and idempotency key.
+ * Its request ID holds the digest in the epoch and the sequence, and the time in the client ID. No client is granted such an
+ * epoch.
+ *
+ * @param timeMillis the time in a UUIDv7 or ULID, or {@link KeyTimes#NO_TIME}
+ */
+public record KeyId(long timeMillis, long highBits, long lowBits) implements Comparable<KeyId> {
+    /** Precedes the ID of every request. */
+    public static final KeyId MIN = new KeyId(KeyTimes.NO_TIME, -1, 0);
+
+    private static final String CLIENT_ID = "key";
+    private static final String TIME_PREFIX = CLIENT_ID + ".";
+    private static final Pattern CLIENT_ID_SYNTAX = Pattern.compile("key(\\.[1-9]\\d{12})?");
+    private static final long FIRST_EPOCH = 800_000_000_000_000_000L;
+    private static final int HIGH_BIT_COUNT = 56;
+    private static final int LOW_BIT_COUNT = 59;
+    private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(KeyId::createDigest);
+    private static final Comparator<KeyId> ORDER = Comparator.comparingLong(KeyId::timeMillis)
+            .thenComparingLong(KeyId::highBits)
+            .thenComparingLong(KeyId::lowBits);
+
+    /** Throws {@link IllegalArgumentException} if either key is invalid. */
+    public static KeyId of(byte[] recordKey, String idempotencyKey) {
+        Limits.checkRecord(recordKey.length, 0);
+        Limits.checkIdempotencyKey(idempotencyKey);
+        MessageDigest digest = SHA_256.get();
+        digest.update((byte) idempotencyKey.length());
+        digest.update(idempotencyKey.getBytes(StandardCharsets.US_ASCII));
+        byte[] bits = digest.digest(recordKey);
+        return new KeyId(
+                KeyTimes.parseTimeMillis(idempotencyKey),
+                LittleEndian.getLong(bits, 0) >>> (Long.SIZE - HIGH_BIT_COUNT),
+                LittleEndian.getLong(bits, Long.BYTES) >>> (Long.SIZE - LOW_BIT_COUNT));
+    }
+
+    /** Reverses {@link #toRequestId}. Throws {@link IllegalArgumentException} if no key can have this session. */
+    public static KeyId of(SessionId session, long sequence) {
+        checkSession(session);
+        String clientId = session.clientId();
+        return decode(clientId.getBytes(StandardCharsets.US_ASCII), 0, clientId.length(), session.epoch(), sequence);
+    }
+
+    /** Returns the ID in the header of a batch that has passed {@link KeyedBatch#checkIdentity}. */
+    public static KeyId of(RecordBatch batch) {
+        return decode(
+                batch.getArray(),
+                batch.getClientIdIndex(),
+                batch.getClientIdLength(),
+                batch.getEpoch(),
+                batch.getFirstSequence());
+    }
+
+    public static boolean isKeyEpoch(long epoch) {
+        return (epoch - FIRST_EPOCH) >>> HIGH_BIT_COUNT == 0;
+    }
+
+    public boolean hasTime() {
+        return timeMillis != KeyTimes.NO_TIME;
+    }
+
+    public boolean isExpired(long horizonMillis) {
+        return KeyTimes.isExpired(timeMillis, horizonMillis);
+    }
+
+    public SessionId getSession() {
+        return new SessionId(hasTime() ? TIME_PREFIX + timeMillis : CLIENT_ID, FIRST_EPOCH + highBits);
+    }
+
+    public long getSequence() {
+        return lowBits + 1;
+    }
+
+    public RequestId toRequestId(int shard) {
+        SessionId session = getSession();
+        return new RequestId(session.clientId(), shard, session.epoch(), getSequence());
+    }
+
+    /** Also keeps a {@link java.util.HashMap} fast when callers choose keys with equal hash codes. */
+    @Override
+    public int compareTo(KeyId other) {
+        return ORDER.compare(this, other);
+    }
+
+    /** Throws {@link IllegalArgumentException} if no key can have {@code session}. */
+    public static void checkSession(SessionId session) {
+        if (!session.isKeyed() || !CLIENT_ID_SYNTAX.matcher(session.clientId()).matches()) {
+            Limits.checkName("clientId", session.clientId());
+            throw new IllegalArgumentException("clientId=" + session.clientId() + " and epoch=" + session.epoch()
+                    + " do not belong to an idempotency key");
+        }
+    }
+
+    private static KeyId decode(byte[] array, int clientIdIndex, int clientIdLength, long epoch, long sequence) {
+        long timeMillis = 0;
+        for (int index = TIME_PREFIX.length(); index < clientIdLength; index++) {
+            timeMillis = 10 * timeMillis + (array[clientIdIndex + index] - '0');
+        }
+        return new KeyId(timeMillis, epoch - FIRST_EPOCH, sequence - 1);
+    }
+
+    private static MessageDigest createDigest() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("the JVM lacks algorithm=SHA-256", e);
+        }
+    }
+}

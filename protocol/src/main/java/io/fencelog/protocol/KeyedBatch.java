@@ -1,0 +1,67 @@
+package io.fencelog.protocol;
+
+import io.fencelog.api.Limits;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link RecordBatch} of one record with the request ID of a {@link KeyId}. An int8 length and the idempotency key follow
+ * the record, where readers of earlier releases ignore them.
+ */
+public final class KeyedBatch {
+    private KeyedBatch() {}
+
+    /** {@code id} is that of {@code key} and {@code idempotencyKey}. Throws if the payload is too long. */
+    public static Command.Append createAppend(KeyId id, byte[] key, byte[] payload, String idempotencyKey) {
+        Limits.checkRecord(key.length, payload.length);
+        SessionId session = id.getSession();
+        byte[] clientId = session.clientId().getBytes(StandardCharsets.US_ASCII);
+        byte[] batch = new byte
+                [RecordBatch.HEADER_BYTES
+                        + clientId.length
+                        + RecordBatch.RECORD_HEADER_BYTES
+                        + key.length
+                        + payload.length
+                        + 1
+                        + idempotencyKey.length()];
+        ByteBuffer output = LittleEndian.wrap(batch);
+        RecordBatch.putHeader(output, clientId, session.epoch(), id.getSequence(), 1);
+        output.putShort((short) key.length).putInt(payload.length).put(key).put(payload);
+        output.put((byte) idempotencyKey.length()).put(idempotencyKey.getBytes(StandardCharsets.US_ASCII));
+        return new Command.Append(batch);
+    }
+
+    /** Accepts a malformed {@code batch} too. */
+    public static boolean isKeyed(byte[] batch) {
+        return batch.length >= Long.BYTES && KeyId.isKeyEpoch(LittleEndian.getLong(batch, 0));
+    }
+
+    /** Returns the idempotency key of the current record of {@code batch}, or null if it has none. */
+    public static @Nullable String findIdempotencyKey(RecordBatch batch) {
+        return KeyId.isKeyEpoch(batch.getEpoch()) ? decodeIdempotencyKey(batch) : null;
+    }
+
+    /** Throws {@link IllegalArgumentException} unless the array ends with a valid key that yields the header's request ID. */
+    static void checkIdentity(RecordBatch batch) {
+        byte[] array = batch.getArray();
+        int lengthIndex = batch.getPayloadIndex() + batch.getPayloadLength();
+        Limits.checkRange("recordCount with an idempotency key", batch.getRecordCount(), 1, 1);
+        Limits.checkRange("batch length", array.length, lengthIndex + 1L, RecordBatch.MAX_BYTES);
+        int endIndex = lengthIndex + 1 + Byte.toUnsignedInt(array[lengthIndex]);
+        Limits.checkRange("batch length", array.length, endIndex, endIndex);
+        KeyId id = KeyId.of(
+                Arrays.copyOfRange(array, batch.getKeyIndex(), batch.getPayloadIndex()), decodeIdempotencyKey(batch));
+        if (!batch.hasSession(id.getSession()) || batch.getFirstSequence() != id.getSequence()) {
+            throw new IllegalArgumentException("epoch=" + batch.getEpoch() + " and sequence=" + batch.getFirstSequence()
+                    + " are not those of the record's idempotency key");
+        }
+    }
+
+    private static String decodeIdempotencyKey(RecordBatch batch) {
+        int lengthIndex = batch.getPayloadIndex() + batch.getPayloadLength();
+        byte[] array = batch.getArray();
+        return new String(array, lengthIndex + 1, Byte.toUnsignedInt(array[lengthIndex]), StandardCharsets.ISO_8859_1);
+    }
+}

@@ -1,0 +1,54 @@
+package io.fencelog.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import io.fencelog.api.MessageStream;
+import io.fencelog.api.RequestId;
+import java.util.Arrays;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class KeyIdTest {
+    private static final byte[] RECORD_KEY = {'1'};
+
+    @ParameterizedTest
+    @CsvSource({
+        "017F22E2-79B0-7CC3-98C4-DC0C0C07398F, 1645557742000",
+        "017f22e2-79b0-7cc3-98c4-dc0c0c07398f, 1645557742000",
+        "01FWHE4YDGFK1SHH6W1G60EECF, 1645557742000",
+        "017f22e2-79b0-4cc3-98c4-dc0c0c07398f, 0",
+        "017f22e2-79b0-7cc3-c8c4-dc0c0c07398f, 0",
+        "00000000000000000000012345, 0",
+        "payment 17, 0"
+    })
+    void requestIdHoldsTheTimeAndTheDigest(String key, long expectedMillis) {
+        KeyId id = KeyId.of(RECORD_KEY, key);
+        RequestId parsed = RequestId.parse(id.toRequestId(3).toString());
+
+        assertThat(id.timeMillis()).isEqualTo(expectedMillis);
+        assertThat(KeyId.of(SessionId.of(parsed), parsed.sequence())).isEqualTo(id);
+        assertThat(MessageStream.of(parsed)).isEmpty();
+    }
+
+    @Test
+    void boundaryBetweenTheTwoKeysCounts() {
+        assertThat(KeyId.of(new byte[] {'2', '3'}, "1")).isNotEqualTo(KeyId.of(new byte[] {'3'}, "12"));
+    }
+
+    @Test
+    void changeOfAnyByteButThePayloadIsRefused() {
+        String key = KeyTimes.createOrderedKey(1_700_000_000_000L, new UUID(1, 2));
+        Command.Append append = KeyedBatch.createAppend(KeyId.of(RECORD_KEY, key), RECORD_KEY, new byte[0], key);
+        append.checkFields();
+        for (int bit = 0; bit < Byte.SIZE * append.batch().length; bit++) {
+            byte[] changed = append.batch().clone();
+            changed[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+            assertThatIllegalArgumentException().isThrownBy(new Command.Append(changed)::checkFields);
+            assertThatIllegalArgumentException()
+                    .isThrownBy(new Command.Append(Arrays.copyOf(append.batch(), bit / Byte.SIZE))::checkFields);
+        }
+    }
+}

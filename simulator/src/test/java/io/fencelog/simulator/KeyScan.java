@@ -1,0 +1,68 @@
+package io.fencelog.simulator;
+
+import io.fencelog.api.RequestId;
+import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.SessionId;
+import io.fencelog.storage.keys.KeyLookup;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Looks up every settled key in one replica's index. A lookup that finds damage is repeated after the repair. */
+final class KeyScan {
+    private static final int RETRY_MILLIS = 50;
+
+    private final Simulation simulation;
+    private final SimulatedNode node;
+    private final int shard;
+    private int pendingCount;
+
+    private KeyScan(Simulation simulation, SimulatedNode node, int shard) {
+        this.simulation = simulation;
+        this.node = node;
+        this.shard = shard;
+    }
+
+    static void checkAllReplicas(Simulation simulation) {
+        SimulatedCluster cluster = simulation.cluster;
+        List<KeyScan> scans = new ArrayList<>();
+        for (int shard = 0; shard < cluster.getMetadata().shardCount(); shard++) {
+            List<RequestId> ids = cluster.getHistory(shard).findKeyedIds();
+            for (int nodeId : cluster.getMetadata().getPlacement(shard)) {
+                KeyScan scan = new KeyScan(simulation, cluster.getNode(nodeId), shard);
+                scans.add(scan);
+                scan.pendingCount = ids.size();
+                ids.forEach(scan::lookUpKey);
+            }
+        }
+        simulation.pollUntil("keys-on-every-replica", () -> scans.stream().allMatch(scan -> scan.pendingCount == 0));
+    }
+
+    private void lookUpKey(RequestId id) {
+        KeyId keyId = KeyId.of(SessionId.of(id), id.sequence());
+        NodeProcess process = node.getProcess();
+        process.submit(unused -> process.getStorage()
+                .getShards()
+                .get(shard)
+                .getKeyIndex()
+                .lookUpKey(keyId, lookup -> checkLookup(id, keyId, lookup)));
+    }
+
+    private void checkLookup(RequestId id, KeyId keyId, KeyLookup lookup) {
+        CommittedLog log = simulation.cluster.getLog(shard);
+        if (lookup == KeyLookup.Missing.UNKNOWN) {
+            simulation.context.events().scheduleMillis(RETRY_MILLIS, () -> lookUpKey(id));
+            return;
+        }
+        pendingCount--;
+        if (!(lookup instanceof KeyLookup.Settled settled)) {
+            if (!keyId.isExpired(log.getState().getKeys().getHorizonMillis())) {
+                throw new Violation(
+                        "keys-on-every-replica", "node=" + node.id + " answered " + lookup + " for requestId=" + id);
+            }
+        } else if (settled.isFence()) {
+            log.getHistory().checkNever(id);
+        } else {
+            log.getHistory().checkCommitted(id, settled.offset(), settled.result());
+        }
+    }
+}

@@ -1,0 +1,62 @@
+package io.fencelog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencelog.protocol.RecordVerdict;
+import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.Request;
+import io.fencelog.replica.Replica;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** The base of directed tests of idempotency keys. */
+abstract class KeyScenario extends Scenario {
+    final KeyedPayment createKeyed() {
+        return KeyedPayment.createUnordered(simulation.context, createPayment(SHARD));
+    }
+
+    final KeyedPayment createOrdered() {
+        return KeyedPayment.createOrdered(simulation.context, createPayment(SHARD));
+    }
+
+    final List<KeyedPayment> commitKeys(int count, Supplier<KeyedPayment> factory) {
+        List<KeyedPayment> payments = Stream.generate(factory).limit(count).toList();
+        payments.forEach(payment -> assertThat(settle(payment.createAppend())).isEqualTo(RecordVerdict.Status.APPLIED));
+        return payments;
+    }
+
+    final RecordVerdict.Status settle(Request request) {
+        return RecordVerdict.ofFirstRecord(callWithRetries(request, SHARD)).status();
+    }
+
+    /** Returns the status of a verdict, or the code of a failure. */
+    final Object awaitAnswer(CompletableFuture<Reply> call) {
+        return awaitReply(call) instanceof Reply.Failure failure
+                ? failure.code()
+                : RecordVerdict.ofFirstRecord(call.join()).status();
+    }
+
+    final void assertDuplicates(List<KeyedPayment> payments) {
+        assertThat(payments).allMatch(payment -> settle(payment.createAppend()) == RecordVerdict.Status.DUPLICATE);
+    }
+
+    final void saveSnapshot(int nodeId) {
+        Replica replica = getReplica(nodeId);
+        long index = cluster.getLog(SHARD).getLastIndex();
+        simulation.waitUntil(
+                "replica-idle",
+                () -> replica.getAppliedIndex() >= index
+                        && !replica.getSnapshots().isSaving());
+        replica.saveSnapshot();
+        simulation.waitUntil(
+                "snapshot-saved", () -> replica.getSnapshots().getLatest().index() >= index);
+    }
+
+    final List<String> listRuns(int nodeId) {
+        return cluster.getNode(nodeId).disk.getFiles().listFiles().stream()
+                .filter(name -> name.startsWith("keys_"))
+                .toList();
+    }
+}

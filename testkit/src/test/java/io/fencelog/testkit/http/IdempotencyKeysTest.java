@@ -1,0 +1,121 @@
+package io.fencelog.testkit.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fencelog.api.LogRecord;
+import io.fencelog.client.FencelogClient;
+import io.fencelog.client.FencelogTransport;
+import io.fencelog.ledger.client.KeyedLedgerClient;
+import io.fencelog.ledger.client.LedgerOutcome;
+import io.fencelog.testkit.EmbeddedCluster;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** Of two shards, accounts 1 to 3 are on shard 1, and accounts 4 to 7 on shard 0. */
+class IdempotencyKeysTest {
+    private static final String DEPOSITS = "POST /v1/ledger/deposits";
+    private static final String TRANSFERS = "POST /v1/ledger/transfers";
+
+    private static EmbeddedCluster cluster;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        cluster = EmbeddedCluster.builder().shards(2).stateMachine("ledger").start();
+    }
+
+    @AfterAll
+    static void stopCluster() throws Exception {
+        cluster.close();
+    }
+
+    @Test
+    void onePostIsASafeTransferThroughAnyNode() throws Exception {
+        JsonClient node = JsonClient.of(cluster, 1);
+        node.withKeys("funding").call(DEPOSITS, "{'account':1,'amount':100}").assertSuccess();
+        String transfer = "{'debitAccount':1,'creditAccount':4,'amount':30,'waitForCredit':true}";
+        String lookup = "GET /v1/ledger/accounts/1/postings/a%2Fb+%22c%20d";
+        node.call(lookup).assertError(404, "NOT_FOUND");
+
+        JsonNode first = node.withKeys("a/b+\"c d")
+                .callUntil(
+                        TRANSFERS,
+                        transfer,
+                        response -> response.body().path("credited").asBoolean(false))
+                .body();
+        List<JsonClient.JsonResponse> repetitions = List.of(
+                JsonClient.of(cluster, 2).withKeys("\"a/b+\\\"c d\"").call(TRANSFERS, transfer),
+                node.call(lookup),
+                node.call("GET /v1/lookup?key=1&idempotencyKey=a/b%2B%22c+d"),
+                node.call("POST /v1/ledger/resolve", "{'account':1,'idempotencyKey':'a/b+\\'c d'}"));
+
+        assertThat(repetitions)
+                .map(JsonClient.JsonResponse::assertSuccess)
+                .allMatch(body -> body.get("offset").equals(first.get("offset"))
+                        && body.get("duplicate").asBoolean());
+        node.withKeys("funding").call(TRANSFERS, transfer).assertError(409, "PAYLOAD_MISMATCH");
+        node.call("POST /v1/resolve", "{'key':'1','idempotencyKey':'late'}").assertBody("{'outcome':'never'}");
+        node.withKeys("late").call(TRANSFERS, transfer).assertBody("{'outcome':'never'}");
+        node.call(DEPOSITS + "/batch", "{'requests':[{'idempotencyKey':'late','account':1,'amount':1}]}")
+                .assertBody("{'responses':[{'status':200,'body':{'outcome':'never'}}]}");
+        node.call("GET /v1/ledger/accounts/1").assertBody("{'account':1,'balance':70}");
+        node.call("GET /v1/ledger/accounts/4").assertBody("{'account':4,'balance':30}");
+    }
+
+    @Test
+    void namesTheFaultOfAnInvalidKey() throws Exception {
+        assertThat(fetchRefusal("", "")).contains("length=0");
+        assertThat(fetchRefusal("", "\"\"")).contains("length=0");
+        assertThat(fetchRefusal("", "k".repeat(256))).contains("limit of 255");
+        assertThat(fetchRefusal("", "a\tb")).contains("U+0009");
+        assertThat(fetchRefusal("", "\"open")).contains("not a quoted string");
+        assertThat(fetchRefusal("", "a", "b")).contains("occurrences");
+        assertThat(fetchRefusal("'requestId':'a:1:1:1',", "k")).contains("both a requestId and an idempotency key");
+        assertThat(JsonClient.of(cluster, 1)
+                        .call("POST /v1/resolve", "{'key':'1','idempotencyKey':'\\u00e9'}")
+                        .assertError(400, "INVALID_REQUEST")
+                        .toString())
+                .contains("U+00E9");
+    }
+
+    @Test
+    void javaRepetitionGetsTheFirstOutcomeAfterATrim() {
+        try (FencelogTransport transport =
+                FencelogClient.builder().servers(cluster.getServers()).connectTransport()) {
+            KeyedLedgerClient ledger = new KeyedLedgerClient(transport);
+            LedgerOutcome refused = ledger.transfer("early", 5, 2, 40).join();
+            ledger.deposit("funding", 5, 100).join();
+            assertThat(ledger.lookUp("rent", 5).join()).isEmpty();
+            LedgerOutcome.Posted posted = (LedgerOutcome.Posted)
+                    ledger.transferAndCredit("rent", 5, 2, 40).join();
+            assertThat(ledger.lookUp("rent", 5).join()).contains(posted);
+            LogRecord record =
+                    transport.read(0, posted.offset(), 1).join().records().get(0);
+            assertThat(List.of(record.requestId(), record.idempotencyKey()))
+                    .isEqualTo(List.of(posted.requestId(), "rent"));
+
+            assertThat(transport.trim(0, posted.offset() + 1).join().trimOffset())
+                    .isGreaterThan(posted.offset());
+            assertThat(ledger.transfer("early", 5, 2, 40).join())
+                    .isEqualTo(refused)
+                    .isInstanceOf(LedgerOutcome.Refused.class);
+            assertThat(ledger.transferAndCredit("rent", 5, 2, 40).join()).isEqualTo(posted);
+            assertThat(ledger.resolve("rent", 5).join())
+                    .isEqualTo(new LedgerOutcome.Posted(posted.requestId(), posted.offset(), null));
+            assertThatThrownBy(ledger.transfer("rent", 5, 2, 41)::join).hasMessageContaining("PAYLOAD_MISMATCH");
+            assertThat(ledger.getBalance(2).join()).isEqualTo(40);
+        }
+    }
+
+    private static String fetchRefusal(String extraFields, String... keys) throws InterruptedException {
+        return JsonClient.of(cluster, 1)
+                .withKeys(keys)
+                .call(DEPOSITS, "{" + extraFields + "'account':3,'amount':1}")
+                .assertError(400, "INVALID_REQUEST")
+                .get("message")
+                .asString();
+    }
+}
