@@ -9,6 +9,11 @@
   <artifactId>fencelog-simulator</artifactId>
   <description>Seeded simulation of nodes, clients, network and disks</description>
 
+  <properties>
+    <simulator.jvmOptions/>
+    <argLine>-XX:+UseParallelGC -Xmx6g ${simulator.jvmOptions}</argLine>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.fencelog</groupId>
@@ -38,6 +43,11 @@
     <dependency>
       <groupId>ch.qos.logback</groupId>
       <artifactId>logback-classic</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-launcher</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>

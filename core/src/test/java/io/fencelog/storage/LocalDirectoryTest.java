@@ -2,6 +2,7 @@ package io.fencelog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.LittleEndian;
@@ -93,6 +94,10 @@ class LocalDirectoryTest {
     @ParameterizedTest
     @EnumSource
     void recognizesRestoreOverDirectory(RestoreTool tool, @TempDir Path backup) throws Exception {
+        assumeTrue(
+                Boolean.getBoolean("fencelog.externalPrograms")
+                        || !tool.getShellCommand().startsWith("rsync"),
+                "rsync runs only with fencelog.externalPrograms=true");
         // rsync compares modification times in whole seconds.
         runShell("touch -d yesterday \"$0\"/identity_* \"$0\"/wal* && cp -a \"$0\"/. \"$1\"", directory, backup);
         try (DiskStorage storage = DiskStorage.openOffline(new LocalDisk(directory), "east", 1)) {

@@ -8,6 +8,7 @@ import io.fencelog.raft.DiskTrust;
 import io.fencelog.storage.DirectoryInspector;
 import io.fencelog.storage.DirectoryReport;
 import io.fencelog.storage.disk.LocalDisk;
+import io.fencelog.testkit.http.ExternalProgram;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
@@ -46,6 +47,7 @@ class RestoredNodeTest {
     }
 
     @Test
+    @ExternalProgram.Required
     void nodeRestoredByRsyncIsUntrustedAndLosesNoRecord() throws Exception {
         cluster.crashNode(3);
         cluster.stopNode(2);

@@ -12,13 +12,13 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /** Runs a program from the PATH. */
-final class ExternalProgram {
+public final class ExternalProgram {
     private static final int TIMEOUT_SECONDS = 120;
 
     /** Marks tests that need more than a JDK. {@code .ci/run} installs their programs and enables them. */
     @Retention(RetentionPolicy.RUNTIME)
     @EnabledIfSystemProperty(named = "fencelog.externalPrograms", matches = "true")
-    @interface Required {}
+    public @interface Required {}
 
     private ExternalProgram() {}
 
