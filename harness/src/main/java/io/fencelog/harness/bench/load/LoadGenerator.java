@@ -45,7 +45,8 @@ import org.jspecify.annotations.Nullable;
  * a flood of reads does not delay writes inside this process.
  */
 public final class LoadGenerator {
-    private static final int OPERATIONS_PER_LANE_SECOND = 250_000;
+    /** With one record per batch, an I/O thread that also records the history saturates at about 200,000. */
+    private static final int OPERATIONS_PER_LANE_SECOND = 150_000;
 
     /** A sender that is this far behind when the load ends counts its remaining arrivals as unsent. */
     private static final long MAX_OVERRUN_MICROS = 1_000_000;
