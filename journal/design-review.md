@@ -68,7 +68,7 @@ and most of what had changed after 79ca5bd. It also read the archives and the la
 | An exception from `restore()` of a node's own snapshot failed the node's start | The replica starts halted. Its log is still recovered whole, so storage discards nothing |
 | Seven `catch` clauses listed the failures of a state machine | `MachineFailures.rethrowIfFatal` lists them. A wrapper that takes a lambda could allocate for each entry |
 | `ShardHistory` buffered writes, ran reads and quarantined files | `HistoryAppender`, `HistoryReader`, `Quarantine` and `SegmentTasks` |
-| `Replica` also ran transfers; `Node` also interpreted heartbeats | `CatchUp`, `ReplicaRaftOwner` and `ConsensusIntake` |
+| `Replica` also ran transfers; `Node` also interpreted heartbeats | `CatchUp`, `ReplicaRaftOwner` and `RaftDispatcher` |
 | Grant relays and metadata polls had special cases for up to 12 nodes, and larger clusters missed replaced voters | A node asks 144 / nodeCount arbitrary nodes, at least one. A replica with an empty log, which is evidence of a membership change, asks all. If no such replica is reachable, a large cluster can still miss those voters |
 
 ## Weaknesses

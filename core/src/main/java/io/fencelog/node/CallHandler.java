@@ -9,8 +9,10 @@ import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.ShardLeader;
 import io.fencelog.protocol.TrafficClass;
+import io.fencelog.replica.PeerNetwork;
 import io.fencelog.replica.Replica;
 import io.fencelog.replica.ReplicaMetrics;
+import io.fencelog.replica.Tuning;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -19,7 +21,12 @@ import java.util.function.Consumer;
 
 /** Accepts calls from clients and peers up to the node's limit, and sends their replies. */
 final class CallHandler {
-    private final NodeState node;
+    private final int localNodeId;
+    private final Tuning tuning;
+    private final MetadataStore metadataStore;
+    private final ReplicaSet replicas;
+    private final PeerNetwork network;
+    private final ReplicaMetrics metrics;
     private final CallRouter router;
     private final GrantChecks grantChecks;
     private final GenerationStarter generations;
@@ -30,10 +37,24 @@ final class CallHandler {
     private int longPollCount;
     private long waitingBytes;
 
-    CallHandler(NodeState node, CallRouter router, GrantChecks grantChecks, GenerationStarter generations) {
+    CallHandler(
+            int localNodeId,
+            Tuning tuning,
+            MetadataStore metadataStore,
+            ReplicaSet replicas,
+            PeerNetwork network,
+            ReplicaMetrics metrics,
+            CallRouter router,
+            GrantChecks grantChecks,
+            GenerationStarter generations) {
         this.generations = generations;
         this.grantChecks = grantChecks;
-        this.node = node;
+        this.localNodeId = localNodeId;
+        this.tuning = tuning;
+        this.metadataStore = metadataStore;
+        this.replicas = replicas;
+        this.network = network;
+        this.metrics = metrics;
         this.router = router;
     }
 
@@ -49,7 +70,7 @@ final class CallHandler {
                     ? TrafficClass.BULK
                     : TrafficClass.REPLICATION;
             sendLeaderToNonMember(senderId, call.shard(), trafficClass);
-            node.environment.network().send(senderId, trafficClass, finish(call, reply));
+            network.send(senderId, trafficClass, finish(call, reply));
         });
     }
 
@@ -62,24 +83,24 @@ final class CallHandler {
      * it: they wait for appends, and at the full limit they would keep those appends out.
      */
     private void admit(Message.Call call, boolean forwarded, Consumer<Reply> callback) {
-        long limit = (call.request() instanceof Command.Resolve ? 2L : 1L) * node.tuning.maxWaitingCalls();
+        long limit = (call.request() instanceof Command.Resolve ? 2L : 1L) * tuning.maxWaitingCalls();
         // Calls that wait for a leader or a quorum round hold their payloads without being proposals.
-        long maxWaitingBytes = 4 * node.tuning.maxUncommittedBytes();
+        long maxWaitingBytes = 4 * tuning.maxUncommittedBytes();
         int payloadBytes = call.request().getPayloadBytes();
         waitingBytes += payloadBytes;
         waitingCount++;
         if (isLongPoll(call.request()) && ++longPollCount > limit / 2) {
             callback.accept(new Reply.Failure(
                     ErrorCode.OVERLOADED,
-                    "node=" + node.nodeId + " has reached its limit of " + limit / 2 + " reads that wait for records"));
+                    "node=" + localNodeId + " has reached its limit of " + limit / 2 + " reads that wait for records"));
         } else if (waitingCount > limit) {
             callback.accept(new Reply.Failure(
                     ErrorCode.OVERLOADED,
-                    "node=" + node.nodeId + " has reached its limit of " + limit + " waiting calls"));
+                    "node=" + localNodeId + " has reached its limit of " + limit + " waiting calls"));
         } else if (payloadBytes > 0 && waitingBytes - payloadBytes >= maxWaitingBytes) {
             callback.accept(new Reply.Failure(
                     ErrorCode.OVERLOADED,
-                    "node=" + node.nodeId + " has reached its limit of " + maxWaitingBytes
+                    "node=" + localNodeId + " has reached its limit of " + maxWaitingBytes
                             + " bytes in waiting calls"));
         } else if (forwarded && call.request() instanceof Request.GetEpoch check && check.relayCount() > 0) {
             grantChecks.relayCheck(check, callback);
@@ -101,19 +122,19 @@ final class CallHandler {
         }
         waitingBytes -= call.request().getPayloadBytes();
         if (reply instanceof Reply.Failure) {
-            node.environment.metrics().count(ReplicaMetrics.Event.REFUSED_CALLS, 1);
+            metrics.count(ReplicaMetrics.Event.REFUSED_CALLS, 1);
         }
         return new Message.CallReply(call.callId(), reply);
     }
 
     /** A node outside the shard has no other way to learn its leader. */
     private void sendLeaderToNonMember(int nodeId, int shard, TrafficClass trafficClass) {
-        Replica replica = node.replicas.find(shard);
+        Replica replica = replicas.find(shard);
         if (replica != null
                 && replica.getLeaderId() != NodeInfo.NO_NODE
-                && !node.getMetadata().getPlacement(shard).contains(nodeId)) {
+                && !metadataStore.getMetadata().getPlacement(shard).contains(nodeId)) {
             ShardLeader leader = new ShardLeader(shard, replica.getTerm(), replica.getLeaderId());
-            node.environment.network().send(nodeId, trafficClass, new Message.Leaders(List.of(leader)));
+            network.send(nodeId, trafficClass, new Message.Leaders(List.of(leader)));
         }
     }
 }

@@ -18,7 +18,10 @@ final class CallRouter {
     /** Long enough for an election, and short enough to refuse well within a second. */
     static final long LEADER_WAIT_MILLIS = 300;
 
-    private final NodeState node;
+    private final int localNodeId;
+    private final MetadataStore metadataStore;
+    private final ReplicaSet replicas;
+    private final LoopClock clock;
     private final LeaderDirectory directory;
     private final Forwarder forwarder;
     private final ReadinessMonitor readiness;
@@ -27,8 +30,18 @@ final class CallRouter {
 
     private record HeldCall(Request request, boolean forwarded, long deadlineMillis, Consumer<Reply> callback) {}
 
-    CallRouter(NodeState node, LeaderDirectory directory, Forwarder forwarder, ReadinessMonitor readiness) {
-        this.node = node;
+    CallRouter(
+            int localNodeId,
+            MetadataStore metadataStore,
+            ReplicaSet replicas,
+            LoopClock clock,
+            LeaderDirectory directory,
+            Forwarder forwarder,
+            ReadinessMonitor readiness) {
+        this.localNodeId = localNodeId;
+        this.metadataStore = metadataStore;
+        this.replicas = replicas;
+        this.clock = clock;
         this.directory = directory;
         this.forwarder = forwarder;
         this.readiness = readiness;
@@ -36,7 +49,7 @@ final class CallRouter {
 
     /** Runs {@code callback} exactly once. A call that was {@code forwarded} to this node is not forwarded again. */
     void route(int shard, Request request, boolean forwarded, Consumer<Reply> callback) {
-        int shardCount = node.getMetadata().shardCount();
+        int shardCount = metadataStore.getMetadata().shardCount();
         if (shard < ClusterMetadata.METADATA_SHARD || shard >= shardCount) {
             callback.accept(new Reply.Failure(
                     ErrorCode.INVALID_REQUEST,
@@ -44,7 +57,7 @@ final class CallRouter {
         } else if (heldCalls.containsKey(shard) || !tryDeliver(shard, request, forwarded, callback)) {
             heldCalls
                     .computeIfAbsent(shard, unused -> new ArrayDeque<>())
-                    .add(new HeldCall(request, forwarded, node.getNowMillis() + LEADER_WAIT_MILLIS, callback));
+                    .add(new HeldCall(request, forwarded, clock.getNowMillis() + LEADER_WAIT_MILLIS, callback));
         }
     }
 
@@ -58,7 +71,7 @@ final class CallRouter {
             HeldCall call = calls.element();
             if (!tryDeliver(shard, call.request(), call.forwarded(), call.callback())) {
                 // An isolated node learns of no election, and its caller may reach a node that does.
-                if (node.getNowMillis() < call.deadlineMillis()
+                if (clock.getNowMillis() < call.deadlineMillis()
                         && readiness.getIsolationMillis() < LEADER_WAIT_MILLIS) {
                     return;
                 }
@@ -76,7 +89,7 @@ final class CallRouter {
     }
 
     private boolean tryDeliver(int shard, Request request, boolean forwarded, Consumer<Reply> callback) {
-        Replica replica = node.replicas.find(shard);
+        Replica replica = replicas.find(shard);
         if (replica != null && replica.isServing()) {
             replica.serve(request, callback);
             return true;
@@ -93,7 +106,7 @@ final class CallRouter {
             return true;
         }
         int leaderId = replica.getLeaderId();
-        if (leaderId == NodeInfo.NO_NODE || leaderId == node.nodeId) {
+        if (leaderId == NodeInfo.NO_NODE || leaderId == localNodeId) {
             return false;
         }
         callback.accept(new Reply.Failure(ErrorCode.LEADER_CHANGED, "node=" + leaderId + " leads shard=" + shard));
@@ -101,12 +114,12 @@ final class CallRouter {
     }
 
     private Reply createRefusal(int shard) {
-        Replica replica = node.replicas.find(shard);
+        Replica replica = replicas.find(shard);
         String haltReason = replica == null ? null : replica.getHaltReason();
         return haltReason == null
                 ? new Reply.Failure(
                         ErrorCode.NO_QUORUM,
-                        "node=" + node.nodeId + " reaches no leader of shard=" + shard + " with a majority")
+                        "node=" + localNodeId + " reaches no leader of shard=" + shard + " with a majority")
                 : new Reply.Failure(ErrorCode.SHARD_HALTED, haltReason);
     }
 }

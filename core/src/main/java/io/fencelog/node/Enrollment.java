@@ -10,11 +10,13 @@ import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.protocol.TrafficClass;
 import io.fencelog.protocol.admin.MetadataChange;
+import io.fencelog.replica.PeerNetwork;
 import io.fencelog.replica.Replica;
 import io.fencelog.storage.Storage;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.random.RandomGenerator;
 
 /**
  * Ties data directories to one cluster instance. The metadata leader commits the instance ID, and the first directory ID
@@ -27,7 +29,14 @@ final class Enrollment {
     /** A replica in this term has only the entries that every founder has. */
     private static final long FOUNDING_TERM = 1;
 
-    private final NodeState node;
+    private final int localNodeId;
+    private final MetadataStore metadataStore;
+    private final ReplicaSet replicas;
+    private final LoopClock clock;
+    private final Storage storage;
+    private final PeerNetwork network;
+    private final PeerAdmission admission;
+    private final RandomGenerator random;
 
     /** Nodes that start together share a proposal, since every node stores each version of the metadata. */
     private final Interval proposalInterval = new Interval(50);
@@ -41,12 +50,27 @@ final class Enrollment {
 
     private long scannedVersion;
 
-    Enrollment(NodeState node) {
-        this.node = node;
-        ClusterMetadata metadata = node.getMetadata();
+    Enrollment(
+            int localNodeId,
+            MetadataStore metadataStore,
+            ReplicaSet replicas,
+            LoopClock clock,
+            Storage storage,
+            PeerNetwork network,
+            PeerAdmission admission,
+            RandomGenerator random) {
+        this.localNodeId = localNodeId;
+        this.metadataStore = metadataStore;
+        this.replicas = replicas;
+        this.clock = clock;
+        this.storage = storage;
+        this.network = network;
+        this.admission = admission;
+        this.random = random;
+        ClusterMetadata metadata = metadataStore.getMetadata();
         pending = ClusterIdentity.of(metadata).isFoundedWithInstanceId()
-                && !hasStartedEmpty(node.environment.storage(), metadata)
-                && !isEnrolled(metadata, node.nodeId);
+                && !hasStartedEmpty(storage, metadata)
+                && !isEnrolled(metadata, localNodeId);
     }
 
     static boolean hasStartedEmpty(Storage storage, ClusterMetadata storedMetadata) {
@@ -61,13 +85,13 @@ final class Enrollment {
     List<String> findProblems() {
         return pending
                 ? List.of("the node is not enrolled yet, which needs a majority of the nodes "
-                        + node.getMetadata().getPlacement(ClusterMetadata.METADATA_SHARD))
+                        + metadataStore.getMetadata().getPlacement(ClusterMetadata.METADATA_SHARD))
                 : List.of();
     }
 
     /** Makes the writes that must precede the storing of {@code next}. Returns false if it is from another cluster. */
     boolean prepareAdoption(ClusterMetadata next) {
-        ClusterMetadata current = node.getMetadata();
+        ClusterMetadata current = metadataStore.getMetadata();
         ClusterIdentity currentIdentity = ClusterIdentity.of(current);
         ClusterIdentity nextIdentity = ClusterIdentity.of(next);
         if (currentIdentity.conflictsWith(nextIdentity)
@@ -77,41 +101,40 @@ final class Enrollment {
         if (current.version() == 0) {
             saveStartedEmpty();
         }
-        if (pending && isEnrolled(next, node.nodeId)) {
+        if (pending && isEnrolled(next, localNodeId)) {
             pending = false;
-            if (ClusterIdentity.getEnrolledDirectoryId(next, node.nodeId)
-                    != node.environment.storage().getDirectoryId()) {
-                node.replicas.getAll().forEach(Replica::recordLoss);
+            if (ClusterIdentity.getEnrolledDirectoryId(next, localNodeId) != storage.getDirectoryId()) {
+                replicas.getAll().forEach(Replica::recordLoss);
             }
         }
         // Their replicas then recover together, so the preferred leaders are elected.
         for (int nodeId : unenrolledIds) {
-            if (nodeId != node.nodeId && isEnrolled(next, nodeId) && !isEnrolled(current, nodeId)) {
-                node.environment.network().send(nodeId, TrafficClass.CONTROL, new Message.Topology(next));
+            if (nodeId != localNodeId && isEnrolled(next, nodeId) && !isEnrolled(current, nodeId)) {
+                network.send(nodeId, TrafficClass.CONTROL, new Message.Topology(next));
             }
         }
         return true;
     }
 
     void tick(MetadataSync metadataSync) {
-        if (pending && pollInterval.tryRestart(node.getNowMillis())) {
+        if (pending && pollInterval.tryRestart(clock.getNowMillis())) {
             joinRunningInstanceIfRefused();
             // The Hello of this connection gives the directory ID to the leader.
-            List<Integer> voterIds = node.getMetadata().getPlacement(ClusterMetadata.METADATA_SHARD);
+            List<Integer> voterIds = metadataStore.getMetadata().getPlacement(ClusterMetadata.METADATA_SHARD);
             int voterId = voterIds.get(Math.floorMod(pollRotation++, voterIds.size()));
-            if (voterId != node.nodeId) {
+            if (voterId != localNodeId) {
                 metadataSync.poll(voterId);
             }
         }
-        Replica replica = node.replicas.find(ClusterMetadata.METADATA_SHARD);
+        Replica replica = replicas.find(ClusterMetadata.METADATA_SHARD);
         if (replica != null
                 && replica.isServing()
                 && replica.getState().getFormatVersion() >= ReplicatedFormat.V2
                 && replica.getMachine() instanceof MetadataMachine machine
                 && machine.getMetadata() != null) {
             proposeEnrollment(replica, machine.getMetadata());
-            NodeInfo address = node.environment.admission().findAddressToRegister();
-            if (address != null && proposalInterval.tryRestart(node.getNowMillis())) {
+            NodeInfo address = admission.findAddressToRegister();
+            if (address != null && proposalInterval.tryRestart(clock.getNowMillis())) {
                 replica.propose(new Command.Administer(
                         new MetadataChange.MoveNode(machine.getMetadata().version(), address).encode()));
             }
@@ -123,8 +146,7 @@ final class Enrollment {
      * cannot found a cluster, this directory is the stray one, and recovers as an empty one does.
      */
     private void joinRunningInstanceIfRefused() {
-        PeerAdmission admission = node.environment.admission();
-        List<Integer> voterIds = node.getMetadata().getPlacement(ClusterMetadata.METADATA_SHARD);
+        List<Integer> voterIds = metadataStore.getMetadata().getPlacement(ClusterMetadata.METADATA_SHARD);
         if (!admission.getIdentity().startedEmpty()
                 && admission.getIdentity().cluster().instanceId() == 0
                 && 2
@@ -132,8 +154,8 @@ final class Enrollment {
                                         .filter(admission::isRefusedByRunningInstance)
                                         .count()
                         >= voterIds.size()
-                && node.replicas.getAll().stream().allMatch(this::isInFoundingTerm)) {
-            node.replicas.getAll().forEach(Replica::recordLoss);
+                && replicas.getAll().stream().allMatch(this::isInFoundingTerm)) {
+            replicas.getAll().forEach(Replica::recordLoss);
             saveStartedEmpty();
             admission.markStartedEmpty();
         }
@@ -142,11 +164,12 @@ final class Enrollment {
     /** The terms of a restored shard start in a later generation. */
     private boolean isInFoundingTerm(Replica replica) {
         return replica.getTerm()
-                == Generation.getBase(node.getMetadata().getLostGeneration(replica.getShard())) + FOUNDING_TERM;
+                == Generation.getBase(metadataStore.getMetadata().getLostGeneration(replica.getShard()))
+                        + FOUNDING_TERM;
     }
 
     private void saveStartedEmpty() {
-        node.environment.storage().putNodeValue(STARTED_EMPTY_STORAGE_KEY, new byte[] {1});
+        storage.putNodeValue(STARTED_EMPTY_STORAGE_KEY, new byte[] {1});
     }
 
     private void proposeEnrollment(Replica replica, ClusterMetadata metadata) {
@@ -159,16 +182,15 @@ final class Enrollment {
         }
         SortedMap<Integer, Long> directoryIds = new TreeMap<>();
         for (int nodeId : unenrolledIds) {
-            long directoryId = node.environment.admission().getDirectoryId(nodeId);
+            long directoryId = admission.getDirectoryId(nodeId);
             if (directoryId != 0) {
                 directoryIds.put(nodeId, directoryId);
             }
         }
-        if (!directoryIds.isEmpty() && proposalInterval.tryRestart(node.getNowMillis())) {
+        if (!directoryIds.isEmpty() && proposalInterval.tryRestart(clock.getNowMillis())) {
             // The node's copy has the instance ID even if an unsafe recovery removed it from the metadata shard.
-            long storedId = ClusterIdentity.of(node.getMetadata()).instanceId();
-            long instanceId =
-                    storedId != 0 ? storedId : node.environment.random().nextLong(1, Long.MAX_VALUE);
+            long storedId = ClusterIdentity.of(metadataStore.getMetadata()).instanceId();
+            long instanceId = storedId != 0 ? storedId : random.nextLong(1, Long.MAX_VALUE);
             replica.propose(new Command.Administer(
                     new MetadataChange.Enroll(metadata.version(), instanceId, directoryIds).encode()));
         }

@@ -6,7 +6,9 @@ import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.TrafficClass;
+import io.fencelog.replica.PeerNetwork;
 import io.fencelog.replica.ReplicaMetrics;
+import io.fencelog.replica.Tuning;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import org.agrona.collections.Long2LongHashMap;
 
 /** The calls that this node has passed to other nodes. Each gets exactly one reply, also if its target fails. */
@@ -24,7 +27,11 @@ final class Forwarder {
     /** After this long without a reply, a probe tests whether the target receives this node's messages. */
     private static final long PROBE_AFTER_MILLIS = 100;
 
-    private final NodeState node;
+    private final Tuning tuning;
+    private final LoopClock clock;
+    private final PeerTable peers;
+    private final PeerNetwork network;
+    private final ReplicaMetrics metrics;
     private final LeaderDirectory directory;
     private final Map<Long, ForwardedCall> calls = new LinkedHashMap<>();
     private final Long2LongHashMap replyMillisByNode = new Long2LongHashMap(-1);
@@ -33,25 +40,36 @@ final class Forwarder {
     private record ForwardedCall(
             int shard, int targetId, long sendMillis, long deadlineMillis, Consumer<Reply> callback) {}
 
-    Forwarder(NodeState node, LeaderDirectory directory) {
-        this.node = node;
+    Forwarder(
+            Tuning tuning,
+            LoopClock clock,
+            PeerTable peers,
+            PeerNetwork network,
+            RandomGenerator random,
+            ReplicaMetrics metrics,
+            LeaderDirectory directory) {
+        this.tuning = tuning;
+        this.clock = clock;
+        this.peers = peers;
+        this.network = network;
+        this.metrics = metrics;
         this.directory = directory;
         // A random start keeps a reply to an earlier boot from matching a new call.
-        nextCallId = node.environment.random().nextLong();
+        nextCallId = random.nextLong();
     }
 
     void forward(int targetId, int shard, Request request, Consumer<Reply> callback) {
-        long nowMillis = node.getNowMillis();
+        long nowMillis = clock.getNowMillis();
         long timeoutMillis = REPLY_TIMEOUT_MILLIS + (request instanceof Request.Read read ? read.waitMillis() : 0);
         long callId = nextCallId++;
         calls.put(callId, new ForwardedCall(shard, targetId, nowMillis, nowMillis + timeoutMillis, callback));
-        node.environment.metrics().count(ReplicaMetrics.Event.FORWARDED_CALLS, 1);
-        node.environment.network().send(targetId, TrafficClass.REPLICATION, new Message.Call(callId, shard, request));
+        metrics.count(ReplicaMetrics.Event.FORWARDED_CALLS, 1);
+        network.send(targetId, TrafficClass.REPLICATION, new Message.Call(callId, shard, request));
     }
 
     /** Notes that the link works in both directions, which a heartbeat of {@code nodeId} does not show. */
     void recordRoundTrip(int nodeId) {
-        replyMillisByNode.put(nodeId, node.getNowMillis());
+        replyMillisByNode.put(nodeId, clock.getNowMillis());
     }
 
     void onReply(Message.CallReply reply) {
@@ -74,19 +92,19 @@ final class Forwarder {
     }
 
     void expireCalls() {
-        long nowMillis = node.getNowMillis();
+        long nowMillis = clock.getNowMillis();
         failIf(call -> nowMillis >= call.deadlineMillis()
-                || getUnansweredMillis(call) > PROBE_AFTER_MILLIS + node.tuning.quorumTimeoutMillis());
+                || getUnansweredMillis(call) > PROBE_AFTER_MILLIS + tuning.quorumTimeoutMillis());
         Set<Integer> probedIds = new HashSet<>();
         for (ForwardedCall call : calls.values()) {
             if (getUnansweredMillis(call) >= PROBE_AFTER_MILLIS && probedIds.add(call.targetId())) {
-                node.peers.send(call.targetId(), new RaftMessage.Probe(call.shard(), 0, 0));
+                peers.send(call.targetId(), new RaftMessage.Probe(call.shard(), 0, 0));
             }
         }
     }
 
     private long getUnansweredMillis(ForwardedCall call) {
-        return node.getNowMillis() - Math.max(call.sendMillis(), replyMillisByNode.get(call.targetId()));
+        return clock.getNowMillis() - Math.max(call.sendMillis(), replyMillisByNode.get(call.targetId()));
     }
 
     private void failIf(Predicate<ForwardedCall> condition) {

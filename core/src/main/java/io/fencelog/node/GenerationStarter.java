@@ -9,6 +9,7 @@ import io.fencelog.protocol.Membership;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
+import io.fencelog.protocol.TimeSource;
 import io.fencelog.protocol.admin.MetadataChange;
 import io.fencelog.raft.LogStatus;
 import io.fencelog.replica.Replica;
@@ -27,7 +28,13 @@ final class GenerationStarter {
     /** How far the operator's clock, from which a generation derives, may differ from this node's. */
     private static final long MAX_CLOCK_DIFFERENCE_SECONDS = 300;
 
-    private final NodeState node;
+    private final int localNodeId;
+    private final MetadataStore metadataStore;
+    private final ReplicaSet replicas;
+    private final LoopClock clock;
+    private final PeerTable peers;
+    private final ClusterClock clusterClock;
+    private final TimeSource time;
     private final CallRouter router;
 
     /** The shards with an unanswered call to the metadata shard. */
@@ -38,18 +45,32 @@ final class GenerationStarter {
 
     private long chosenStartMillis;
 
-    GenerationStarter(NodeState node, CallRouter router) {
-        this.node = node;
+    GenerationStarter(
+            int localNodeId,
+            MetadataStore metadataStore,
+            ReplicaSet replicas,
+            LoopClock clock,
+            PeerTable peers,
+            ClusterClock clusterClock,
+            TimeSource time,
+            CallRouter router) {
+        this.localNodeId = localNodeId;
+        this.metadataStore = metadataStore;
+        this.replicas = replicas;
+        this.clock = clock;
+        this.peers = peers;
+        this.clusterClock = clusterClock;
+        this.time = time;
         this.router = router;
     }
 
     Reply forceRecovery(int shard, Request.ForceRecovery request) {
-        Replica replica = node.replicas.find(shard);
-        if (replica == null || request.nodeId() != node.nodeId) {
+        Replica replica = replicas.find(shard);
+        if (replica == null || request.nodeId() != localNodeId) {
             return new Reply.Failure(
                     ErrorCode.INVALID_REQUEST,
                     "node=%d does not hold the replica of shard=%d on node=%d"
-                            .formatted(node.nodeId, shard, request.nodeId()));
+                            .formatted(localNodeId, shard, request.nodeId()));
         }
         String refusal = findRefusal(replica, request);
         if (refusal != null) {
@@ -57,21 +78,21 @@ final class GenerationStarter {
                     ErrorCode.INVALID_REQUEST, "shard=" + shard + " cannot start a generation: " + refusal);
         }
 
-        ClusterMetadata metadata = node.getMetadata();
+        ClusterMetadata metadata = metadataStore.getMetadata();
         replica.forceMembership(
                 request.generation(),
                 Membership.ofSoleVoter(
                         metadata.version(),
-                        node.nodeId,
+                        localNodeId,
                         request.wholeCopy() ? metadata.getPlacement(shard) : List.of()));
         return new Reply.Done();
     }
 
     void tick() {
-        ClusterMetadata metadata = node.getMetadata();
+        ClusterMetadata metadata = metadataStore.getMetadata();
         boolean choiceDue = metadata.settings().containsKey(ClusterMetadata.RESTORED_BACKUP_KEY)
                 && metadata.getLostGeneration(ClusterMetadata.RESTORED_SHARDS) == 0;
-        for (Replica replica : node.replicas.getAll()) {
+        for (Replica replica : replicas.getAll()) {
             boolean isMetadataShard = replica.getShard() == ClusterMetadata.METADATA_SHARD;
             if (replica.isServing() && replica.isAwaitingGeneration() && (isMetadataShard || !choiceDue)) {
                 advanceShard(replica, Generation.of(replica.getTerm()));
@@ -83,11 +104,11 @@ final class GenerationStarter {
 
     /** Every restore of one backup has the same terms, so only the clock gives a generation that no other restore had. */
     private void chooseRestoredGeneration(Replica metadataLeader) {
-        long wallMillis = node.clusterClock.findTimestampMillis(metadataLeader.getMembership());
+        long wallMillis = clusterClock.findTimestampMillis(metadataLeader.getMembership());
         if (chosenGeneration == 0 && wallMillis != TimestampSource.UNKNOWN) {
-            chosenGeneration = Generation.chooseNext(node.getMetadata().getGeneration(), wallMillis);
-            chosenStartMillis = node.getNowMillis() + Generation.getWaitMillis(wallMillis);
-        } else if (chosenGeneration != 0 && node.getNowMillis() >= chosenStartMillis) {
+            chosenGeneration = Generation.chooseNext(metadataStore.getMetadata().getGeneration(), wallMillis);
+            chosenStartMillis = clock.getNowMillis() + Generation.getWaitMillis(wallMillis);
+        } else if (chosenGeneration != 0 && clock.getNowMillis() >= chosenStartMillis) {
             metadataLeader.propose(new Command.Administer(
                     new MetadataChange.StartGeneration(chosenGeneration, ClusterMetadata.RESTORED_SHARDS).encode()));
         }
@@ -97,19 +118,20 @@ final class GenerationStarter {
         int shard = replica.getShard();
         boolean isMetadataShard = shard == ClusterMetadata.METADATA_SHARD;
         Command report = new Command.Administer(new MetadataChange.StartGeneration(generation, shard).encode());
-        if (!isMetadataShard && node.getMetadata().getLostGeneration(shard) < generation) {
+        if (!isMetadataShard && metadataStore.getMetadata().getLostGeneration(shard) < generation) {
             // The instance ID shows that the metadata shard has the format for this change.
-            if (ClusterIdentity.of(node.getMetadata()).instanceId() != 0 && reportingShards.add(shard)) {
+            if (ClusterIdentity.of(metadataStore.getMetadata()).instanceId() != 0 && reportingShards.add(shard)) {
                 router.route(ClusterMetadata.METADATA_SHARD, report, false, reply -> reportingShards.remove(shard));
             }
         } else if (!isWaitingForReplicas(replica.getMembership())) {
 
             if (isMetadataShard) {
                 // The data shards may have followed a change of nodes that only the nodes' copies still hold.
-                replica.propose(new Command.Administer(new MetadataChange.Reinstate(node.getMetadata()).encode()));
+                replica.propose(
+                        new Command.Administer(new MetadataChange.Reinstate(metadataStore.getMetadata()).encode()));
                 replica.propose(report);
             }
-            long restoredGeneration = node.getMetadata().getLostGeneration(ClusterMetadata.RESTORED_SHARDS);
+            long restoredGeneration = metadataStore.getMetadata().getLostGeneration(ClusterMetadata.RESTORED_SHARDS);
             replica.propose(new Command.StartGeneration(Math.max(generation, restoredGeneration), true));
         }
     }
@@ -117,7 +139,7 @@ final class GenerationStarter {
     /** Only a whole copy has learners by now. Its first write must be as durable as any later one. */
     private boolean isWaitingForReplicas(Membership membership) {
         return membership.learners().size() >= membership.voters().size()
-                || membership.learners().stream().anyMatch(node.peers::isAlive);
+                || membership.learners().stream().anyMatch(peers::isAlive);
     }
 
     private @Nullable String findRefusal(Replica replica, Request.ForceRecovery request) {
@@ -135,9 +157,8 @@ final class GenerationStarter {
 
         long lowestGeneration = Math.max(
                 Math.max(Generation.of(replica.getTerm()), replica.getState().getLostGeneration()) + 1,
-                node.getMetadata().getGeneration());
-        long expectedGeneration = Math.max(
-                lowestGeneration, Generation.ofWallClock(node.environment.time().getWallMillis()));
+                metadataStore.getMetadata().getGeneration());
+        long expectedGeneration = Math.max(lowestGeneration, Generation.ofWallClock(time.getWallMillis()));
         if (request.generation() < Math.max(Generation.MIN, lowestGeneration)
                 || request.generation() > Generation.MAX
                 || Math.abs(request.generation() - expectedGeneration) > MAX_CLOCK_DIFFERENCE_SECONDS) {
@@ -147,7 +168,7 @@ final class GenerationStarter {
                             lowestGeneration,
                             MAX_CLOCK_DIFFERENCE_SECONDS,
                             expectedGeneration,
-                            node.nodeId);
+                            localNodeId);
         }
         return null;
     }

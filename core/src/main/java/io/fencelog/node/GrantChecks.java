@@ -42,7 +42,10 @@ final class GrantChecks {
 
     private static final long NEVER = Long.MAX_VALUE;
 
-    private final NodeState node;
+    private final int localNodeId;
+    private final MetadataStore metadataStore;
+    private final ReplicaSet replicas;
+    private final LoopClock clock;
     private final CallRouter router;
     private final Forwarder forwarder;
     private final Set<Check> pendingChecks = new LinkedHashSet<>();
@@ -50,8 +53,17 @@ final class GrantChecks {
     /** By home shard, the start of the first check since the last success on the direct route. */
     private final Map<Integer, Long> unansweredSinceMillis = new TreeMap<>();
 
-    GrantChecks(NodeState node, CallRouter router, Forwarder forwarder) {
-        this.node = node;
+    GrantChecks(
+            int localNodeId,
+            MetadataStore metadataStore,
+            ReplicaSet replicas,
+            LoopClock clock,
+            CallRouter router,
+            Forwarder forwarder) {
+        this.localNodeId = localNodeId;
+        this.metadataStore = metadataStore;
+        this.replicas = replicas;
+        this.clock = clock;
         this.router = router;
         this.forwarder = forwarder;
     }
@@ -59,7 +71,7 @@ final class GrantChecks {
     /** Runs {@code callback} exactly once. */
     void fetchGrantedEpoch(int openingShard, String clientId, Consumer<Reply> callback) {
         Check check = new Check(clientId, getVoters(openingShard), RETRY_TIMEOUT_MILLIS, callback);
-        unansweredSinceMillis.putIfAbsent(check.homeShard, node.getNowMillis());
+        unansweredSinceMillis.putIfAbsent(check.homeShard, clock.getNowMillis());
         pendingChecks.add(check);
         check.sendDirectly();
     }
@@ -86,31 +98,31 @@ final class GrantChecks {
      * has not reached is evidence of that, and asks every node. Any other node asks a fixed few, which bounds its connections.
      */
     private List<Integer> selectPossibleVoters(int homeShard) {
-        Replica replica = node.replicas.find(homeShard);
+        Replica replica = replicas.find(homeShard);
         List<Integer> nodeIds = new ArrayList<>(
-                node.getMetadata().nodes().stream().map(NodeInfo::id).toList());
+                metadataStore.getMetadata().nodes().stream().map(NodeInfo::id).toList());
         if (replica != null && replica.isLogEmpty()) {
             return nodeIds;
         }
-        Collections.rotate(nodeIds, -1 - nodeIds.indexOf(node.nodeId));
-        return nodeIds.subList(0, Math.min(nodeIds.size(), node.getSweepSize()));
+        Collections.rotate(nodeIds, -1 - nodeIds.indexOf(localNodeId));
+        return nodeIds.subList(0, Math.min(nodeIds.size(), metadataStore.getMaxFanOut()));
     }
 
     private int getHomeShard(String clientId) {
-        return Sharding.getHomeShard(clientId, node.getMetadata().shardCount());
+        return Sharding.getHomeShard(clientId, metadataStore.getMetadata().shardCount());
     }
 
     private boolean isDirectRouteDown(int homeShard) {
         long outageMillis = Math.min(
                 MAX_OUTAGE_MILLIS,
-                OUTAGE_MILLIS_PER_NODE * node.getMetadata().nodes().size());
-        return node.getNowMillis() - unansweredSinceMillis.getOrDefault(homeShard, node.getNowMillis())
+                OUTAGE_MILLIS_PER_NODE * metadataStore.getMetadata().nodes().size());
+        return clock.getNowMillis() - unansweredSinceMillis.getOrDefault(homeShard, clock.getNowMillis())
                 >= Math.max(MIN_OUTAGE_MILLIS, outageMillis);
     }
 
     /** Returns the voters according to the local replica. During a membership change they differ from the placement. */
     private List<Integer> getVoters(int shard) {
-        Replica replica = node.replicas.find(shard);
+        Replica replica = replicas.find(shard);
         return replica == null ? List.of() : replica.getMembership().voters();
     }
 
@@ -129,17 +141,17 @@ final class GrantChecks {
             homeShard = getHomeShard(clientId);
             this.clientId = clientId;
             this.relayIds = relayIds;
-            retryDeadlineMillis = node.getNowMillis() + retryTimeoutMillis;
+            retryDeadlineMillis = clock.getNowMillis() + retryTimeoutMillis;
             this.callback = callback;
-            relayMillis = node.getNowMillis() + RELAY_AFTER_MILLIS;
+            relayMillis = clock.getNowMillis() + RELAY_AFTER_MILLIS;
         }
 
         void tick() {
-            if (node.getNowMillis() >= relayMillis && isDirectRouteDown(homeShard)) {
+            if (clock.getNowMillis() >= relayMillis && isDirectRouteDown(homeShard)) {
                 relayMillis = NEVER;
                 sendThroughPeers(2);
             }
-            if (node.getNowMillis() >= retryMillis) {
+            if (clock.getNowMillis() >= retryMillis) {
                 retryMillis = NEVER;
                 sendDirectly();
             }
@@ -153,9 +165,12 @@ final class GrantChecks {
         void sendThroughPeers(int maxRelayCount) {
             Map<Integer, Integer> relayCountByNode = new TreeMap<>();
             relayIds.forEach(nodeId -> relayCountByNode.put(nodeId, maxRelayCount));
-            node.getMetadata().getPlacement(homeShard).forEach(nodeId -> relayCountByNode.put(nodeId, maxRelayCount));
+            metadataStore
+                    .getMetadata()
+                    .getPlacement(homeShard)
+                    .forEach(nodeId -> relayCountByNode.put(nodeId, maxRelayCount));
             getVoters(homeShard).forEach(nodeId -> relayCountByNode.put(nodeId, 1));
-            relayCountByNode.remove(node.nodeId);
+            relayCountByNode.remove(localNodeId);
             relayCountByNode.forEach((nodeId, relayCount) -> forwarder.forward(
                     nodeId, homeShard, new Request.GetEpoch(clientId, relayCount), this::onRelayedReply));
         }
@@ -166,8 +181,8 @@ final class GrantChecks {
             }
             if (reply instanceof Reply.Failure failure
                     && (failure.code() == ErrorCode.LEADER_CHANGED || failure.code() == ErrorCode.NO_QUORUM)
-                    && node.getNowMillis() < retryDeadlineMillis) {
-                retryMillis = node.getNowMillis() + RETRY_DELAY_MILLIS;
+                    && clock.getNowMillis() < retryDeadlineMillis) {
+                retryMillis = clock.getNowMillis() + RETRY_DELAY_MILLIS;
             } else {
                 complete(reply);
             }

@@ -10,17 +10,19 @@ final class GrowthChecks {
     /** Covers a change of leader, during which the check would otherwise refuse records that add nothing. */
     private static final int MAX_ATTEMPTS = 4;
 
-    private final NodeState node;
+    private final ReplicaSet replicas;
+    private final StateLimit stateLimit;
     private final CallRouter router;
 
-    GrowthChecks(NodeState node, CallRouter router) {
-        this.node = node;
+    GrowthChecks(ReplicaSet replicas, StateLimit stateLimit, CallRouter router) {
+        this.replicas = replicas;
+        this.stateLimit = stateLimit;
         this.router = router;
     }
 
     /** A local replica saves the call if it finds no growth. It may lag, so only the leader's answer refuses a record. */
     void checkGrowth(int shard, Request.CheckGrowth request, Consumer<Reply> callback) {
-        Replica replica = node.replicas.find(shard);
+        Replica replica = replicas.find(shard);
         if (replica != null
                 && replica.getHaltReason() == null
                 && replica.getState().findGrowingRecords(request.batch()).isEmpty()) {
@@ -33,7 +35,7 @@ final class GrowthChecks {
     private void askLeader(int shard, Request.CheckGrowth request, int attemptCount, Consumer<Reply> callback) {
         router.route(shard, request, false, reply -> {
             if (!(reply instanceof Reply.Failure)) {
-                node.stateLimit.reportFull(shard, reply instanceof Reply.Value);
+                stateLimit.reportFull(shard, reply instanceof Reply.Value);
             } else if (attemptCount > 1) {
                 askLeader(shard, request, attemptCount - 1, callback);
                 return;

@@ -4,7 +4,9 @@ import io.fencelog.protocol.Membership;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.protocol.ShardLeader;
+import io.fencelog.protocol.TimeSource;
 import io.fencelog.protocol.TrafficClass;
+import io.fencelog.replica.PeerNetwork;
 import io.fencelog.replica.Replica;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,22 +15,51 @@ import java.util.TreeSet;
 
 /** Sends heartbeats to the nodes that share a shard with this one, so the idle cost follows the number of peers. */
 final class HeartbeatSender {
-    private final NodeState node;
+    private final int localNodeId;
+    private final MetadataStore metadataStore;
+    private final ReplicaSet replicas;
+    private final PeerTable peers;
+    private final DiskPositions positions;
+    private final SlownessDetector slowness;
+    private final StateLimit stateLimit;
+    private final DiskLimit diskLimit;
+    private final PeerNetwork network;
+    private final TimeSource time;
     private final int machineVersion;
     private final Set<Integer> peerIds = new TreeSet<>();
 
-    HeartbeatSender(NodeState node, int machineVersion) {
-        this.node = node;
+    HeartbeatSender(
+            int localNodeId,
+            MetadataStore metadataStore,
+            ReplicaSet replicas,
+            PeerTable peers,
+            DiskPositions positions,
+            SlownessDetector slowness,
+            StateLimit stateLimit,
+            DiskLimit diskLimit,
+            PeerNetwork network,
+            TimeSource time,
+            int machineVersion) {
+        this.localNodeId = localNodeId;
+        this.metadataStore = metadataStore;
+        this.replicas = replicas;
+        this.peers = peers;
+        this.positions = positions;
+        this.slowness = slowness;
+        this.stateLimit = stateLimit;
+        this.diskLimit = diskLimit;
+        this.network = network;
+        this.time = time;
         this.machineVersion = machineVersion;
     }
 
     void updatePeers() {
         peerIds.clear();
-        for (Replica replica : node.replicas.getAll()) {
+        for (Replica replica : replicas.getAll()) {
             peerIds.addAll(replica.getMembership().getMembers());
-            peerIds.addAll(node.getMetadata().getPlacement(replica.getShard()));
+            peerIds.addAll(metadataStore.getMetadata().getPlacement(replica.getShard()));
         }
-        peerIds.remove(node.nodeId);
+        peerIds.remove(localNodeId);
     }
 
     Set<Integer> getPeerIds() {
@@ -38,9 +69,9 @@ final class HeartbeatSender {
     void send(boolean canLead, Set<Integer> additionalPeerIds) {
         List<ShardLeader> leaders = new ArrayList<>();
         boolean withdrawn = false;
-        for (Replica replica : node.replicas.getAll()) {
+        for (Replica replica : replicas.getAll()) {
             if (replica.isLeading() && isMajorityAlive(replica.getMembership())) {
-                leaders.add(new ShardLeader(replica.getShard(), replica.getTerm(), node.nodeId));
+                leaders.add(new ShardLeader(replica.getShard(), replica.getTerm(), localNodeId));
             } else {
                 // A leader that sends but does not receive would otherwise keep its followers until the quorum timeout.
                 withdrawn |= replica.isLeading();
@@ -49,29 +80,27 @@ final class HeartbeatSender {
         Set<Integer> receiverIds = new TreeSet<>(peerIds);
         receiverIds.addAll(additionalPeerIds);
         for (int peerId : receiverIds) {
-            node.environment
-                    .network()
-                    .send(
-                            peerId,
-                            TrafficClass.CONTROL,
-                            new PeerMessage.Heartbeat(
-                                    node.positions.getDurablePosition(),
-                                    node.positions.getPeerPosition(peerId),
-                                    node.getMetadata().version(),
-                                    ReplicatedFormat.CURRENT,
-                                    machineVersion,
-                                    canLead && !withdrawn,
-                                    node.stateLimit.getOwnRefusalMask() | node.diskLimit.getOwnRefusalMask(),
-                                    node.environment.time().getWallMillis(),
-                                    node.slowness.createTiming(peerId),
-                                    leaders));
+            network.send(
+                    peerId,
+                    TrafficClass.CONTROL,
+                    new PeerMessage.Heartbeat(
+                            positions.getDurablePosition(),
+                            positions.getPeerPosition(peerId),
+                            metadataStore.getMetadata().version(),
+                            ReplicatedFormat.CURRENT,
+                            machineVersion,
+                            canLead && !withdrawn,
+                            stateLimit.getOwnRefusalMask() | diskLimit.getOwnRefusalMask(),
+                            time.getWallMillis(),
+                            slowness.createTiming(peerId),
+                            leaders));
         }
     }
 
     private boolean isMajorityAlive(Membership membership) {
         int aliveCount = 0;
         for (int voterId : membership.voters()) {
-            aliveCount += voterId == node.nodeId || node.peers.isAlive(voterId) ? 1 : 0;
+            aliveCount += voterId == localNodeId || peers.isAlive(voterId) ? 1 : 0;
         }
         return aliveCount >= membership.getMajority();
     }

@@ -10,18 +10,25 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The highest-term leader that this node has heard of for each shard, including shards that it does not host. */
 final class LeaderDirectory {
-    private final NodeState node;
+    private final int localNodeId;
+    private final MetadataStore metadataStore;
+    private final ReplicaSet replicas;
+    private final RandomGenerator random;
     private final SortedMap<Integer, ShardLeader> leaders = new TreeMap<>();
     private final List<ShardLeader> changes = new ArrayList<>();
     /** Shards whose listed leader failed a forwarded call. */
     private final Set<Integer> suspectedShards = new HashSet<>();
 
-    LeaderDirectory(NodeState node) {
-        this.node = node;
+    LeaderDirectory(int localNodeId, MetadataStore metadataStore, ReplicaSet replicas, RandomGenerator random) {
+        this.localNodeId = localNodeId;
+        this.metadataStore = metadataStore;
+        this.replicas = replicas;
+        this.random = random;
     }
 
     void update(ShardLeader leader) {
@@ -41,32 +48,30 @@ final class LeaderDirectory {
 
     /** Returns the node to forward a call for {@code shard} to, or {@link NodeInfo#NO_NODE} if the call must wait. */
     int findTarget(int shard) {
-        Replica replica = node.replicas.find(shard);
-        List<Integer> placement = node.getMetadata().getPlacement(shard);
+        Replica replica = replicas.find(shard);
+        List<Integer> placement = metadataStore.getMetadata().getPlacement(shard);
         int targetId;
         if (replica != null
                 && replica.getHaltReason() == null
-                && placement.contains(node.nodeId)
+                && placement.contains(localNodeId)
                 && !replica.isLogEmpty()) {
             targetId = replica.getLeaderId();
         } else {
             ShardLeader known = leaders.get(shard);
-            if (known != null && !suspectedShards.contains(shard) && known.nodeId() != node.nodeId) {
+            if (known != null && !suspectedShards.contains(shard) && known.nodeId() != localNodeId) {
                 targetId = known.nodeId();
             } else if (known == null
                     && !suspectedShards.contains(shard)
                     && !placement.isEmpty()
-                    && !placement.contains(node.nodeId)) {
+                    && !placement.contains(localNodeId)) {
                 // The preferred node usually leads, and a call to any other would leave unused connections.
                 targetId = placement.get(0);
             } else {
                 // Any replica either serves the call or names its leader.
-                targetId = placement.isEmpty()
-                        ? NodeInfo.NO_NODE
-                        : placement.get(node.environment.random().nextInt(placement.size()));
+                targetId = placement.isEmpty() ? NodeInfo.NO_NODE : placement.get(random.nextInt(placement.size()));
             }
         }
-        return targetId == node.nodeId ? NodeInfo.NO_NODE : targetId;
+        return targetId == localNodeId ? NodeInfo.NO_NODE : targetId;
     }
 
     Message.Leaders getAll() {

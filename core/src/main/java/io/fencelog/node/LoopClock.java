@@ -30,6 +30,10 @@ final class LoopClock implements LongSupplier {
         lastTickMillis = time.getMonotonicMillis();
     }
 
+    long getNowMillis() {
+        return nowMillis;
+    }
+
     @Override
     public long getAsLong() {
         return nowMillis;

@@ -9,6 +9,7 @@ import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.raft.Leadership;
 import io.fencelog.replica.Replica;
+import io.fencelog.storage.Storage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -22,17 +23,31 @@ import org.slf4j.LoggerFactory;
 final class MembershipReconciler {
     private static final Logger LOG = LoggerFactory.getLogger(MembershipReconciler.class);
 
-    private final NodeState node;
+    private final int localNodeId;
+    private final MetadataStore metadataStore;
+    private final ReplicaSet replicas;
+    private final PeerTable peers;
+    private final Storage storage;
     private final LeaderPolicy leaderPolicy;
 
-    MembershipReconciler(NodeState node, LeaderPolicy leaderPolicy) {
-        this.node = node;
+    MembershipReconciler(
+            int localNodeId,
+            MetadataStore metadataStore,
+            ReplicaSet replicas,
+            PeerTable peers,
+            Storage storage,
+            LeaderPolicy leaderPolicy) {
+        this.localNodeId = localNodeId;
+        this.metadataStore = metadataStore;
+        this.replicas = replicas;
+        this.peers = peers;
+        this.storage = storage;
         this.leaderPolicy = leaderPolicy;
     }
 
     void reconcile() {
-        ClusterMetadata metadata = node.getMetadata();
-        for (Replica replica : node.replicas.getAll()) {
+        ClusterMetadata metadata = metadataStore.getMetadata();
+        for (Replica replica : replicas.getAll()) {
             Leadership leader = replica.findLeadership();
             Membership current = replica.getMembership();
             if (leader == null || !leader.canChangeMembership() || metadata.version() < current.metadataVersion()) {
@@ -54,7 +69,7 @@ final class MembershipReconciler {
                 LOG.info(
                         "shard={}: changing membership to voters={} learners={}", replica.getShard(), voters, learners);
                 leader.changeMembership(new Membership(metadata.version(), voters, learners));
-            } else if (!target.contains(node.nodeId) || !voters.contains(node.nodeId)) {
+            } else if (!target.contains(localNodeId) || !voters.contains(localNodeId)) {
                 leaderPolicy.transferAway(replica, true);
             }
         }
@@ -62,18 +77,18 @@ final class MembershipReconciler {
 
     /** Asks whether the replicas that are no longer placed here have left their shards, as no leader tells them. */
     void probeUnplacedReplicas() {
-        for (Replica replica : node.replicas.getAll()) {
-            List<Integer> target = node.getMetadata().getPlacement(replica.getShard());
-            if (!target.contains(node.nodeId)) {
-                target.forEach(nodeId -> node.peers.send(nodeId, new RaftMessage.Probe(replica.getShard(), 0, 0)));
+        for (Replica replica : replicas.getAll()) {
+            List<Integer> target = metadataStore.getMetadata().getPlacement(replica.getShard());
+            if (!target.contains(localNodeId)) {
+                target.forEach(nodeId -> peers.send(nodeId, new RaftMessage.Probe(replica.getShard(), 0, 0)));
             }
         }
     }
 
     /** Deletes {@code replica} if {@code answer} shows a committed membership without it that supersedes its own. */
     void deleteIfRemoved(Replica replica, RaftMessage.ProbeReply answer) {
-        if (!node.getMetadata().getPlacement(replica.getShard()).contains(node.nodeId)
-                && !answer.committedMembership().getMembers().contains(node.nodeId)
+        if (!metadataStore.getMetadata().getPlacement(replica.getShard()).contains(localNodeId)
+                && !answer.committedMembership().getMembers().contains(localNodeId)
                 && Generation.of(answer.lastTerm()) >= Generation.of(replica.getTerm())
                 && answer.commitIndex() >= Math.max(1, replica.getMembershipIndex())) {
             LOG.info("shard={}: deleting the replica, which was removed from the shard", replica.getShard());
@@ -82,16 +97,16 @@ final class MembershipReconciler {
     }
 
     void deleteReplica(Replica replica, String reason) {
-        node.replicas.remove(replica);
+        replicas.remove(replica);
         replica.halt(reason);
-        node.environment.storage().deleteShard(replica.getShard());
+        storage.deleteShard(replica.getShard());
     }
 
     /** Such a replica would halt, so the change waits until its node is upgraded. */
     private boolean lacksFormat(int nodeId, Replica replica) {
-        PeerMessage.Heartbeat heartbeat = node.peers.getHeartbeat(nodeId);
+        PeerMessage.Heartbeat heartbeat = peers.getHeartbeat(nodeId);
         // The heartbeat may predate the upgrade: a node sends none to a leader that is outside the placement.
-        boolean enrolled = ClusterIdentity.getEnrolledDirectoryId(node.getMetadata(), nodeId) != 0;
+        boolean enrolled = ClusterIdentity.getEnrolledDirectoryId(metadataStore.getMetadata(), nodeId) != 0;
         return heartbeat != null
                 && Math.max(heartbeat.formatVersion(), enrolled ? ReplicatedFormat.V2 : ReplicatedFormat.V1)
                         < replica.getState().getFormatVersion();
@@ -101,9 +116,9 @@ final class MembershipReconciler {
     private boolean promoteLearner(Replica replica, Leadership leader, List<Integer> voters, List<Integer> learners) {
         for (int index = 0; index < learners.size(); index++) {
             int learnerId = learners.get(index);
-            if (learnerId == node.nodeId
+            if (learnerId == localNodeId
                     ? replica.isHistoryComplete()
-                    : leader.isCaughtUp(learnerId) && node.peers.getHeartbeat(learnerId) != null) {
+                    : leader.isCaughtUp(learnerId) && peers.getHeartbeat(learnerId) != null) {
                 voters.add(learners.remove(index));
                 return true;
             }
@@ -117,12 +132,12 @@ final class MembershipReconciler {
             return false;
         }
         long caughtUpCount = voters.stream()
-                .filter(nodeId -> nodeId == node.nodeId || leader.isCaughtUp(nodeId))
+                .filter(nodeId -> nodeId == localNodeId || leader.isCaughtUp(nodeId))
                 .count();
         for (int index = 0; index < voters.size(); index++) {
             int nodeId = voters.get(index);
             long remainingCount = caughtUpCount - (leader.isCaughtUp(nodeId) ? 1 : 0);
-            if (nodeId != node.nodeId && !target.contains(nodeId) && 2 * remainingCount > voters.size() - 1) {
+            if (nodeId != localNodeId && !target.contains(nodeId) && 2 * remainingCount > voters.size() - 1) {
                 voters.remove(index);
                 return true;
             }

@@ -46,8 +46,22 @@ import org.jspecify.annotations.Nullable;
 public final class Node {
     public static final int TICK_MILLIS = 5;
 
-    private final NodeState state;
-    private final ReplicaSet replicas;
+    private final int nodeId;
+    private final Tuning tuning;
+    private final NodeEnvironment environment;
+    private final LoopClock clock;
+    private final DiskPositions positions;
+    private final PeerTable peers;
+    private final LoopMeter loop;
+    private final SlownessDetector slowness;
+    private final ReplicaSet replicas = new ReplicaSet();
+    private final StateLimit stateLimit;
+    private final ClusterClock clusterClock;
+    private final DivergenceDetector divergence;
+    private final DiskLimit diskLimit;
+    private final Enrollment enrollment;
+    private final MetadataStore metadataStore;
+    private final ImpairmentDetector impairments;
     private final ReplicaContext replicaContext;
     private final LeaderDirectory directory;
     private final Forwarder forwarder;
@@ -62,9 +76,10 @@ public final class Node {
     private final MembershipReconciler reconciler;
     private final HeartbeatSender heartbeats;
     private final MetadataSync metadataSync;
-    private final ConsensusIntake consensus;
+    private final RaftDispatcher raftDispatcher;
     private final ShardMaintenance maintenance;
     private final SnapshotScheduler snapshots;
+    private final StatusCollector statusCollector;
     private final CommitMarks commitMarks;
     private final Set<ClientConnection> clients = new LinkedHashSet<>();
     private final Interval heartbeatInterval;
@@ -82,31 +97,101 @@ public final class Node {
             Tuning tuning,
             NodeEnvironment environment,
             Executor recoveryExecutor) {
-        state = new NodeState(nodeId, seedMetadata, tuning, environment);
-        replicas = state.replicas;
+        this.nodeId = nodeId;
+        this.tuning = tuning;
+        this.environment = environment;
+        clock = new LoopClock(environment.time());
+        positions = new DiskPositions(environment.storage(), environment.time());
+        peers = new PeerTable(tuning, environment.network(), clock, positions);
+        loop = new LoopMeter(environment.time());
+        slowness = new SlownessDetector(environment.time(), loop, tuning.heartbeatMillis(), peers::getHeartbeat);
+        diskLimit = new DiskLimit(nodeId, environment.storage(), peers);
+        clusterClock = new ClusterClock(nodeId, environment.time(), clock);
+        divergence = new DivergenceDetector(nodeId, replicas, environment.network(), environment.storage());
+        stateLimit = new StateLimit(nodeId, tuning.maxStateBytes(), replicas, peers);
+        metadataStore = new MetadataStore(environment.storage(), seedMetadata);
+        impairments = new ImpairmentDetector(environment.storage(), tuning);
+        enrollment = new Enrollment(
+                nodeId,
+                metadataStore,
+                replicas,
+                clock,
+                environment.storage(),
+                environment.network(),
+                environment.admission(),
+                environment.random());
         heartbeatInterval = new Interval(tuning.heartbeatMillis());
-        directory = new LeaderDirectory(state);
-        forwarder = new Forwarder(state, directory);
-        leaderPolicy = new LeaderPolicy(state);
-        readiness = new ReadinessMonitor(state, leaderPolicy);
-        router = new CallRouter(state, directory, forwarder, readiness);
-        grantChecks = new GrantChecks(state, router, forwarder);
-        generations = new GenerationStarter(state, router);
-        callHandler = new CallHandler(state, router, grantChecks, generations);
-        growthChecks = new GrowthChecks(state, router);
-        delivery = new MessageDelivery(new NodeDeliveryHost(state, directory));
-        reconciler = new MembershipReconciler(state, leaderPolicy);
+        directory = new LeaderDirectory(nodeId, metadataStore, replicas, environment.random());
+        forwarder = new Forwarder(
+                tuning, clock, peers, environment.network(), environment.random(), environment.metrics(), directory);
+        leaderPolicy = new LeaderPolicy(nodeId, tuning, metadataStore, replicas, clock, peers, slowness, impairments);
+        readiness = new ReadinessMonitor(tuning, replicas, clock, peers, loop, leaderPolicy);
+        router = new CallRouter(nodeId, metadataStore, replicas, clock, directory, forwarder, readiness);
+        grantChecks = new GrantChecks(nodeId, metadataStore, replicas, clock, router, forwarder);
+        generations = new GenerationStarter(
+                nodeId, metadataStore, replicas, clock, peers, clusterClock, environment.time(), router);
+        callHandler = new CallHandler(
+                nodeId,
+                tuning,
+                metadataStore,
+                replicas,
+                environment.network(),
+                environment.metrics(),
+                router,
+                grantChecks,
+                generations);
+        growthChecks = new GrowthChecks(replicas, stateLimit, router);
+        delivery = new MessageDelivery(new NodeDeliveryHost(
+                nodeId,
+                metadataStore,
+                replicas,
+                clock,
+                peers,
+                stateLimit,
+                environment.network(),
+                environment.time(),
+                directory));
+        reconciler =
+                new MembershipReconciler(nodeId, metadataStore, replicas, peers, environment.storage(), leaderPolicy);
         int machineVersion = environment.stateMachines().get().getSupportedVersion();
-        heartbeats = new HeartbeatSender(state, machineVersion);
-        metadataSync = new MetadataSync(state, seedMetadata.nodes());
-        consensus = new ConsensusIntake(state, directory, forwarder, reconciler, metadataSync);
-        maintenance = new ShardMaintenance(state, machineVersion);
-        snapshots = new SnapshotScheduler(state);
+        heartbeats = new HeartbeatSender(
+                nodeId,
+                metadataStore,
+                replicas,
+                peers,
+                positions,
+                slowness,
+                stateLimit,
+                diskLimit,
+                environment.network(),
+                environment.time(),
+                machineVersion);
+        metadataSync =
+                new MetadataSync(nodeId, metadataStore, replicas, clock, environment.network(), seedMetadata.nodes());
+        raftDispatcher = new RaftDispatcher(
+                replicas, peers, positions, enrollment, directory, forwarder, reconciler, metadataSync);
+        maintenance = new ShardMaintenance(
+                nodeId, metadataStore, replicas, peers, divergence, environment.storage(), machineVersion);
+        snapshots = new SnapshotScheduler(metadataStore, replicas, clock, environment.random());
+        statusCollector = new StatusCollector(
+                nodeId,
+                tuning,
+                metadataStore,
+                replicas,
+                peers,
+                slowness,
+                stateLimit,
+                clusterClock,
+                divergence,
+                enrollment,
+                impairments,
+                environment.storage(),
+                environment.admission());
         RaftContext raftContext = new RaftContext(
                 nodeId,
-                state.clock,
+                clock,
                 environment.random(),
-                state.peers,
+                peers,
                 tuning.failureTimeoutMillis(),
                 tuning.quorumTimeoutMillis(),
                 tuning.maxInFlightBytes(),
@@ -118,7 +203,7 @@ public final class Node {
                 environment.network(),
                 environment.time(),
                 environment.metrics(),
-                new Admission(environment.storage(), tuning, state.diskLimit::findRefusal),
+                new Admission(environment.storage(), tuning, diskLimit::findRefusal),
                 new CatchUpPacer());
         ReplicaLoader.loadAll(replicaContext, environment.storage(), recoveryExecutor)
                 .forEach(replicas::add);
@@ -142,20 +227,20 @@ public final class Node {
                         formatVersion);
             }
         });
-        NodeState.saveMetadata(
+        MetadataStore.saveMetadata(
                 storage,
                 formatVersion == ReplicatedFormat.V1 ? metadata : ClusterIdentity.toFoundingMetadata(metadata));
     }
 
     /** Returns the copy of the metadata in a data directory. */
     public static Optional<ClusterMetadata> findStoredMetadata(Storage storage) {
-        return NodeState.findStoredMetadata(storage);
+        return MetadataStore.findStoredMetadata(storage);
     }
 
     /** Takes over from the {@code monitor} that ran during the construction. Precedes every other input. */
     public void finishStartup(StartupMonitor monitor) {
-        state.clock.skipElapsedTime();
-        monitor.passProbesTo(consensus);
+        clock.skipElapsedTime();
+        monitor.passProbesTo(raftDispatcher);
     }
 
     public void onPeerMessage(int senderId, PeerMessage message) {
@@ -163,10 +248,10 @@ public final class Node {
             // The peer is not alive yet: until it has loaded its replicas, it discards what it receives.
             replicas.getAll().forEach(replica -> replica.onPeerLoading(senderId));
         } else if (StartupMonitor.isFromRunningNode(message)) {
-            state.peers.onMessage(senderId);
+            peers.onMessage(senderId);
         }
         if (message instanceof RaftMessage raftMessage) {
-            consensus.onRaftMessage(senderId, raftMessage);
+            raftDispatcher.onRaftMessage(senderId, raftMessage);
         } else if (message instanceof PeerMessage.Deliveries deliveries) {
             delivery.onDeliveries(senderId, deliveries);
         } else if (message instanceof PeerMessage.Receipts receipts) {
@@ -176,11 +261,11 @@ public final class Node {
         } else if (message instanceof Message.CallReply reply) {
             forwarder.onReply(reply);
         } else if (message instanceof PeerMessage.Heartbeat heartbeat) {
-            state.clusterClock.onHeartbeat(senderId, heartbeat);
-            state.slowness.onTiming(senderId, heartbeat.timing());
-            consensus.onHeartbeat(senderId, heartbeat);
+            clusterClock.onHeartbeat(senderId, heartbeat);
+            slowness.onTiming(senderId, heartbeat.timing());
+            raftDispatcher.onHeartbeat(senderId, heartbeat);
         } else if (message instanceof PeerMessage.HashReport report) {
-            state.divergence.onReport(senderId, report);
+            divergence.onReport(senderId, report);
         } else if (message instanceof CatchUpMessage catchUp) {
             Replica replica = replicas.find(catchUp.shard());
             if (replica != null) {
@@ -197,9 +282,9 @@ public final class Node {
 
     /** Reports that a control or replication connection closed, which starts elections at once. */
     public void onPeerDisconnected(int nodeId) {
-        state.peers.onDisconnected(nodeId);
-        state.slowness.onPeerDisconnected(nodeId);
-        state.divergence.onPeerDisconnected(nodeId);
+        peers.onDisconnected(nodeId);
+        slowness.onPeerDisconnected(nodeId);
+        divergence.onPeerDisconnected(nodeId);
         for (Replica replica : replicas.getAll()) {
             replica.onPeerDisconnected(nodeId);
         }
@@ -216,7 +301,7 @@ public final class Node {
         if (!readiness.isReady()) {
             connection.send(new Message.Readiness(false));
         }
-        connection.send(new Message.Topology(state.getMetadata()));
+        connection.send(new Message.Topology(metadataStore.getMetadata()));
         connection.send(directory.getAll());
     }
 
@@ -237,32 +322,32 @@ public final class Node {
 
     /** Returns the time from the last tick until heartbeats are due. */
     public long getHeartbeatDelayMillis() {
-        return heartbeatInterval.getRemainingMillis(state.getNowMillis());
+        return heartbeatInterval.getRemainingMillis(clock.getNowMillis());
     }
 
     /** Announces that the next tick is due in {@code delayMillis}, so that an idle interval does not count as a stall. */
     public void onTickScheduled(int delayMillis) {
-        state.loop.onTickScheduled(delayMillis);
+        loop.onTickScheduled(delayMillis);
     }
 
     /** Runs timeouts and periodic work. Called every {@link #TICK_MILLIS}, and less often while the node is idle. */
     public void tick() {
-        state.clock.advance();
-        state.loop.onTick();
-        state.peers.tick();
-        state.slowness.tick(heartbeats.getPeerIds());
+        clock.advance();
+        loop.onTick();
+        peers.tick();
+        slowness.tick(heartbeats.getPeerIds());
         if (readiness.updateReadiness(heartbeats.getPeerIds())) {
             broadcast(new Message.Readiness(readiness.isReady()));
         }
-        long nowMillis = state.getNowMillis();
+        long nowMillis = clock.getNowMillis();
         replicaContext
                 .pacer()
                 .refill(
                         nowMillis,
-                        state.getMetadata().getSetting(Setting.CATCH_UP_BYTES_PER_SECOND),
+                        metadataStore.getMetadata().getSetting(Setting.CATCH_UP_BYTES_PER_SECOND),
                         replicas.countIncompleteHistories());
         for (Replica replica : replicas.getAll()) {
-            if (!state.enrollment.isPending(replica.getShard())) {
+            if (!enrollment.isPending(replica.getShard())) {
                 replica.tick();
             }
         }
@@ -276,37 +361,36 @@ public final class Node {
             leaderPolicy.balance();
             heartbeats.updatePeers();
             forwarder.expireCalls();
-            state.clusterClock.compareWithPeers(heartbeats.getPeerIds().stream()
-                    .filter(state.peers::isAlive)
-                    .toList());
+            clusterClock.compareWithPeers(
+                    heartbeats.getPeerIds().stream().filter(peers::isAlive).toList());
         }
         if (heartbeatInterval.tryRestart(nowMillis)) {
             maintenance.raiseFirstFormats();
-            state.stateLimit.update(heartbeats.getPeerIds());
-            state.diskLimit.update(heartbeats.getPeerIds());
+            stateLimit.update(heartbeats.getPeerIds());
+            diskLimit.update(heartbeats.getPeerIds());
             heartbeats.send(leaderPolicy.canLead(), callHandler.getWaitingPeers());
         }
         if (maintenanceInterval.tryRestart(nowMillis)) {
             maintenance.run();
             reconciler.probeUnplacedReplicas();
         }
-        state.divergence.tick(nowMillis, heartbeats.getPeerIds());
+        divergence.tick(nowMillis, heartbeats.getPeerIds());
         metadataSync.tick();
-        state.enrollment.tick(metadataSync);
+        enrollment.tick(metadataSync);
         snapshots.tick();
-        replicas.evictLogs(state.tuning.logCacheBytes());
-        state.positions.tick(nowMillis, this::isDiskVerified);
-        commitMarks.tick(nowMillis, state.isStopping());
-        state.environment.storage().tick();
+        replicas.evictLogs(tuning.logCacheBytes());
+        positions.tick(nowMillis, this::isDiskVerified);
+        commitMarks.tick(nowMillis, impairments.isStopping());
+        environment.storage().tick();
     }
 
     /** Turns the inputs of this loop iteration into entries, messages, replies and one group of writes. */
     public void flush() {
-        Storage storage = state.environment.storage();
+        Storage storage = environment.storage();
         do {
-            replicas.flush(storage, state.environment.applyWorkers());
+            replicas.flush(storage, environment.applyWorkers());
         } while (delivery.flush(replicas.isFlushRequested()));
-        state.peers.endIteration();
+        peers.endIteration();
         Replica metadataReplica = replicas.find(ClusterMetadata.METADATA_SHARD);
         if (metadataReplica != null && metadataReplica.getMachine() instanceof MetadataMachine machine) {
             adoptMetadata(machine.getMetadata());
@@ -321,7 +405,7 @@ public final class Node {
 
     /** Starts to transfer every shard that this node leads, ahead of a graceful stop. */
     public void beginShutdown() {
-        state.beginShutdown();
+        impairments.beginShutdown();
         commitMarks.saveIfChanged();
     }
 
@@ -335,7 +419,7 @@ public final class Node {
     }
 
     public NodeStatus getStatus() {
-        return StatusCollector.collect(state, delivery.getStatus(), heartbeats.getPeerIds());
+        return statusCollector.collectStatus(delivery.getStatus(), heartbeats.getPeerIds());
     }
 
     private boolean isDiskVerified() {
@@ -343,7 +427,7 @@ public final class Node {
     }
 
     private boolean refuseIfCopy(ClientConnection connection, long callId) {
-        String problem = state.environment.admission().getAddressProblem();
+        String problem = environment.admission().getAddressProblem();
         if (problem != null) {
             connection.send(new Message.CallReply(callId, new Reply.Failure(ErrorCode.UNAVAILABLE, problem)));
         }
@@ -352,24 +436,24 @@ public final class Node {
 
     private void adoptMetadata(@Nullable ClusterMetadata metadata) {
         if (metadata != null
-                && metadata.version() > state.getMetadata().version()
-                && state.enrollment.prepareAdoption(metadata)) {
-            state.setMetadata(metadata);
+                && metadata.version() > metadataStore.getMetadata().version()
+                && enrollment.prepareAdoption(metadata)) {
+            metadataStore.setMetadata(metadata);
             applyMetadata();
             broadcast(new Message.Topology(metadata));
         }
     }
 
     private void applyMetadata() {
-        ClusterMetadata metadata = state.getMetadata();
-        state.environment.metadataListener().accept(metadata);
+        ClusterMetadata metadata = metadataStore.getMetadata();
+        environment.metadataListener().accept(metadata);
         metadata.placement().forEach((shard, nodeIds) -> {
-            if (nodeIds.contains(state.nodeId) && replicas.find(shard) == null) {
+            if (nodeIds.contains(nodeId) && replicas.find(shard) == null) {
                 replicas.add(new Replica(
                         shard,
-                        state.environment.random().nextLong(),
+                        environment.random().nextLong(),
                         replicaContext,
-                        state.environment.storage().createShard(shard),
+                        environment.storage().createShard(shard),
                         false));
             }
         });
@@ -385,7 +469,7 @@ public final class Node {
     private final class Host implements ReplicaHost {
         @Override
         public ClusterMetadata getMetadata() {
-            return state.getMetadata();
+            return metadataStore.getMetadata();
         }
 
         @Override
@@ -393,7 +477,7 @@ public final class Node {
             if (shard == ClusterMetadata.METADATA_SHARD) {
                 return new MetadataMachine();
             }
-            StateMachine machine = state.environment.stateMachines().get();
+            StateMachine machine = environment.stateMachines().get();
             machine.initialize(shard, getMetadata().shardCount());
             return machine;
         }
@@ -405,18 +489,18 @@ public final class Node {
 
         @Override
         public @Nullable String findStateRefusal(Replica replica, StateGrowth growth) {
-            return state.stateLimit.findRefusal(replica, growth);
+            return stateLimit.findRefusal(replica, growth);
         }
 
         @Override
         public boolean isAnyStateFull() {
-            return state.stateLimit.isAnyFull();
+            return stateLimit.isAnyFull();
         }
 
         @Override
         public boolean isStateFull(int shard) {
-            return state.stateLimit.isReportedFull(shard)
-                    || state.stateLimit.hasFullMember(getMetadata().getPlacement(shard));
+            return stateLimit.isReportedFull(shard)
+                    || stateLimit.hasFullMember(getMetadata().getPlacement(shard));
         }
 
         @Override
@@ -431,17 +515,17 @@ public final class Node {
 
         @Override
         public TimestampSource getTimestampSource() {
-            return state.clusterClock;
+            return clusterClock;
         }
 
         @Override
         public long getClientIdQuota() {
-            return state.stateLimit.getClientIdQuota();
+            return stateLimit.getClientIdQuota();
         }
 
         @Override
         public void saveLostHistory(int shard, long fromIndex, long toIndex, Consumer<Boolean> callback) {
-            Storage storage = state.environment.storage();
+            Storage storage = environment.storage();
             storage.getLostHistory()
                     .saveEntries(
                             shard,

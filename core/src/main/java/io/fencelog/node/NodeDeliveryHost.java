@@ -5,42 +5,66 @@ import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.TimeSource;
 import io.fencelog.protocol.TrafficClass;
+import io.fencelog.replica.PeerNetwork;
 import io.fencelog.replica.Replica;
 import org.jspecify.annotations.Nullable;
 
 /** Connects message delivery to the node's replicas, peers and state limit. */
 final class NodeDeliveryHost implements DeliveryHost {
-    private final NodeState node;
+    private final int localNodeId;
+    private final MetadataStore metadataStore;
+    private final ReplicaSet replicas;
+    private final LoopClock clock;
+    private final PeerTable peers;
+    private final StateLimit stateLimit;
+    private final PeerNetwork network;
+    private final TimeSource time;
     private final LeaderDirectory directory;
 
-    NodeDeliveryHost(NodeState node, LeaderDirectory directory) {
-        this.node = node;
+    NodeDeliveryHost(
+            int localNodeId,
+            MetadataStore metadataStore,
+            ReplicaSet replicas,
+            LoopClock clock,
+            PeerTable peers,
+            StateLimit stateLimit,
+            PeerNetwork network,
+            TimeSource time,
+            LeaderDirectory directory) {
+        this.localNodeId = localNodeId;
+        this.metadataStore = metadataStore;
+        this.replicas = replicas;
+        this.clock = clock;
+        this.peers = peers;
+        this.stateLimit = stateLimit;
+        this.network = network;
+        this.time = time;
         this.directory = directory;
     }
 
     @Override
     public int getNodeId() {
-        return node.nodeId;
+        return localNodeId;
     }
 
     @Override
     public ClusterMetadata getMetadata() {
-        return node.getMetadata();
+        return metadataStore.getMetadata();
     }
 
     @Override
     public long getNowMillis() {
-        return node.getNowMillis();
+        return clock.getNowMillis();
     }
 
     @Override
     public TimeSource getTime() {
-        return node.environment.time();
+        return time;
     }
 
     @Override
     public @Nullable Replica findReplica(int shard) {
-        return node.replicas.find(shard);
+        return replicas.find(shard);
     }
 
     @Override
@@ -50,26 +74,26 @@ final class NodeDeliveryHost implements DeliveryHost {
 
     @Override
     public boolean hasOpenFrame(int nodeId) {
-        return node.peers.hasOpenFrame(nodeId);
+        return peers.hasOpenFrame(nodeId);
     }
 
     @Override
     public boolean isCongested(int nodeId) {
-        return node.peers.isCongested(nodeId);
+        return peers.isCongested(nodeId);
     }
 
     @Override
     public void send(int nodeId, PeerMessage message) {
-        node.environment.network().send(nodeId, TrafficClass.REPLICATION, message);
+        network.send(nodeId, TrafficClass.REPLICATION, message);
     }
 
     @Override
     public boolean isStateFull(int shard) {
-        return node.stateLimit.hasFullMember(node.getMetadata().getPlacement(shard));
+        return stateLimit.hasFullMember(metadataStore.getMetadata().getPlacement(shard));
     }
 
     @Override
     public void reportStateFull(int shard, boolean full) {
-        node.stateLimit.reportFull(shard, full);
+        stateLimit.reportFull(shard, full);
     }
 }

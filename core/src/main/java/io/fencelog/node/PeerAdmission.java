@@ -64,7 +64,7 @@ public final class PeerAdmission {
     /** Reads the identity of a node that is about to start. */
     public static PeerAdmission load(
             int nodeId, ClusterMetadata seedMetadata, Storage storage, TimeSource time, RandomGenerator random) {
-        ClusterMetadata metadata = NodeState.loadMetadata(storage, seedMetadata);
+        ClusterMetadata metadata = MetadataStore.loadMetadata(storage, seedMetadata);
         NodeIdentity identity = new NodeIdentity(
                 ClusterIdentity.UNKNOWN,
                 random.nextLong(1, Long.MAX_VALUE),

@@ -1,11 +1,16 @@
 package io.fencelog.node;
 
 import io.fencelog.replica.Replica;
+import io.fencelog.replica.Tuning;
 import java.util.Collection;
 
 /** Decides whether clients should send this node calls that another node could take. */
 final class ReadinessMonitor {
-    private final NodeState node;
+    private final Tuning tuning;
+    private final ReplicaSet replicas;
+    private final LoopClock clock;
+    private final PeerTable peers;
+    private final LoopMeter loop;
     private final LeaderPolicy leaderPolicy;
     private final Interval catchUpCheckInterval = new Interval(100);
     private long majorityMillis;
@@ -13,8 +18,18 @@ final class ReadinessMonitor {
     private boolean catchingUp;
     private boolean ready;
 
-    ReadinessMonitor(NodeState node, LeaderPolicy leaderPolicy) {
-        this.node = node;
+    ReadinessMonitor(
+            Tuning tuning,
+            ReplicaSet replicas,
+            LoopClock clock,
+            PeerTable peers,
+            LoopMeter loop,
+            LeaderPolicy leaderPolicy) {
+        this.tuning = tuning;
+        this.replicas = replicas;
+        this.clock = clock;
+        this.peers = peers;
+        this.loop = loop;
         this.leaderPolicy = leaderPolicy;
     }
 
@@ -24,28 +39,28 @@ final class ReadinessMonitor {
 
     /** Returns for how long this node and its live peers have been no majority of the nodes that share its shards. */
     long getIsolationMillis() {
-        return node.getNowMillis() - majorityMillis;
+        return clock.getNowMillis() - majorityMillis;
     }
 
     /** Returns whether {@link #isReady} has changed. */
     boolean updateReadiness(Collection<Integer> peerIds) {
-        long nowMillis = node.getNowMillis();
+        long nowMillis = clock.getNowMillis();
         int aliveCount = 1;
         for (int peerId : peerIds) {
-            aliveCount += node.peers.isAlive(peerId) ? 1 : 0;
+            aliveCount += peers.isAlive(peerId) ? 1 : 0;
         }
         if (2 * aliveCount > peerIds.size() + 1) {
             majorityMillis = nowMillis;
         }
         // After either outage, the node has a backlog of entries to store and apply.
-        if (getIsolationMillis() > 0 || node.loop.getLastDelayMicros() > 1000L * node.tuning.quorumTimeoutMillis()) {
+        if (getIsolationMillis() > 0 || loop.getLastDelayMicros() > 1000L * tuning.quorumTimeoutMillis()) {
             outageMillis = nowMillis;
         }
         if (catchUpCheckInterval.tryRestart(nowMillis)) {
-            catchingUp = node.replicas.getAll().stream().anyMatch(ReadinessMonitor::isCatchingUp);
+            catchingUp = replicas.getAll().stream().anyMatch(ReadinessMonitor::isCatchingUp);
         }
         boolean wasReady = ready;
-        ready = !catchingUp && nowMillis - outageMillis > node.tuning.warmUpMillis() && leaderPolicy.canLead();
+        ready = !catchingUp && nowMillis - outageMillis > tuning.warmUpMillis() && leaderPolicy.canLead();
         return ready != wasReady;
     }
 

@@ -8,6 +8,7 @@ import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.protocol.Setting;
 import io.fencelog.replica.Replica;
 import io.fencelog.storage.ShardStore;
+import io.fencelog.storage.Storage;
 import java.util.stream.IntStream;
 
 /** Proposes the periodic commands of the shards that this node leads: retention, hash checks and version changes. */
@@ -18,18 +19,35 @@ final class ShardMaintenance {
     /** A replica may have restored an unchanged state differently. */
     private static final int RUNS_PER_RESTORED_HASH_CHECK = 5;
 
-    private final NodeState node;
+    private final int localNodeId;
+    private final MetadataStore metadataStore;
+    private final ReplicaSet replicas;
+    private final PeerTable peers;
+    private final DivergenceDetector divergence;
+    private final Storage storage;
     private final int machineVersion;
     private long runCount;
 
-    ShardMaintenance(NodeState node, int machineVersion) {
-        this.node = node;
+    ShardMaintenance(
+            int localNodeId,
+            MetadataStore metadataStore,
+            ReplicaSet replicas,
+            PeerTable peers,
+            DivergenceDetector divergence,
+            Storage storage,
+            int machineVersion) {
+        this.localNodeId = localNodeId;
+        this.metadataStore = metadataStore;
+        this.replicas = replicas;
+        this.peers = peers;
+        this.divergence = divergence;
+        this.storage = storage;
         this.machineVersion = machineVersion;
     }
 
     /** Runs often, because credits stand still between the first shard's change of format and the last one's. */
     void raiseFirstFormats() {
-        for (Replica replica : node.replicas.getAll()) {
+        for (Replica replica : replicas.getAll()) {
             if (replica.isServing() && replica.getState().getFormatVersion() == ReplicatedFormat.V1) {
                 raiseVersions(replica);
             }
@@ -38,7 +56,7 @@ final class ShardMaintenance {
 
     void run() {
         runCount++;
-        for (Replica replica : node.replicas.getAll()) {
+        for (Replica replica : replicas.getAll()) {
             if (!replica.isServing()) {
                 continue;
             }
@@ -54,15 +72,15 @@ final class ShardMaintenance {
     private void proposeHashCheck(Replica replica) {
         boolean compared = replica.getState().getHashCheck().getIndex() == replica.getAppliedIndex();
         int runsPerCheck =
-                node.divergence.isDigestMissing(replica) ? RUNS_PER_RESTORED_HASH_CHECK : RUNS_PER_IDLE_HASH_CHECK;
+                divergence.isDigestMissing(replica) ? RUNS_PER_RESTORED_HASH_CHECK : RUNS_PER_IDLE_HASH_CHECK;
         if (!compared || (runCount + replica.getShard()) % runsPerCheck == 0) {
             replica.propose(Command.CheckHash.WITHOUT_HASH);
         }
     }
 
     private void enforceRetention(Replica replica) {
-        long retentionBytes = node.getMetadata().getSetting(Setting.RETENTION_BYTES);
-        ShardStore store = node.environment.storage().getShards().get(replica.getShard());
+        long retentionBytes = metadataStore.getMetadata().getSetting(Setting.RETENTION_BYTES);
+        ShardStore store = storage.getShards().get(replica.getShard());
         long offset = retentionBytes == 0 || store == null ? 0 : store.findRetentionOffset(retentionBytes);
         if (offset > replica.getState().getTrimOffset()) {
             replica.propose(new Command.Trim(offset));
@@ -74,8 +92,8 @@ final class ShardMaintenance {
         // Heartbeats state the version of the data shards' machine. The metadata machine follows the format version.
         int commonMachineVersion = replica.getShard() == ClusterMetadata.METADATA_SHARD ? 1 : machineVersion;
         for (int nodeId : replica.getMembership().getMembers()) {
-            if (nodeId != node.nodeId) {
-                PeerMessage.Heartbeat heartbeat = node.peers.getHeartbeat(nodeId);
+            if (nodeId != localNodeId) {
+                PeerMessage.Heartbeat heartbeat = peers.getHeartbeat(nodeId);
                 if (heartbeat != null) {
                     commonFormatVersion = Math.min(commonFormatVersion, heartbeat.formatVersion());
                     commonMachineVersion = Math.min(commonMachineVersion, heartbeat.machineVersion());
@@ -98,7 +116,7 @@ final class ShardMaintenance {
      * nothing that a client relays in their place, so such a pair would stand still until the last node is upgraded.
      */
     private boolean awaitsOtherShards(Replica replica) {
-        ClusterMetadata metadata = node.getMetadata();
+        ClusterMetadata metadata = metadataStore.getMetadata();
         return replica.getShard() != ClusterMetadata.METADATA_SHARD
                 && replica.getState().getFormatVersion() == ReplicatedFormat.V1
                 && !IntStream.range(0, metadata.shardCount())
@@ -107,6 +125,6 @@ final class ShardMaintenance {
 
     /** An enrolled node supports {@link ReplicatedFormat#V2}, and cannot return to an earlier release. */
     private boolean isEnrolled(int nodeId) {
-        return ClusterIdentity.getEnrolledDirectoryId(node.getMetadata(), nodeId) != 0;
+        return ClusterIdentity.getEnrolledDirectoryId(metadataStore.getMetadata(), nodeId) != 0;
     }
 }

@@ -4,6 +4,7 @@ import io.fencelog.protocol.Setting;
 import io.fencelog.replica.Replica;
 import java.util.Comparator;
 import java.util.List;
+import java.util.random.RandomGenerator;
 
 /** Starts one snapshot at a time, at random intervals, so that neither shards nor nodes write theirs together. */
 final class SnapshotScheduler {
@@ -15,22 +16,28 @@ final class SnapshotScheduler {
     /** Lengthens the spacing after a large snapshot, so that snapshots take no more of the disk with fewer shards. */
     private static final long MAX_BYTES_PER_MILLI = 16 << 10;
 
-    private final NodeState node;
+    private final MetadataStore metadataStore;
+    private final ReplicaSet replicas;
+    private final LoopClock clock;
+    private final RandomGenerator random;
     private long nextMillis;
 
-    SnapshotScheduler(NodeState node) {
-        this.node = node;
+    SnapshotScheduler(MetadataStore metadataStore, ReplicaSet replicas, LoopClock clock, RandomGenerator random) {
+        this.metadataStore = metadataStore;
+        this.replicas = replicas;
+        this.clock = clock;
+        this.random = random;
     }
 
     void tick() {
-        if (node.getNowMillis() < nextMillis) {
+        if (clock.getNowMillis() < nextMillis) {
             return;
         }
-        nextMillis = node.getNowMillis() + node.environment.random().nextLong(MAX_SPACING_MILLIS);
-        List<Replica> replicas = node.replicas.getAll();
-        if (replicas.stream().noneMatch(replica -> replica.getSnapshots().isSaving())) {
-            long intervalBytes = computeIntervalBytes(replicas);
-            replicas.stream()
+        nextMillis = clock.getNowMillis() + random.nextLong(MAX_SPACING_MILLIS);
+        List<Replica> allReplicas = replicas.getAll();
+        if (allReplicas.stream().noneMatch(replica -> replica.getSnapshots().isSaving())) {
+            long intervalBytes = computeIntervalBytes(allReplicas);
+            allReplicas.stream()
                     .filter(replica -> isDue(replica, intervalBytes))
                     .max(Comparator.comparingLong(
                             replica -> replica.getSnapshots().getBytesSinceSnapshot()))
@@ -40,15 +47,15 @@ final class SnapshotScheduler {
 
     private void startSnapshot(Replica replica) {
         long fileBytes = replica.getSnapshots().getLatest().fileBytes();
-        nextMillis = Math.max(nextMillis, node.getNowMillis() + fileBytes / MAX_BYTES_PER_MILLI);
+        nextMillis = Math.max(nextMillis, clock.getNowMillis() + fileBytes / MAX_BYTES_PER_MILLI);
         replica.saveSnapshot();
     }
 
-    private long computeIntervalBytes(List<Replica> replicas) {
-        long intervalBytes = node.getMetadata().getSetting(Setting.SNAPSHOT_INTERVAL_BYTES);
+    private long computeIntervalBytes(List<Replica> allReplicas) {
+        long intervalBytes = metadataStore.getMetadata().getSetting(Setting.SNAPSHOT_INTERVAL_BYTES);
         long replayedBytes = 0;
         long snapshotBytes = 0;
-        for (Replica replica : replicas) {
+        for (Replica replica : allReplicas) {
             if (replica.getHaltReason() == null) {
                 replayedBytes += replica.getSnapshots().getBytesSinceSnapshot();
                 snapshotBytes += replica.getSnapshots().getLatest().fileBytes();

@@ -34,7 +34,7 @@ public final class StartupMonitor {
     public StartupMonitor(int nodeId, ClusterMetadata seedMetadata, NodeEnvironment environment) {
         network = environment.network();
         clock = new LoopClock(environment.time());
-        ClusterMetadata metadata = NodeState.loadMetadata(environment.storage(), seedMetadata);
+        ClusterMetadata metadata = MetadataStore.loadMetadata(environment.storage(), seedMetadata);
         environment.metadataListener().accept(metadata);
         long nonceBase = environment.random().nextLong();
         metadata.placement().forEach((shard, nodeIds) -> {
@@ -79,8 +79,8 @@ public final class StartupMonitor {
         return !STARTUP_POLL.equals(message) && !(message instanceof RaftMessage.Probe probe && probe.term() == 0);
     }
 
-    void passProbesTo(ConsensusIntake consensus) {
-        shards.forEach((number, shard) -> consensus.adoptProbes(number, shard.probes()));
+    void passProbesTo(RaftDispatcher raftDispatcher) {
+        shards.forEach((number, shard) -> raftDispatcher.adoptProbes(number, shard.probes()));
     }
 
     /** Term 0 changes no peer's term, and tells the peer that this node is still loading. */

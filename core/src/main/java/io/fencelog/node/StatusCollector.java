@@ -2,7 +2,9 @@ package io.fencelog.node;
 
 import io.fencelog.node.delivery.DeliveryStatus;
 import io.fencelog.replica.Replica;
+import io.fencelog.replica.Tuning;
 import io.fencelog.storage.LostHistoryFile;
+import io.fencelog.storage.Storage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -10,41 +12,81 @@ import java.util.Set;
 
 /** Builds the immutable status of a node. */
 final class StatusCollector {
-    private StatusCollector() {}
+    private final int localNodeId;
+    private final Tuning tuning;
+    private final MetadataStore metadataStore;
+    private final ReplicaSet replicas;
+    private final PeerTable peers;
+    private final SlownessDetector slowness;
+    private final StateLimit stateLimit;
+    private final ClusterClock clusterClock;
+    private final DivergenceDetector divergence;
+    private final Enrollment enrollment;
+    private final ImpairmentDetector impairments;
+    private final Storage storage;
+    private final PeerAdmission admission;
 
-    static NodeStatus collect(NodeState node, DeliveryStatus messages, Set<Integer> peerIds) {
-        List<String> problems = new ArrayList<>(node.stateLimit.findProblems());
-        problems.addAll(node.environment.admission().findProblems(node.peers::isAlive));
-        problems.addAll(node.enrollment.findProblems());
+    StatusCollector(
+            int localNodeId,
+            Tuning tuning,
+            MetadataStore metadataStore,
+            ReplicaSet replicas,
+            PeerTable peers,
+            SlownessDetector slowness,
+            StateLimit stateLimit,
+            ClusterClock clusterClock,
+            DivergenceDetector divergence,
+            Enrollment enrollment,
+            ImpairmentDetector impairments,
+            Storage storage,
+            PeerAdmission admission) {
+        this.localNodeId = localNodeId;
+        this.tuning = tuning;
+        this.metadataStore = metadataStore;
+        this.replicas = replicas;
+        this.peers = peers;
+        this.slowness = slowness;
+        this.stateLimit = stateLimit;
+        this.clusterClock = clusterClock;
+        this.divergence = divergence;
+        this.enrollment = enrollment;
+        this.impairments = impairments;
+        this.storage = storage;
+        this.admission = admission;
+    }
+
+    NodeStatus collectStatus(DeliveryStatus messages, Set<Integer> peerIds) {
+        List<String> problems = new ArrayList<>(stateLimit.findProblems());
+        problems.addAll(admission.findProblems(peers::isAlive));
+        problems.addAll(enrollment.findProblems());
         problems.addAll(messages.findProblems());
-        problems.addAll(node.divergence.getProblems());
-        problems.addAll(node.clusterClock.findProblems());
-        Optional.ofNullable(node.slowness.getProblem()).ifPresent(problems::add);
-        String impairment = node.findImpairment();
+        problems.addAll(divergence.getProblems());
+        problems.addAll(clusterClock.findProblems());
+        Optional.ofNullable(slowness.getProblem()).ifPresent(problems::add);
+        String impairment = impairments.findImpairment();
         if (impairment != null) {
             problems.add(impairment);
         }
-        if (node.getMetadata().version() == 0) {
+        if (metadataStore.getMetadata().version() == 0) {
             problems.add("the data directory is empty and no peer has answered; a new cluster needs `fencelog init`");
         }
-        List<LostHistoryFile> lostFiles =
-                node.environment.storage().getLostHistory().getFiles();
+        List<LostHistoryFile> lostFiles = storage.getLostHistory().getFiles();
         for (LostHistoryFile file : lostFiles) {
             problems.add(
                     "shard %d has lost committed history, which %s holds; print it with `fencelog inspect`, then move it out of the data directory"
                             .formatted(file.shard(), file.getName()));
         }
         return new NodeStatus(
-                node.nodeId,
-                node.getMetadata(),
+                localNodeId,
+                metadataStore.getMetadata(),
                 messages,
-                node.environment.storage().getLagMillis(),
-                node.stateLimit.getStateBytes(),
-                node.tuning.maxStateBytes(),
+                storage.getLagMillis(),
+                stateLimit.getStateBytes(),
+                tuning.maxStateBytes(),
                 lostFiles.size(),
-                peerIds.stream().filter(peerId -> !node.peers.isAlive(peerId)).toList(),
+                peerIds.stream().filter(peerId -> !peers.isAlive(peerId)).toList(),
                 List.copyOf(problems),
-                node.replicas.getAll().stream().map(Replica::getStatus).toList(),
-                node.environment.storage().isFull());
+                replicas.getAll().stream().map(Replica::getStatus).toList(),
+                storage.isFull());
     }
 }

@@ -9,26 +9,33 @@ import java.util.List;
 import java.util.Set;
 
 /** Passes peers' Raft messages and heartbeats to the replicas, after checking them for evidence of a disk rollback. */
-final class ConsensusIntake {
-    private final NodeState node;
+final class RaftDispatcher {
     private final ReplicaSet replicas;
+    private final PeerTable peers;
+    private final DiskPositions positions;
+    private final Enrollment enrollment;
     private final LeaderDirectory directory;
     private final Forwarder forwarder;
     private final MembershipReconciler reconciler;
     private final MetadataSync metadataSync;
 
-    ConsensusIntake(
-            NodeState node,
+    RaftDispatcher(
+            ReplicaSet replicas,
+            PeerTable peers,
+            DiskPositions positions,
+            Enrollment enrollment,
             LeaderDirectory directory,
             Forwarder forwarder,
             MembershipReconciler reconciler,
             MetadataSync metadataSync) {
-        this.node = node;
+        this.replicas = replicas;
+        this.peers = peers;
+        this.positions = positions;
+        this.enrollment = enrollment;
         this.directory = directory;
         this.forwarder = forwarder;
         this.reconciler = reconciler;
         this.metadataSync = metadataSync;
-        replicas = node.replicas;
     }
 
     void onRaftMessage(int senderId, RaftMessage message) {
@@ -44,7 +51,7 @@ final class ConsensusIntake {
             checkDiskPosition(answer.observedDiskPosition());
             reconciler.deleteIfRemoved(replica, answer);
         }
-        if (!node.enrollment.isPending(message.shard()) || message instanceof RaftMessage.Probe) {
+        if (!enrollment.isPending(message.shard()) || message instanceof RaftMessage.Probe) {
             replica.onMessage(senderId, message);
         }
     }
@@ -58,14 +65,14 @@ final class ConsensusIntake {
     }
 
     void onHeartbeat(int senderId, PeerMessage.Heartbeat heartbeat) {
-        List<ShardLeader> formerLeaders = node.peers.getAnnouncedLeaders(senderId);
-        node.peers.onHeartbeat(senderId, heartbeat);
+        List<ShardLeader> formerLeaders = peers.getAnnouncedLeaders(senderId);
+        peers.onHeartbeat(senderId, heartbeat);
         checkDiskPosition(heartbeat.observedDiskPosition());
         metadataSync.onPeerVersion(senderId, heartbeat.metadataVersion());
         for (ShardLeader leader : heartbeat.leaders()) {
             directory.update(leader);
             Replica replica = replicas.find(leader.shard());
-            if (replica != null && !node.enrollment.isPending(leader.shard())) {
+            if (replica != null && !enrollment.isPending(leader.shard())) {
                 replica.onLeaderHeartbeat(senderId, leader.term());
             }
         }
@@ -84,9 +91,9 @@ final class ConsensusIntake {
     }
 
     private void checkDiskPosition(long observedPosition) {
-        if (node.positions.detectLoss(observedPosition)) {
+        if (positions.detectLoss(observedPosition)) {
             replicas.getAll().forEach(replica -> replica.recordLoss());
-            node.positions.save();
+            positions.save();
         }
     }
 }

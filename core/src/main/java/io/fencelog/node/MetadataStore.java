@@ -1,0 +1,54 @@
+package io.fencelog.node;
+
+import io.fencelog.protocol.ClusterMetadata;
+import io.fencelog.protocol.codec.MetadataCodec;
+import io.fencelog.storage.Storage;
+import java.util.Optional;
+
+/** This node's stored copy of the cluster's metadata. */
+final class MetadataStore {
+    private static final int METADATA_STORAGE_KEY = 1;
+
+    /** The pairs of nodes that may connect when every node uses its {@link #getMaxFanOut} at once. */
+    private static final int MAX_FAN_OUT_PAIRS = 144;
+
+    private final Storage storage;
+
+    /** Volatile because state machines are created on storage threads too. */
+    private volatile ClusterMetadata metadata;
+
+    MetadataStore(Storage storage, ClusterMetadata seedMetadata) {
+        this.storage = storage;
+        metadata = loadMetadata(storage, seedMetadata);
+    }
+
+    static ClusterMetadata loadMetadata(Storage storage, ClusterMetadata seedMetadata) {
+        return findStoredMetadata(storage).orElse(seedMetadata);
+    }
+
+    static Optional<ClusterMetadata> findStoredMetadata(Storage storage) {
+        byte[] stored = storage.getNodeValue(METADATA_STORAGE_KEY);
+        return stored.length == 0 ? Optional.empty() : Optional.of(MetadataCodec.decode(stored));
+    }
+
+    static void saveMetadata(Storage storage, ClusterMetadata metadata) {
+        storage.putNodeValue(METADATA_STORAGE_KEY, MetadataCodec.encode(metadata));
+    }
+
+    ClusterMetadata getMetadata() {
+        return metadata;
+    }
+
+    void setMetadata(ClusterMetadata newMetadata) {
+        metadata = newMetadata;
+        saveMetadata(storage, newMetadata);
+    }
+
+    /**
+     * Returns how many arbitrary nodes to ask at once when the known peers do not suffice. All nodes may do so together,
+     * so the number falls as the cluster grows.
+     */
+    int getMaxFanOut() {
+        return Math.max(1, MAX_FAN_OUT_PAIRS / metadata.nodes().size());
+    }
+}
