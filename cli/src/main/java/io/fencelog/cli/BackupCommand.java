@@ -63,7 +63,7 @@ final class BackupCommand {
                 Objects.requireNonNullElse(generation, Generation.UNSPECIFIED),
                 BackupOptions.DEFAULT.fileBytes());
         try (FencelogTransport transport = cluster.connectTransport();
-                OnlineBackup backup = new OnlineBackup(transport, directory, options)) {
+                OnlineBackup backup = new OnlineBackup(transport.getMetadata(), transport::call, directory, options)) {
             Runtime.getRuntime().addShutdownHook(new Thread(() -> backup.cancel(cluster.timeout)));
             BackupProgress progress = backup.getProgress();
             BackupSummary summary = BackupSummary.of(

@@ -6,7 +6,9 @@ import io.fencelog.backup.BackupManifest;
 import io.fencelog.backup.BackupOptions;
 import io.fencelog.backup.BackupProgress;
 import io.fencelog.backup.BackupSource;
-import io.fencelog.client.LogOperations;
+import io.fencelog.protocol.ClusterMetadata;
+import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.Request;
 import io.fencelog.protocol.TimeSource;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.LocalDisk;
@@ -20,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 
 /** Runs a {@link BackupJob} through a client connection into a local directory, which stays locked until {@link #close}. */
 public final class OnlineBackup implements AutoCloseable {
@@ -30,14 +33,17 @@ public final class OnlineBackup implements AutoCloseable {
     private final CompletableFuture<BackupManifest> result;
 
     /** Starts the backup. */
-    public OnlineBackup(LogOperations log, Path directory, BackupOptions options) throws IOException {
+    public OnlineBackup(
+            ClusterMetadata metadata,
+            BiFunction<Integer, Request, CompletableFuture<Reply>> calls,
+            Path directory,
+            BackupOptions options)
+            throws IOException {
         Disk disk = new LocalDisk(directory);
         lock = lockDirectory(disk);
         try {
             job = new BackupJob(
-                    new BackupSource(log.getMetadata(), log::call, executor, TimeSource.SYSTEM, new SecureRandom()),
-                    disk,
-                    options);
+                    new BackupSource(metadata, calls, executor, TimeSource.SYSTEM, new SecureRandom()), disk, options);
         } catch (IOException | RuntimeException e) {
             lock.close();
             throw e;
