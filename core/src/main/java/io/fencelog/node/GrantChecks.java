@@ -70,7 +70,9 @@ final class GrantChecks {
 
     /** Runs {@code callback} exactly once. */
     void fetchGrantedEpoch(int openingShard, String clientId, Consumer<Reply> callback) {
-        Check check = new Check(clientId, getVoters(openingShard), RETRY_TIMEOUT_MILLIS, callback);
+        List<Integer> voterIds = getVoters(openingShard);
+        List<Integer> relayIds = voterIds.size() > 1 ? voterIds : selectPossibleVoters(getHomeShard(clientId));
+        Check check = new Check(clientId, relayIds, RETRY_TIMEOUT_MILLIS, callback);
         unansweredSinceMillis.putIfAbsent(check.homeShard, clock.getNowMillis());
         pendingChecks.add(check);
         check.sendDirectly();
@@ -135,6 +137,9 @@ final class GrantChecks {
         private final Consumer<Reply> callback;
         private long relayMillis;
         private long retryMillis = NEVER;
+        /** The first retry follows a change of leader, and the router holds it until the election ends. */
+        private long retryDelayMillis;
+
         private boolean completed;
 
         Check(String clientId, List<Integer> relayIds, long retryTimeoutMillis, Consumer<Reply> callback) {
@@ -182,7 +187,8 @@ final class GrantChecks {
             if (reply instanceof Reply.Failure failure
                     && (failure.code() == ErrorCode.LEADER_CHANGED || failure.code() == ErrorCode.NO_QUORUM)
                     && clock.getNowMillis() < retryDeadlineMillis) {
-                retryMillis = clock.getNowMillis() + RETRY_DELAY_MILLIS;
+                retryMillis = clock.getNowMillis() + retryDelayMillis;
+                retryDelayMillis = RETRY_DELAY_MILLIS;
             } else {
                 complete(reply);
             }

@@ -60,6 +60,7 @@ final class HeartbeatSender {
             peerIds.addAll(metadataStore.getMetadata().getPlacement(replica.getShard()));
         }
         peerIds.remove(localNodeId);
+        peers.setMonitoredPeers(peerIds);
     }
 
     Set<Integer> getPeerIds() {

@@ -24,4 +24,7 @@ public record NodeStatus(
         List<Integer> unreachablePeers,
         List<String> problems,
         List<ReplicaStatus> replicas,
-        boolean diskFull) {}
+        boolean diskFull) {
+    /** Starts the element of {@code problems} that reports slow or lossy links, or a stalling process. */
+    public static final String SLOWNESS_PREFIX = "the node is slower than its peers: ";
+}

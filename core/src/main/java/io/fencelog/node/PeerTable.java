@@ -7,6 +7,7 @@ import io.fencelog.protocol.TrafficClass;
 import io.fencelog.raft.Peers;
 import io.fencelog.replica.PeerNetwork;
 import io.fencelog.replica.Tuning;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -27,6 +28,7 @@ final class PeerTable implements Peers {
     private final StallHistory stalls = new StallHistory();
     private long iteration = 1;
     private long tickMillis;
+    private List<Peer> monitoredPeers = List.of();
 
     private static final class Peer {
         final TrafficMeter traffic = new TrafficMeter();
@@ -53,12 +55,17 @@ final class PeerTable implements Peers {
         this.positions = positions;
     }
 
+    /** Sets the peers that share a shard with this node. Only they always send heartbeats, so only their silence is a stall. */
+    void setMonitoredPeers(Collection<Integer> peerIds) {
+        monitoredPeers = peerIds.stream().map(this::getPeer).toList();
+    }
+
     /** Precedes the ticks of the replicas. */
     void tick() {
         long stepMillis = clock.getAsLong() - tickMillis;
         tickMillis = clock.getAsLong();
         stalls.expireStalls(tickMillis);
-        for (Peer peer : peers.values()) {
+        for (Peer peer : monitoredPeers) {
             long stallMillis = peer.traffic.tick(stepMillis);
             if (stallMillis <= MAX_LEARNED_GAP_MILLIS && (peer.wasHealthy() || tickMillis < tuning.warmUpMillis())) {
                 stalls.addStall(stallMillis);

@@ -144,15 +144,17 @@ final class SlownessDetector {
         long limitMicros = 2 * Math.max(peerDelayMicros, meanPeerDelayMicros)
                 + 3 * loop.getBusyDelayMicros()
                 + DELAY_MARGIN_MICROS;
-        delayedPeriodBits |= Math.max(linkDelayMicros, loop.getMaxDelayMicros()) > limitMicros ? 1 : 0;
+        // A stall also delays the heartbeats that are read in the next period, and must not count twice.
+        long networkDelayMicros = linkDelayMicros - loop.getRecentDelayMicros(time.getMonotonicNanos() / 1000);
+        delayedPeriodBits |= Math.max(networkDelayMicros, loop.getMaxDelayMicros()) > limitMicros ? 1 : 0;
         if (Integer.bitCount(delayedPeriodBits) >= (problem == null ? MIN_DELAYED_PERIODS : MIN_CONTINUING_COUNT)) {
-            return "the node is slower than its peers: its event loop is delayed by " + loop.getMaxDelayMicros() / 1000
+            return NodeStatus.SLOWNESS_PREFIX + "its event loop is delayed by " + loop.getMaxDelayMicros() / 1000
                     + " ms and its best link by " + linkDelayMicros / 1000 + " ms, theirs by " + peerDelayMicros / 1000
                     + " ms";
         }
         return Math.max(peerDelayMicros, meanPeerDelayMicros) < MAX_PEER_DELAY_FOR_LOSS_MICROS
                         && lossCount >= 4 * peerLossCount + (problem == null ? MIN_LOSS_COUNT : MIN_CONTINUING_COUNT)
-                ? "the node is slower than its peers: its median link had " + lossCount + " losses in 64 heartbeats"
+                ? NodeStatus.SLOWNESS_PREFIX + "its median link had " + lossCount + " losses in 64 heartbeats"
                 : null;
     }
 

@@ -21,20 +21,20 @@ final class TrafficMeter {
         continuousMillis = 0;
     }
 
-    /** Returns the length of the interruption of continuous traffic that has ended in this tick, or 0. */
+    /** Returns the length of the silence that has ended in this tick, or 0. */
     long tick(long stepMillis) {
         if (!messageReceived) {
             silenceMillis += Math.min(stepMillis, MAX_STEP_MILLIS);
             return 0;
         }
         messageReceived = false;
-        long interruptionMillis = getInterruptionMillis();
+        long endedSilenceMillis = silenceMillis;
         long gapMillis = silenceMillis + stepMillis;
         continuousMillis = gapMillis < MAX_CONTINUOUS_GAP_MILLIS
                 ? Math.min(continuousMillis + gapMillis, 2 * MIN_CONTINUOUS_MILLIS)
                 : Math.max(continuousMillis - 2 * gapMillis, 0);
         silenceMillis = 0;
-        return interruptionMillis;
+        return endedSilenceMillis;
     }
 
     /** Returns the present silence if it follows continuous traffic, and else 0. */

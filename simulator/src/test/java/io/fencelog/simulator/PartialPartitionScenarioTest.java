@@ -96,6 +96,15 @@ class PartialPartitionScenarioTest extends Scenario {
     }
 
     @Test
+    void grantCheckBetweenTwoSoleVotersIsRelayedThroughAThirdNode() {
+        startCluster(Profile.createFixed(2).withNodes(3, 1));
+        network.dropPackets(packet -> packet.hasEndpoint(1) && packet.hasEndpoint(2));
+        assertThat(getLeaderIds()).containsExactlyInAnyOrder(1, 2);
+
+        simulation.checkWritesResume();
+    }
+
+    @Test
     void grantCheckIsRelayedThroughANodeThatIsNotKnownAsAVoter() {
         startCluster(Profile.createFixed(2).withNodes(7, 3));
         Command.Open open = createOpenWithHomeShard(1);

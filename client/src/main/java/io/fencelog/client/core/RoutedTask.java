@@ -96,10 +96,6 @@ abstract class RoutedTask implements Runnable {
         boolean exhausted = code == ErrorCode.OVERLOADED || code == ErrorCode.DISK_FULL;
         avoidedLink = exhausted || code == ErrorCode.OUT_OF_ORDER ? null : link;
         failureCount = Math.max(failureCount, exhausted ? IMMEDIATE_RETRY_COUNT : 0);
-        if (code == ErrorCode.NO_QUORUM && link.isUsable() && !context.router().hasReadyLink()) {
-            // Isolated nodes refuse at once. The election that ends the outage also ends the backoff.
-            failureCount = Math.max(failureCount, IMMEDIATE_RETRY_COUNT + MAX_BACKOFF_DOUBLINGS);
-        }
         int doublings = Math.min(failureCount++ - IMMEDIATE_RETRY_COUNT, MAX_BACKOFF_DOUBLINGS);
         if (doublings >= 0) {
             int halfMillis = (MIN_BACKOFF_MILLIS << doublings) / 2;

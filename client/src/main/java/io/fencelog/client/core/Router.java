@@ -91,7 +91,10 @@ final class Router {
                 }
             }
         }
-        return candidates.get(random.nextInt(candidates.size()));
+        List<NodeLink> readyLinks =
+                candidates.stream().filter(NodeLink::isReady).toList();
+        List<NodeLink> choices = 2 * readyLinks.size() >= candidates.size() ? readyLinks : candidates;
+        return choices.get(random.nextInt(choices.size()));
     }
 
     /** Returns whether a session with batches in flight on {@code link} may add one, instead of waiting to change nodes. */

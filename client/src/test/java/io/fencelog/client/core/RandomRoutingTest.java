@@ -31,6 +31,15 @@ class RandomRoutingTest {
     }
 
     @Test
+    void unreadyNodeGetsNoCallsWhileTheOthersOweReplies() {
+        cluster.core.onMessage(3, new Message.Readiness(false));
+        sendQueries(20);
+        cluster.advanceTime(30);
+
+        assertThat(sendQueries(50)).map(SentCall::nodeId).containsOnly(1, 2);
+    }
+
+    @Test
     void readyMinorityDoesNotGetAllCalls() {
         cluster.core.onMessage(2, new Message.Readiness(false));
         cluster.core.onMessage(3, new Message.Readiness(false));

@@ -1,5 +1,6 @@
 package io.fencelog.server.metrics;
 
+import io.fencelog.node.NodeStatus;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.replica.ReplicaRole;
@@ -41,6 +42,10 @@ public final class NodeHealth {
         if (status.node().metadata().version() == 0) {
             problems.add("the node has no cluster metadata yet");
         }
+        // Only a minority of the nodes can be slower than their peers.
+        status.node().problems().stream()
+                .filter(problem -> problem.startsWith(NodeStatus.SLOWNESS_PREFIX))
+                .forEach(problems::add);
         List<ReplicaStatus> dataReplicas = status.node().replicas().stream()
                 .filter(replica -> replica.shard() != ClusterMetadata.METADATA_SHARD)
                 .toList();

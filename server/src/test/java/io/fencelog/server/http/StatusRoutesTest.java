@@ -3,6 +3,7 @@ package io.fencelog.server.http;
 import static io.fencelog.server.status.TestStatuses.createReplica;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.node.NodeStatus;
 import io.fencelog.replica.ReplicaMetrics;
 import io.fencelog.replica.ReplicaRole;
 import io.fencelog.replica.ReplicaStatus;
@@ -102,6 +103,13 @@ class StatusRoutesTest {
         assertThat(fetchReadiness(2, 2, 2)).isEqualTo(200);
         assertThat(fetchReadiness(2, 2, 0)).isEqualTo(200);
         assertThat(fetchReadiness(2, 0, 0)).isEqualTo(503);
+    }
+
+    @Test
+    void slowNodeIsNotReady() throws IOException {
+        node.publishStatus(ServerStatus.Phase.RUNNING, 0, List.of(), NodeStatus.SLOWNESS_PREFIX + "its links");
+
+        assertThat(connection.fetchResponse("GET /readyz", "").status()).isEqualTo(503);
     }
 
     private int fetchReadiness(int... leaderByShard) throws IOException {

@@ -70,11 +70,12 @@ final class StubNodeService implements NodeService, AutoCloseable {
         listener = HttpListener.start(this, metrics);
     }
 
-    void publishStatus(ServerStatus.Phase phase, long loopLagMillis, List<ReplicaStatus> replicas) {
+    void publishStatus(ServerStatus.Phase phase, long loopLagMillis, List<ReplicaStatus> replicas, String... problems) {
         ClusterMetadata metadata = Placement.createInitial(
                 "test", 1, 1, "ledger", List.of(getNodeConfig().toNodeInfo()));
         status = new ServerStatus(
-                new NodeStatus(1, metadata, DeliveryStatus.IDLE, 0, 0, 0, 0, List.of(), List.of(), replicas, false),
+                new NodeStatus(
+                        1, metadata, DeliveryStatus.IDLE, 0, 0, 0, 0, List.of(), List.of(problems), replicas, false),
                 phase,
                 loopLagMillis,
                 0);
