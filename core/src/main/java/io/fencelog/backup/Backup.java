@@ -41,8 +41,7 @@ public final class Backup {
 
     /** Returns the size of the files that restore {@code shard}. */
     public long countRestoredBytes(int shard) {
-        BackupManifest.ShardCut cut = getCut(shard);
-        return getShardFiles(shard).selectRestoredFiles(cut.snapshotIndex(), cut.index(), cut.trimOffset()).stream()
+        return getShardFiles(shard).selectRestoredFiles(getCut(shard)).stream()
                 .mapToLong(BackupFile::fileBytes)
                 .sum();
     }

@@ -1,5 +1,6 @@
 package io.fencelog.backup;
 
+import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.file.FileHeader;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -13,6 +14,20 @@ record BackupContext(
         BackupOptions options,
         BackupProgress progress,
         AtomicReference<@Nullable Throwable> failure) {
+    /** Verifies bytes from a leader. */
+    @FunctionalInterface
+    interface Decoder<T> {
+        T decode() throws DamagedFileException;
+    }
+
+    static <T> T decodeReply(int shard, Decoder<T> decoder) {
+        try {
+            return decoder.decode();
+        } catch (DamagedFileException e) {
+            throw new BackupException("the leader of shard=" + shard + " sent damaged bytes: " + e.getMessage(), e);
+        }
+    }
+
     FileHeader getHeader() {
         return FileHeader.of(source.metadata().clusterId());
     }

@@ -31,6 +31,8 @@ record BackupFile(Kind kind, List<Long> fields, long fileBytes, long checksum) {
         MANIFEST(1),
         /** Shard, generation and index; the frames hold the pages of a snapshot. */
         STATE(3),
+        /** Shard, generation, first and end ordinal; each frame is a chunk of the index of idempotency keys. */
+        KEYS(4),
         /** Shard, generation, the fields of an {@link Extent} and a digest of its last entry; each frame is a history chunk. */
         RECORDS(7);
 
@@ -84,6 +86,10 @@ record BackupFile(Kind kind, List<Long> fields, long fileBytes, long checksum) {
     /** Returns the field that orders a shard's files of this kind, which for a snapshot is its index. */
     long getStart() {
         return fields.get(2);
+    }
+
+    long getEndOrdinal() {
+        return fields.get(3);
     }
 
     Extent getExtent() {

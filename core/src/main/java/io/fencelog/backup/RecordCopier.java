@@ -6,7 +6,6 @@ import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.BackupRequest;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.Reply;
-import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.segment.ChunkEncoder;
 import io.fencelog.storage.segment.Extent;
 import io.fencelog.storage.segment.HistoryChunk;
@@ -74,6 +73,12 @@ final class RecordCopier {
 
     /** Copies the entries through the index of {@code target}, except those that its leader has compacted. */
     CompletableFuture<Void> copyThrough(Reply.ShardInfo target) {
+        if (target.generation() != files.generation) {
+            throw new FencelogException(
+                    ErrorCode.HISTORY_LOST,
+                    "shard=%d started generation=%d during the backup; run it again"
+                            .formatted(files.shard, target.generation()));
+        }
         if (lastExtent.lastIndex() > target.readIndex()) {
             throw createForkFailure();
         }
@@ -112,7 +117,8 @@ final class RecordCopier {
     private boolean storeChunk(byte[] chunk, Reply.ShardInfo target) {
         long storedIndex = lastExtent.lastIndex();
         List<AppliedEntry> consecutive = new ArrayList<>();
-        for (AppliedEntry applied : decodeChunk(chunk)) {
+        for (AppliedEntry applied : BackupContext.decodeReply(
+                files.shard, () -> HistoryChunk.decode(context.getHeader(), files.shard, chunk))) {
             long index = applied.entry().index();
             if (index == storedIndex && computeDigest(applied.entry()) != lastDigest) {
                 throw createForkFailure();
@@ -131,15 +137,6 @@ final class RecordCopier {
         boolean advanced = comparisonDue || lastExtent.lastIndex() > storedIndex;
         comparisonDue = false;
         return advanced;
-    }
-
-    private List<AppliedEntry> decodeChunk(byte[] chunk) {
-        try {
-            return HistoryChunk.decode(context.getHeader(), files.shard, chunk);
-        } catch (DamagedFileException e) {
-            throw new BackupException(
-                    "the leader of shard=" + files.shard + " sent damaged records: " + e.getMessage(), e);
-        }
     }
 
     private void storeEntries(List<AppliedEntry> entries) {

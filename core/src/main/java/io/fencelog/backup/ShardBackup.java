@@ -17,11 +17,13 @@ final class ShardBackup {
     private final BackupContext context;
     private final ShardFiles files;
     private final RecordCopier records;
+    private final KeyCopier keys;
 
     ShardBackup(BackupContext context, int shard, long generation) {
         this.context = context;
         files = context.directory().getShardFiles(shard, generation);
         records = new RecordCopier(context, files);
+        keys = new KeyCopier(context, files);
     }
 
     /** Makes the cluster keep the records that are not copied yet, as far as it still has them. */
@@ -34,7 +36,7 @@ final class ShardBackup {
         return changeCheckpoint(info -> Command.SetCheckpoint.DELETE);
     }
 
-    /** Copies the present records and a snapshot from which they can be replayed, so that little remains after the cut. */
+    /** Copies the present records and keys, and a snapshot from which to replay, so that little remains after the cut. */
     CompletableFuture<Void> copyBase() {
         return context.source()
                 .describeShard(files.shard)
@@ -44,10 +46,12 @@ final class ShardBackup {
                             ? CompletableFuture.completedFuture(null)
                             : new SnapshotCopier(context, files, minIndex).copySnapshot();
                 }))
-                .thenRun(records::finishFile);
+                .thenRun(records::finishFile)
+                .thenCompose(unused -> keys.copyKeys(files.snapshots.lastKey()));
     }
 
     CompletableFuture<Void> copyThroughCut(Reply.ShardInfo cut) {
+
         return records.copyThrough(cut).thenRun(records::finishFile);
     }
 
@@ -58,8 +62,17 @@ final class ShardBackup {
 
     /** Fails unless every file for a restore, of earlier backups too, is present and has its size. */
     BackupManifest.ShardCut createCut(Reply.ShardInfo info) {
+        BackupManifest.ShardCut position = new BackupManifest.ShardCut(
+                files.generation,
+                info.readIndex(),
+                info.trimOffset(),
+                info.endOffset(),
+                files.snapshots.lastKey(),
+                keys.getRange(),
+                0,
+                0);
         BackupManifest.ShardCut cut =
-                files.createCut(files.snapshots.lastKey(), info.readIndex(), info.trimOffset(), info.endOffset());
+                position.withFiles(files.computeChecksum(position), files.countRecords(info.endOffset()));
         String defect = files.findDefect(cut);
         if (defect != null) {
             throw context.directory()
@@ -67,7 +80,7 @@ final class ShardBackup {
                             .formatted(files.shard, defect));
         }
         try {
-            for (BackupFile file : files.selectRestoredFiles(cut.snapshotIndex(), cut.index(), cut.trimOffset())) {
+            for (BackupFile file : files.selectRestoredFiles(cut)) {
                 context.directory().openFile(file, reader -> {});
             }
         } catch (IOException e) {

@@ -2,7 +2,9 @@ package io.fencelog.backup;
 
 import io.fencelog.storage.segment.Extent;
 import java.nio.charset.StandardCharsets;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -17,6 +19,7 @@ final class ShardFiles {
     final long generation;
     final NavigableMap<Long, BackupFile> snapshots = new TreeMap<>();
     final NavigableMap<Long, BackupFile> records = new TreeMap<>();
+    final NavigableMap<Long, BackupFile> keys = new TreeMap<>();
 
     ShardFiles(int shard, long generation) {
         this.shard = shard;
@@ -24,47 +27,66 @@ final class ShardFiles {
     }
 
     void addFile(BackupFile file) {
-        (file.kind() == BackupFile.Kind.STATE ? snapshots : records).put(file.getStart(), file);
+        Map<Long, BackupFile> filesByStart = switch (file.kind()) {
+            case STATE -> snapshots;
+            case KEYS -> keys;
+            default -> records;
+        };
+        filesByStart.put(file.getStart(), file);
     }
 
-    /** Returns the record files with retained records, or with entries between the snapshot and {@code index}. */
-    List<BackupFile> selectRecordFiles(long snapshotIndex, long index, long trimOffset) {
-        return records.headMap(index, true).values().stream()
-                .filter(file -> Math.min(index, file.getExtent().lastIndex()) > snapshotIndex
-                        || file.getExtent().endOffset() > trimOffset)
+    /** Returns the files with retained records, or with entries between the snapshot and the cut. No later backup adds one. */
+    List<BackupFile> selectRecordFiles(BackupManifest.ShardCut cut) {
+        return records.values().stream()
+                .filter(file -> isNeeded(file.getExtent(), cut))
                 .toList();
+    }
+
+    private static boolean isNeeded(Extent extent, BackupManifest.ShardCut cut) {
+        boolean retained = cut.trimOffset() < Math.min(cut.endOffset(), extent.endOffset())
+                && extent.firstOffset() < cut.endOffset();
+        return retained
+                || Math.max(cut.snapshotIndex() + 1, extent.firstIndex()) <= Math.min(cut.index(), extent.lastIndex());
+    }
+
+    Collection<BackupFile> selectKeyFiles(long endOrdinal) {
+        return keys.headMap(endOrdinal).values();
+    }
+
+    /** Returns the first ordinal from {@code fromOrdinal} on whose idempotency key is not stored. */
+    long findMissingOrdinal(long fromOrdinal) {
+        return findMissing(keys.values(), fromOrdinal, BackupFile::getStart, BackupFile::getEndOrdinal);
     }
 
     /** Returns the first index from {@code fromIndex} on whose entry is not stored. */
     long findMissingIndex(long fromIndex) {
-        return findMissing(fromIndex, Extent::firstIndex, extent -> extent.lastIndex() + 1);
+        return findMissing(getExtents(), fromIndex, Extent::firstIndex, extent -> extent.lastIndex() + 1);
     }
 
     /** Returns the first offset from {@code fromOffset} on whose record is not stored. */
     long findMissingOffset(long fromOffset) {
-        return findMissing(fromOffset, Extent::firstOffset, Extent::endOffset);
+        return findMissing(getExtents(), fromOffset, Extent::firstOffset, Extent::endOffset);
     }
 
     long countRecords(long endOffset) {
-        return records.values().stream()
-                .map(BackupFile::getExtent)
+        return getExtents().stream()
                 .mapToLong(extent -> Math.max(0, Math.min(endOffset, extent.endOffset()) - extent.firstOffset()))
                 .sum();
     }
 
-    /** Requires the snapshot at {@code snapshotIndex}. */
-    BackupManifest.ShardCut createCut(long snapshotIndex, long index, long trimOffset, long endOffset) {
+    /** Requires the snapshot of {@code cut}. */
+    long computeChecksum(BackupManifest.ShardCut cut) {
         CRC32C checksum = new CRC32C();
-        selectRestoredFiles(snapshotIndex, index, trimOffset)
-                .forEach(file -> checksum.update(file.toString().getBytes(StandardCharsets.US_ASCII)));
-        return new BackupManifest.ShardCut(
-                generation, index, trimOffset, endOffset, snapshotIndex, checksum.getValue(), countRecords(endOffset));
+        selectRestoredFiles(cut).forEach(file -> checksum.update(file.toString().getBytes(StandardCharsets.US_ASCII)));
+        return checksum.getValue();
     }
 
-    List<BackupFile> selectRestoredFiles(long snapshotIndex, long index, long trimOffset) {
-        return Stream.concat(
-                        Stream.of(getSnapshot(snapshotIndex)),
-                        selectRecordFiles(snapshotIndex, index, trimOffset).stream())
+    List<BackupFile> selectRestoredFiles(BackupManifest.ShardCut cut) {
+        return Stream.of(
+                        List.of(getSnapshot(cut.snapshotIndex())),
+                        selectKeyFiles(cut.keys().endOrdinal()),
+                        selectRecordFiles(cut))
+                .flatMap(Collection::stream)
                 .toList();
     }
 
@@ -86,18 +108,25 @@ final class ShardFiles {
         if (missingIndex <= cut.index()) {
             return "the file with the entry at index=" + missingIndex + " is missing";
         }
-        return createCut(cut.snapshotIndex(), cut.index(), cut.trimOffset(), cut.endOffset())
-                                .filesChecksum()
-                        == cut.filesChecksum()
+        long missingOrdinal = findMissingOrdinal(cut.keys().fromOrdinal());
+        if (missingOrdinal < cut.keys().endOrdinal()) {
+            return "the file with the idempotency key at ordinal=" + missingOrdinal + " is missing";
+        }
+        return computeChecksum(cut) == cut.filesChecksum()
                 ? null
                 : "the files are not those whose checksum the manifest holds";
     }
 
-    private long findMissing(long fromPosition, ToLongFunction<Extent> start, ToLongFunction<Extent> end) {
+    private List<Extent> getExtents() {
+        return records.values().stream().map(BackupFile::getExtent).toList();
+    }
+
+    private static <T> long findMissing(
+            Collection<T> ranges, long fromPosition, ToLongFunction<T> start, ToLongFunction<T> end) {
         long position = fromPosition;
-        for (BackupFile file : records.values()) {
-            if (start.applyAsLong(file.getExtent()) <= position) {
-                position = Math.max(position, end.applyAsLong(file.getExtent()));
+        for (T range : ranges) {
+            if (start.applyAsLong(range) <= position) {
+                position = Math.max(position, end.applyAsLong(range));
             }
         }
         return position;

@@ -11,7 +11,10 @@ import io.fencelog.replica.state.EntryBuilder;
 import io.fencelog.replica.state.ShardState;
 import io.fencelog.storage.OfflineStorage;
 import io.fencelog.storage.ShardStore;
+import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.file.FileHeader;
+import io.fencelog.storage.keys.KeyChunk;
+import io.fencelog.storage.keys.KeyIndex;
 import io.fencelog.storage.segment.Extent;
 import io.fencelog.storage.segment.HistoryChunk;
 import io.fencelog.storage.snapshot.PageRewriter;
@@ -50,16 +53,23 @@ final class ShardRestorer {
         ShardFiles files = backup.getShardFiles(shard);
         machine.initialize(shard, metadata.shardCount());
         ShardState state = installSnapshot(files.getSnapshot(cut.snapshotIndex()), machine);
+        importKeys(files, state);
         store.setTrimOffset(cut.trimOffset());
-        for (BackupFile file : files.selectRecordFiles(cut.snapshotIndex(), cut.index(), cut.trimOffset())) {
+        for (BackupFile file : files.selectRecordFiles(cut)) {
             backup.directory.readFrames(file, chunk -> restoreChunk(file.getExtent(), chunk, state));
         }
         if (appliedIndex != cut.index()
                 || state.getEndOffset() != cut.endOffset()
-                || !store.getGaps().isEmpty()) {
+                || !store.getGaps().isEmpty()
+                || !store.getKeyIndex().getGaps().isEmpty()) {
             throw backup.directory.createFailure(
-                    "does not restore shard=%d through index=%d: reached index=%d with gaps=%s"
-                            .formatted(shard, cut.index(), appliedIndex, store.getGaps()));
+                    "does not restore shard=%d through index=%d: reached index=%d with gaps=%s and keyGaps=%s"
+                            .formatted(
+                                    shard,
+                                    cut.index(),
+                                    appliedIndex,
+                                    store.getGaps(),
+                                    store.getKeyIndex().getGaps()));
         }
         // No backup of the original cluster would ever move its checkpoint here, so it would block every trim.
         List<Command> deletions = state.describe().checkpoints().keySet().stream()
@@ -97,6 +107,24 @@ final class ShardRestorer {
         return loaded.get(0);
     }
 
+    /** Imports the keys of the snapshot. The replay adds the later ones. */
+    private void importKeys(ShardFiles files, ShardState state) throws IOException {
+        KeyIndex index = store.getKeyIndex();
+        long keyCount = state.getKeys().getCount();
+        index.skipTo(keyCount);
+        for (BackupFile file : files.selectKeyFiles(keyCount)) {
+            backup.directory.readFrames(file, frame -> {
+                byte[] chunk = KeyChunk.decode(frame).limitRange(keyCount).encode();
+                if (!storage.<Boolean>awaitResult(
+                        callback -> index.getTransfer().importChunk(chunk, callback))) {
+                    throw new DamagedFileException("a chunk of keys does not continue the previous one");
+                }
+                progress.accept(frame.length);
+            });
+        }
+        state.getKeys().updateIndex(index);
+    }
+
     private void restoreChunk(Extent fileExtent, byte[] chunk, ShardState state) throws IOException {
         System.arraycopy(header.encode(), 0, chunk, 0, Math.min(chunk.length, FileHeader.BYTES));
         if (!store.getGaps().isEmpty()) {
@@ -125,6 +153,7 @@ final class ShardRestorer {
         store.appendEntry(entry);
         AppliedEntry applied = state.apply(entry, null);
         store.appendApplied(applied);
+        state.getKeys().updateIndex(store.getKeyIndex());
         appliedIndex = entry.index();
         return applied;
     }

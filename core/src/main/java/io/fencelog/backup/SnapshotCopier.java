@@ -4,7 +4,6 @@ import io.fencelog.api.ErrorCode;
 import io.fencelog.api.FencelogException;
 import io.fencelog.protocol.BackupLayouts;
 import io.fencelog.protocol.BackupRequest;
-import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.snapshot.PageRewriter;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -67,13 +66,10 @@ final class SnapshotCopier {
             transfer = null;
             return true;
         }
-        try {
+        context.appendFrame(current.writer(), BackupContext.decodeReply(files.shard, () -> {
             current.pages().rewritePages(bytes);
-        } catch (DamagedFileException e) {
-            throw new BackupException(
-                    "the leader of shard=" + files.shard + " sent damaged pages: " + e.getMessage(), e);
-        }
-        context.appendFrame(current.writer(), bytes);
+            return bytes;
+        }));
         if (current.pages().getPosition() < current.lease().fileBytes()) {
             return true;
         }

@@ -14,7 +14,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** Serves a leader's snapshot and history to backups, in the form that peers exchange and within the rate of catch-up. */
+/** Serves a leader's snapshot, history and key index to backups, in the form that peers exchange and within the rate of catch-up. */
 final class BackupDonor {
     private static final int MAX_CALLS = 16;
     private static final int MAX_LEASES = 8;
@@ -61,6 +61,14 @@ final class BackupDonor {
     }
 
     void add(BackupRequest request, Consumer<Reply> callback) {
+        long generation = replica.getState().getLostGeneration();
+        if (request instanceof BackupRequest.OfGeneration expected && expected.generation() != generation) {
+            callback.accept(new Reply.Failure(
+                    generation > expected.generation() ? ErrorCode.HISTORY_LOST : ErrorCode.UNAVAILABLE,
+                    "shard=%d has generation=%d, but the backup began in generation=%d; run it again"
+                            .formatted(replica.getShard(), generation, expected.generation())));
+            return;
+        }
         if (calls.size() == MAX_CALLS) {
             callback.accept(new Reply.Failure(
                     ErrorCode.OVERLOADED, "the shard has reached its limit of " + MAX_CALLS + " waiting backup calls"));
@@ -92,21 +100,18 @@ final class BackupDonor {
 
     private void advanceCall(Call call) {
         if (context.getNowMillis() >= call.deadlineMillis) {
-            call.finish(new Reply.Failure(
-                    ErrorCode.OVERLOADED,
-                    call.request instanceof BackupRequest.PinSnapshot
-                            ? Objects.requireNonNullElse(
-                                    replica.getSnapshots().getFailure(), "the leader has not finished its snapshot")
-                            : "the leader's node has reached catchUpBytesPerSecond"));
-        } else if (call.request instanceof BackupRequest.PinSnapshot request
-                && checkGeneration(call, request.generation())) {
+            call.finish(new Reply.Failure(ErrorCode.OVERLOADED, describeDelay(call.request)));
+        } else if (call.request instanceof BackupRequest.PinSnapshot request) {
             pinSnapshot(call, request.minIndex());
         } else if (call.request instanceof BackupRequest.FetchSnapshot fetch && tryStartRead(call)) {
             readSnapshot(call, fetch);
-        } else if (call.request instanceof BackupRequest.FetchHistory fetch
-                && checkGeneration(call, fetch.generation())
-                && tryStartRead(call)) {
+        } else if (call.request instanceof BackupRequest.FetchHistory fetch && tryStartRead(call)) {
+
             readHistory(call, fetch);
+        } else if (call.request instanceof BackupRequest.DescribeKeys request) {
+            call.finish(describeKeys(request.minIndex()));
+        } else if (call.request instanceof BackupRequest.FetchKeys fetch && tryStartRead(call)) {
+            readKeys(call, fetch);
         }
     }
 
@@ -115,15 +120,38 @@ final class BackupDonor {
         return call.reading;
     }
 
-    private boolean checkGeneration(Call call, long expectedGeneration) {
-        long generation = replica.getState().getLostGeneration();
-        if (generation != expectedGeneration) {
-            call.finish(new Reply.Failure(
-                    generation > expectedGeneration ? ErrorCode.HISTORY_LOST : ErrorCode.UNAVAILABLE,
-                    "shard=%d has generation=%d, but the backup began in generation=%d; run it again"
-                            .formatted(replica.getShard(), generation, expectedGeneration)));
+    private Reply describeKeys(long minIndex) {
+        if (replica.getAppliedIndex() < minIndex) {
+            return createLag("the entry at index=" + minIndex);
         }
-        return generation == expectedGeneration;
+        return new Reply.Value(BackupLayouts.encode(new BackupRequest.KeyRange(
+                replica.getState().getKeys().getAbandonedCount(),
+                replica.getState().getKeys().getCount())));
+    }
+
+    /** Keys in memory cannot be exported until the flush that the first attempt starts, so the call waits for another tick. */
+    private void readKeys(Call call, BackupRequest.FetchKeys fetch) {
+        store.getKeyIndex().getTransfer().exportChunk(fetch.cursor(), bytes -> {
+            call.reading = false;
+            if (bytes.length > 0) {
+                call.finish(new Reply.Value(bytes));
+            }
+        });
+    }
+
+    private static Reply createLag(String missing) {
+        return new Reply.Failure(ErrorCode.UNAVAILABLE, "the leader has yet to get " + missing + " from its peers");
+    }
+
+    private String describeDelay(BackupRequest request) {
+        if (request instanceof BackupRequest.PinSnapshot) {
+            return Objects.requireNonNullElse(
+                    replica.getSnapshots().getFailure(), "the leader has not finished its snapshot");
+        }
+        return request instanceof BackupRequest.FetchKeys
+                        && !store.getKeyIndex().getGaps().isEmpty()
+                ? "the leader lacks some idempotency keys; see its status"
+                : "the leader's node has reached catchUpBytesPerSecond";
     }
 
     private void pinSnapshot(Call call, long minIndex) {
@@ -169,10 +197,7 @@ final class BackupDonor {
                             || Stream.concat(earlierGaps.stream(), store.getGaps().stream())
                                     .anyMatch(gap ->
                                             gap.fromIndex() <= lastIndex && gap.toIndex() >= fetch.fromIndex())) {
-                        call.finish(new Reply.Failure(
-                                ErrorCode.UNAVAILABLE,
-                                "the leader has yet to fetch entries from index=" + fetch.fromIndex()
-                                        + " on from its peers"));
+                        call.finish(createLag("entries from index=" + fetch.fromIndex() + " on"));
                     } else {
                         call.finish(
                                 exported.chunks().isEmpty()

@@ -13,7 +13,10 @@ public final class BackupLayouts {
             BackupRequest.HoldMessages.class,
             BackupRequest.TakeCut.class,
             BackupRequest.SnapshotLease.class,
-            BackupRequest.Hold.class);
+            BackupRequest.Hold.class,
+            BackupRequest.DescribeKeys.class,
+            BackupRequest.FetchKeys.class,
+            BackupRequest.KeyRange.class);
 
     private static final List<CommandLayout> LAYOUTS =
             TYPES.stream().map(CommandLayout::new).toList();

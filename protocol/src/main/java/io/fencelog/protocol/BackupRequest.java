@@ -10,14 +10,25 @@ public sealed interface BackupRequest extends Request {
         return WireVersion.V2;
     }
 
+    /** A request whose answer is valid in one history only. */
+    sealed interface OfGeneration extends BackupRequest {
+        long generation();
+    }
+
     /** Answered with a {@link Reply.Value} that holds a chunk as in {@link CatchUpMessage.HistoryChunk}. */
-    record FetchHistory(long generation, long fromIndex, long toIndex, long fromOffset) implements BackupRequest {}
+    record FetchHistory(long generation, long fromIndex, long toIndex, long fromOffset) implements OfGeneration {}
 
     /** Pins a snapshot at {@code minIndex} or later, which may have to be written; answered with a {@link SnapshotLease}. */
-    record PinSnapshot(long generation, long minIndex) implements BackupRequest {}
+    record PinSnapshot(long generation, long minIndex) implements OfGeneration {}
 
     /** Answered with a {@link Reply.Value} that holds whole pages of the file, or none if the lease has ended. */
     record FetchSnapshot(long leaseId, long position) implements BackupRequest {}
+
+    /** Answered with the {@link KeyRange} of the shard's state at {@code minIndex} or later. */
+    record DescribeKeys(long generation, long minIndex) implements OfGeneration {}
+
+    /** Answered with a {@link Reply.Value} that holds the chunk of the key index at {@code cursor}. */
+    record FetchKeys(long generation, KeyCursor cursor) implements OfGeneration {}
 
     /** Keeps deliveries and acknowledgements out of the log for up to {@code holdMillis}; answered with a {@link Hold}. */
     record HoldMessages(int holdMillis) implements BackupRequest {
@@ -32,4 +43,7 @@ public sealed interface BackupRequest extends Request {
 
     /** The contents of a {@link Reply.Value}. */
     record Hold(long holdId) {}
+
+    /** The contents of a {@link Reply.Value}: the ordinals of the idempotency keys that a replica must hold. */
+    record KeyRange(long fromOrdinal, long endOrdinal) {}
 }

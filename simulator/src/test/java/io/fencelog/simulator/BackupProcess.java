@@ -20,6 +20,7 @@ import io.fencelog.storage.disk.MemoryDisk;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongBiFunction;
 import java.util.stream.IntStream;
 
 /** One run of {@code backup create}, with the production job and client. */
@@ -30,13 +31,14 @@ final class BackupProcess {
     private final BackupJob job;
     private final CompletableFuture<BackupManifest> result;
     private final List<Long> startIndexes;
+    private ToLongBiFunction<Integer, Request> callDelays = (shard, request) -> 0;
     private boolean alive = true;
 
-    BackupProcess(Simulation simulation, ClusterMetadata metadata, MemoryDisk directory, BackupOptions options)
-            throws IOException {
+    BackupProcess(Simulation simulation, MemoryDisk directory, BackupOptions options) throws IOException {
         this.simulation = simulation;
         this.directory = directory;
         SimulationContext context = simulation.context;
+        ClusterMetadata metadata = simulation.cluster.getMetadata();
         startIndexes = IntStream.range(0, metadata.shardCount())
                 .mapToObj(shard -> simulation.cluster.getLog(shard).getLastIndex())
                 .toList();
@@ -55,6 +57,11 @@ final class BackupProcess {
                 directory,
                 options);
         result = job.start().whenComplete((manifest, failure) -> scheduleTask(this::kill));
+    }
+
+    /** Sets the milliseconds by which a call to a shard starts late. */
+    void setCallDelays(ToLongBiFunction<Integer, Request> callDelays) {
+        this.callDelays = callDelays;
     }
 
     boolean isRunning() {
@@ -89,7 +96,7 @@ final class BackupProcess {
 
     private CompletableFuture<Reply> sendCall(int shard, Request request) {
         CompletableFuture<Reply> reply = new CompletableFuture<>();
-        scheduleTask(() -> {
+        scheduleTask(callDelays.applyAsLong(shard, request), () -> {
             client.core.call(
                     shard,
                     request,
@@ -100,10 +107,12 @@ final class BackupProcess {
         return reply;
     }
 
-    /** Some tasks start late, as on a busy machine, so the calls of one cut reach the shards at different times. */
     private void scheduleTask(Runnable task) {
-        SimulationContext context = simulation.context;
-        context.events().scheduleMicros(context.drawDelay(context.drawChance(0.05) ? 20_000 : 50), () -> {
+        scheduleTask(0, task);
+    }
+
+    private void scheduleTask(long delayMillis, Runnable task) {
+        simulation.context.events().scheduleMillis(delayMillis, () -> {
             if (alive) {
                 task.run();
             }

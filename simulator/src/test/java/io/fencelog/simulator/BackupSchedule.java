@@ -4,6 +4,7 @@ import io.fencelog.api.internal.Futures;
 import io.fencelog.backup.Backup;
 import io.fencelog.backup.BackupDirectory;
 import io.fencelog.backup.BackupOptions;
+import io.fencelog.protocol.BackupRequest;
 import io.fencelog.protocol.ClusterIdentity;
 import io.fencelog.protocol.Generation;
 import io.fencelog.storage.disk.MemoryDisk;
@@ -83,7 +84,11 @@ final class BackupSchedule {
     }
 
     private BackupProcess startProcess() throws IOException {
-        return new BackupProcess(simulation, simulation.cluster.getMetadata(), directory, options);
+        BackupProcess started = new BackupProcess(simulation, directory, options);
+        // As on a busy machine, the calls of one cut reach the shards at different times.
+        started.setCallDelays((shard, request) ->
+                context.drawChance(request instanceof BackupRequest.TakeCut ? 0.3 : 0.05) ? context.drawDelay(40) : 0);
+        return started;
     }
 
     private boolean hasInstanceId() {

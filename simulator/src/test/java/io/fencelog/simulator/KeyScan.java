@@ -6,29 +6,41 @@ import io.fencelog.protocol.SessionId;
 import io.fencelog.storage.keys.KeyLookup;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /** Looks up every settled key in one replica's index. A lookup that finds damage is repeated after the repair. */
 final class KeyScan {
     private static final int RETRY_MILLIS = 50;
 
     private final Simulation simulation;
+    private final SimulatedCluster expected;
     private final SimulatedNode node;
     private final int shard;
     private int pendingCount;
 
-    private KeyScan(Simulation simulation, SimulatedNode node, int shard) {
+    private KeyScan(Simulation simulation, SimulatedCluster expected, SimulatedNode node, int shard) {
         this.simulation = simulation;
+        this.expected = expected;
         this.node = node;
         this.shard = shard;
     }
 
     static void checkAllReplicas(Simulation simulation) {
+        checkAllReplicas(
+                simulation,
+                simulation.cluster,
+                shard -> simulation.cluster.getHistory(shard).findKeyedIds());
+    }
+
+    /** Compares the verdicts of {@code idsByShard} with those in the history of {@code expected}. */
+    static void checkAllReplicas(
+            Simulation simulation, SimulatedCluster expected, IntFunction<List<RequestId>> idsByShard) {
         SimulatedCluster cluster = simulation.cluster;
         List<KeyScan> scans = new ArrayList<>();
         for (int shard = 0; shard < cluster.getMetadata().shardCount(); shard++) {
-            List<RequestId> ids = cluster.getHistory(shard).findKeyedIds();
+            List<RequestId> ids = idsByShard.apply(shard);
             for (int nodeId : cluster.getMetadata().getPlacement(shard)) {
-                KeyScan scan = new KeyScan(simulation, cluster.getNode(nodeId), shard);
+                KeyScan scan = new KeyScan(simulation, expected, cluster.getNode(nodeId), shard);
                 scans.add(scan);
                 scan.pendingCount = ids.size();
                 ids.forEach(scan::lookUpKey);
@@ -48,7 +60,7 @@ final class KeyScan {
     }
 
     private void checkLookup(RequestId id, KeyId keyId, KeyLookup lookup) {
-        CommittedLog log = simulation.cluster.getLog(shard);
+        CommittedLog log = expected.getLog(shard);
         if (lookup == KeyLookup.Missing.UNKNOWN) {
             simulation.context.events().scheduleMillis(RETRY_MILLIS, () -> lookUpKey(id));
             return;

@@ -12,6 +12,7 @@ import io.fencelog.client.core.ClientOptions;
 import io.fencelog.ledger.LedgerStateMachine;
 import io.fencelog.node.Node;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.SessionId;
@@ -110,6 +111,15 @@ final class RestoredCluster {
             }
             checkVerdicts(shard);
         }
+        KeyScan.checkAllReplicas(simulation, original.cluster, this::findCommittedKeys);
+    }
+
+    private List<RequestId> findCommittedKeys(int shard) {
+        return LongStream.range(0, backup.getManifest().cuts().get(shard).endOffset())
+                .mapToObj(offset ->
+                        original.cluster.getHistory(shard).getRecord(offset).requestId())
+                .filter(id -> KeyId.isKeyEpoch(id.epoch()))
+                .toList();
     }
 
     /** Resolves the requests of the last record before the cut, and of the first one after it. */
@@ -128,7 +138,7 @@ final class RestoredCluster {
         }
         LongStream.range(cut.endOffset(), history.getEndOffset())
                 .mapToObj(offset -> history.getRecord(offset).requestId())
-                .filter(id -> MessageStream.of(id).isEmpty())
+                .filter(id -> MessageStream.of(id).isEmpty() && !KeyId.isKeyEpoch(id.epoch()))
                 .findFirst()
                 .map(this::resolveRequest)
                 .ifPresent(reply -> BackupChecker.checkEqual(

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fencelog.api.Committed;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.FencelogException;
+import io.fencelog.backup.BackupOptions;
 import io.fencelog.client.ClientBuilder;
 import io.fencelog.client.FencelogClient;
 import io.fencelog.client.FencelogTransport;
 import io.fencelog.client.PreparedAppend;
+import io.fencelog.protocol.BackupRequest;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Message;
@@ -23,6 +25,8 @@ import io.fencelog.protocol.admin.MetadataResult;
 import io.fencelog.protocol.codec.MessageCodec;
 import io.fencelog.protocol.transport.TlsFiles;
 import io.fencelog.server.config.NodeConfig;
+import io.fencelog.server.recovery.OnlineBackup;
+import io.fencelog.server.security.AuditLog;
 import io.fencelog.server.security.Caller;
 import io.fencelog.server.security.CallerRole;
 import io.fencelog.server.security.CertificateAuthority;
@@ -110,6 +114,31 @@ class SecureClusterTest {
                     admin.call(ClusterMetadata.METADATA_SHARD, change).join();
             assertThat(MetadataResult.decode(result.bytes()).version()).isEqualTo(2);
         }
+    }
+
+    @Test
+    void letsOnlyAnAdministratorTakeABackup(@TempDir Path backupDirectory) throws IOException {
+        try (FencelogTransport client = createBuilder("fencelog-backup", CallerRole.CLIENT, cluster.getServers())
+                        .connectTransport();
+                OnlineBackup backup =
+                        new OnlineBackup(client.getMetadata(), client::call, backupDirectory, BackupOptions.DEFAULT)) {
+            assertThatThrownBy(backup::awaitManifest).hasMessageContainingAll("FORBIDDEN", "FetchHistory");
+            assertForbidden(
+                    () -> client.call(0, new BackupRequest.PinSnapshot(0, 0)).join());
+            assertForbidden(
+                    () -> client.call(0, new BackupRequest.HoldMessages(1)).join());
+        }
+        try (FencelogTransport admin = createBuilder("archiver", CallerRole.ADMIN, cluster.getServers())
+                        .connectTransport();
+                OnlineBackup backup =
+                        new OnlineBackup(admin.getMetadata(), admin::call, backupDirectory, BackupOptions.DEFAULT)) {
+            assertThat(backup.awaitManifest().number()).isEqualTo(1);
+        }
+        assertThat(cluster.getConfig().nodes())
+                .anySatisfy(node -> assertThat(node.dataDirectory().resolve(AuditLog.FILE_NAME))
+                        .content()
+                        .containsPattern("identity=archiver .* Backup HoldMessages")
+                        .doesNotContainPattern("identity=archiver .*Fetch"));
     }
 
     @Test

@@ -42,6 +42,11 @@ public final class KeyState {
         return count;
     }
 
+    /** Returns the ordinal below which an operator has given up the keys that no replica holds. */
+    public long getAbandonedCount() {
+        return abandonedCount;
+    }
+
     /** See {@link Command.ExpireKeys}. */
     public long getClockMillis() {
         return clockMillis;

@@ -5,6 +5,7 @@ import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.LittleEndian;
 import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.file.FileBytes;
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -65,5 +66,24 @@ public record KeyChunk(KeyCursor start, KeyId lastId, boolean isLast, long horiz
             return new KeyCursor(start.fromOrdinal(), start.endOrdinal(), lastId);
         }
         return start.endOrdinal() < endOrdinal ? new KeyCursor(start.endOrdinal(), endOrdinal, KeyId.MIN) : null;
+    }
+
+    /** Returns this chunk as part of a range that ends at {@code endOrdinal} at the latest. */
+    public KeyChunk limitRange(long endOrdinal) {
+        if (start.endOrdinal() <= endOrdinal) {
+            return this;
+        }
+        ByteArrayOutputStream selected = new ByteArrayOutputStream(entries.length);
+        for (int position = 0; position < entries.length; position += KeyEntries.getLength(entries, position)) {
+            if (KeyEntries.getOrdinal(entries, position) < endOrdinal) {
+                selected.write(entries, position, KeyEntries.getLength(entries, position));
+            }
+        }
+        return new KeyChunk(
+                new KeyCursor(start.fromOrdinal(), endOrdinal, start.after()),
+                lastId,
+                isLast,
+                horizonMillis,
+                selected.toByteArray());
     }
 }

@@ -1,5 +1,6 @@
 package io.fencelog.server.security;
 
+import io.fencelog.protocol.BackupRequest;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.KeyedBatch;
@@ -48,6 +49,12 @@ public final class AccessPolicy {
     public static @Nullable String describeAdministrativeAction(Caller caller, Request request) {
         if (request instanceof Command.Append || request instanceof Command.Resolve || isRead(request)) {
             return null;
+        }
+        if (request instanceof BackupRequest) {
+            // A backup is recorded at its snapshots and its cut, and not at each of its thousands of fetches.
+            return request instanceof BackupRequest.PinSnapshot || request instanceof BackupRequest.HoldMessages
+                    ? "Backup " + request
+                    : null;
         }
         if (request instanceof Command.Administer administer) {
             return MetadataChange.decode(administer.change()).toString();

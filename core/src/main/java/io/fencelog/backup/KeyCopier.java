@@ -1,0 +1,74 @@
+package io.fencelog.backup;
+
+import io.fencelog.protocol.BackupLayouts;
+import io.fencelog.protocol.BackupRequest;
+import io.fencelog.protocol.KeyCursor;
+import io.fencelog.protocol.KeyId;
+import io.fencelog.storage.keys.KeyChunk;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Extends the files with one shard's idempotency keys. Each file holds one range of ordinals, as its donor chose it. */
+final class KeyCopier {
+    private final BackupContext context;
+    private final ShardFiles files;
+    private BackupRequest.KeyRange range = new BackupRequest.KeyRange(0, 0);
+    private @Nullable Transfer transfer;
+
+    private record Transfer(BackupFileWriter writer, KeyCursor next) {}
+
+    KeyCopier(BackupContext context, ShardFiles files) {
+        this.context = context;
+        this.files = files;
+    }
+
+    /** Copies the keys that the shard had settled at {@code minIndex} or later, and that the directory lacks. */
+    CompletableFuture<Void> copyKeys(long minIndex) {
+        return context.source()
+                .fetchBytes(files.shard, new BackupRequest.DescribeKeys(files.generation, minIndex))
+                .thenAccept(bytes -> range = BackupLayouts.decode(BackupRequest.KeyRange.class, bytes))
+                .thenCompose(unused -> context.repeatStep(this::copyNextChunk));
+    }
+
+    /** Returns the keys of the last {@link #copyKeys}. */
+    BackupRequest.KeyRange getRange() {
+        return range;
+    }
+
+    private CompletableFuture<Boolean> copyNextChunk() {
+        KeyCursor cursor = transfer == null ? findMissingRange() : transfer.next();
+        return cursor.fromOrdinal() >= cursor.endOrdinal()
+                ? CompletableFuture.completedFuture(false)
+                : context.source()
+                        .fetchBytes(files.shard, new BackupRequest.FetchKeys(files.generation, cursor))
+                        .thenAccept(this::storeChunk)
+                        .thenApply(unused -> true);
+    }
+
+    private KeyCursor findMissingRange() {
+        long fromOrdinal = files.findMissingOrdinal(range.fromOrdinal());
+        return new KeyCursor(
+                fromOrdinal,
+                Objects.requireNonNullElse(files.keys.higherKey(fromOrdinal), range.endOrdinal()),
+                KeyId.MIN);
+    }
+
+    /** A new leader may have other runs, and then starts a shorter range from its beginning. */
+    private void storeChunk(byte[] bytes) {
+        KeyChunk chunk = BackupContext.decodeReply(files.shard, () -> KeyChunk.decode(bytes));
+        BackupFileWriter writer = transfer != null && transfer.next().equals(chunk.start())
+                ? transfer.writer()
+                : context.directory().startFile(BackupFile.Kind.KEYS, files.shard);
+        context.appendFrame(writer, bytes);
+        KeyCursor next = chunk.getNextCursor(chunk.start().endOrdinal());
+        transfer = next == null ? null : new Transfer(writer, next);
+        if (next == null) {
+            files.addFile(writer.finishFile(
+                    (long) files.shard,
+                    files.generation,
+                    chunk.start().fromOrdinal(),
+                    chunk.start().endOrdinal()));
+        }
+    }
+}

@@ -1,0 +1,243 @@
+package io.fencelog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fencelog.api.HistoryLostException;
+import io.fencelog.api.LogRecord;
+import io.fencelog.backup.Backup;
+import io.fencelog.backup.BackupDirectory;
+import io.fencelog.backup.BackupManifest;
+import io.fencelog.backup.BackupOptions;
+import io.fencelog.ledger.LedgerOperation;
+import io.fencelog.node.GenerationPlanner;
+import io.fencelog.protocol.BackupRequest;
+import io.fencelog.protocol.Generation;
+import io.fencelog.protocol.PeerMessage;
+import io.fencelog.storage.disk.MemoryDisk;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BackupScenarioTest extends MessageScenario {
+    private static final int FILE_BYTES = 4096;
+
+    private final MemoryDisk directory = new MemoryDisk();
+
+    @BeforeEach
+    void fundPayer() {
+        startFundedCluster(Release.CURRENT);
+    }
+
+    @Test
+    void excludesCreditOfTransferAfterTheSourcesCut() throws IOException {
+        assertThat(takeCutAroundTransfer(1, 50).get(1).endOffset())
+                .isLessThan(cluster.getHistory(1).getEndOffset());
+    }
+
+    @Test
+    void excludesAcknowledgementOfCreditAfterTheDestinationsCut() throws IOException {
+        // Failed rounds lengthen the holds beyond the interval between logged acknowledgements.
+        takeCutAroundTransfer(SHARD, 1200);
+        assertThat(countCredits(1)).isGreaterThan(1);
+    }
+
+    @Test
+    void repeatsCutWhoseHoldHasExpired() throws IOException {
+        takeCutAroundTransfer(1, 400);
+        assertThat(countCredits(1)).as("rounds").isGreaterThan(1);
+    }
+
+    @Test
+    void deliversCreditsAfterBackupDiesDuringItsCut() throws IOException {
+        List<Integer> readShards = new ArrayList<>();
+        BackupProcess process = startBackup(false, Generation.UNSPECIFIED);
+        process.setCallDelays(
+                (shard, request) -> request instanceof BackupRequest.TakeCut && readShards.add(shard) ? 1000 : 0);
+        simulation.waitUntil("messages-held", () -> !readShards.isEmpty());
+        process.kill();
+        commitTransfers(1, 1);
+        events.runFor(20);
+        assertThat(countCredits(1)).isZero();
+        awaitCredits(1, 1, 300);
+    }
+
+    @Test
+    void restoresSpilledMessagesOnOtherNodeCount() throws IOException {
+        ActiveFault fault = network.dropPackets(packet -> packet.message() instanceof PeerMessage.Deliveries);
+        for (int burst = 0; burst < 8; burst++) {
+            commitTransfers(1, 30);
+            events.runFor(500);
+        }
+        assertThat(getSourceState().getMessages().getOutbox().getPair(1).findChunk(1))
+                .isNotNull();
+        Backup backup = takeBackup(false);
+        assertThat(countCredits(1)).isZero();
+        fault.heal();
+        commitPayments(1);
+        new RestoredCluster(simulation, backup, 4, 3).checkRestore();
+    }
+
+    @Test
+    void survivesFailoversDuringHistoryAndSnapshot() throws IOException {
+        commitPayments(40);
+        Set<Class<?>> failedAt = new HashSet<>();
+        BackupProcess process = startBackup(false, Generation.UNSPECIFIED);
+        process.setCallDelays((shard, request) -> {
+            if (shard == SHARD && request instanceof BackupRequest && failedAt.add(request.getClass())) {
+                SimulatedNode leader = cluster.findLeader(SHARD).orElseThrow();
+                leader.crash(SimulatedNode.CrashMode.KILL);
+                events.scheduleMillis(300, leader::start);
+            }
+            return 0;
+        });
+        process.awaitBackup();
+        assertThat(failedAt)
+                .contains(
+                        BackupRequest.FetchHistory.class,
+                        BackupRequest.FetchSnapshot.class,
+                        BackupRequest.TakeCut.class);
+    }
+
+    @Test
+    void resumesAfterPowerLossAndThenCopiesOnlyNewRecords() throws IOException {
+        commitPayments(100);
+        BackupProcess interrupted = startBackup(false, Generation.UNSPECIFIED);
+        simulation.waitUntil("backup-advances", () -> interrupted.getProgress().getCopiedRecordCount() >= 200);
+        interrupted.kill();
+        directory.crash(simulation.context.random());
+        assertThatThrownBy(() -> BackupDirectory.open(directory).readLatestBackup())
+                .hasMessageContaining("is incomplete");
+
+        BackupProcess resumed = startBackup(false, Generation.UNSPECIFIED);
+        resumed.awaitBackup();
+        assertThat(resumed.getProgress().getCopiedRecordCount()).isBetween(1L, 150L);
+        assertThat(getSourceState().describe().checkpoints()).isEmpty();
+
+        commitPayments(2);
+        BackupProcess incremental = startBackup(false, Generation.UNSPECIFIED);
+        incremental.awaitBackup();
+        assertThat(incremental.getProgress().getCopiedRecordCount()).isEqualTo(2 * SHARD_COUNT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void archivesTrimmedRecordsOnlyWithKeptCheckpoint(boolean keepCheckpoint) throws IOException {
+        long firstEndOffset =
+                takeBackup(keepCheckpoint).getManifest().cuts().get(SHARD).endOffset();
+        commitPayments(150);
+        trimBefore(getEndOffset());
+        assertThat(getSourceState().getTrimOffset()).isEqualTo(keepCheckpoint ? firstEndOffset : getEndOffset());
+        events.runFor(2000);
+        takeBackup(keepCheckpoint);
+        trimBefore(getEndOffset());
+        Backup backup = takeBackup(keepCheckpoint);
+        assertThat(backup.getManifest().cuts().get(SHARD).archivedRecordCount() == getEndOffset())
+                .isEqualTo(keepCheckpoint);
+
+        RestoredCluster restored = new RestoredCluster(simulation, backup, 1, 1);
+        restored.checkRestore();
+        assertThat(restored.getState(SHARD).describe().checkpoints()).isEmpty();
+    }
+
+    @Test
+    void reportsLostHistoryOnceAndKeepsBothGenerations() throws IOException {
+        crashNodes(List.of(5));
+        long survivingOffset = getEndOffset();
+        commitPayments(5);
+        Backup first = takeBackup(false);
+        cluster.permitHistoryLoss();
+        ALL_NODE_IDS.subList(0, 4).stream()
+                .map(cluster::getNode)
+                .forEach(node -> node.replaceDirectory(node.disk.getFiles().createEmptyDirectory()));
+        simulation.healAll();
+        events.runFor(3000);
+        RecoveryOperator operator = new RecoveryOperator(simulation);
+        long generation = operator.startGeneration(
+                        RecoveryOperator.Access.ONLINE, new GenerationPlanner.Decision(Set.of(), Set.of(), false))
+                .generation();
+        operator.awaitConvergence();
+
+        assertThatThrownBy(() -> takeBackup(false)).isInstanceOfSatisfying(HistoryLostException.class, loss -> {
+            assertThat(loss.getGeneration()).isEqualTo(generation);
+            assertThat(loss.getSurvivingOffset()).isBetween(1L, survivingOffset);
+        });
+        startBackup(false, generation).awaitBackup();
+        BackupManifest.ShardCut cut = takeBackup(false).getManifest().cuts().get(SHARD);
+        assertThat(List.of(cut.generation(), cut.archivedRecordCount())).containsExactly(generation, cut.endOffset());
+        List<LogRecord> lostHistory = new ArrayList<>();
+        BackupDirectory.open(directory)
+                .readBackup(first.getManifest().number())
+                .readRecords(SHARD, survivingOffset, 100, lostHistory::addAll);
+        assertThat(lostHistory).hasSize(5);
+        // The checks after each test assume one history.
+        startDefaultCluster();
+    }
+
+    @Test
+    void laterRestoreOfOneBackupGetsHigherGenerationFromAnyMajority() throws IOException {
+        Backup backup = takeBackup(false);
+        RestoredCluster restored = new RestoredCluster(simulation, backup, 3, 3);
+        restored.simulation.pollUntil("restored-shards-open", restored.operator::areAllShardsOpen);
+        long firstGeneration = restored.getState(SHARD).getGeneration();
+        for (SimulatedNode node : restored.simulation.cluster.getNodes()) {
+            restored.restoreNode(node, backup);
+        }
+        List.of(2, 3)
+                .forEach(nodeId -> restored.simulation.cluster.getNode(nodeId).start());
+        restored.simulation.pollUntil("restored-shards-open", restored.operator::areAllShardsOpen);
+        assertThat(restored.getState(SHARD).getGeneration()).isGreaterThan(firstGeneration);
+        restored.simulation.healAll();
+        restored.checkRestore();
+    }
+
+    @Test
+    void refusesNodeFromAnotherBackupAndReplacesOneThatIsRestoredAgain() throws IOException {
+        Backup first = takeBackup(false);
+        commitPayments(3);
+        RestoredCluster restored = new RestoredCluster(simulation, first, 3, 3);
+        SimulatedNode stray = restored.simulation.cluster.getNode(1);
+        restored.restoreNode(stray, takeBackup(false));
+        stray.start();
+        restored.simulation.pollUntil("restored-shards-open", restored.operator::areAllShardsOpen);
+        assertThat(restored.getState(SHARD).getEndOffset())
+                .isEqualTo(first.getManifest().cuts().get(SHARD).endOffset());
+        assertThat(stray.getProcess().getNode().getStatus().problems())
+                .anyMatch(problem -> problem.contains("foundingHash"));
+
+        restored.restoreNode(stray, first);
+        stray.start();
+        restored.checkRestore();
+    }
+
+    /** In each round of the cut, a transfer to shard 1 starts after the other shards are read, and before {@code lateShard} is. */
+    private List<BackupManifest.ShardCut> takeCutAroundTransfer(int lateShard, int delayMillis) throws IOException {
+        BackupProcess process = startBackup(false, Generation.UNSPECIFIED);
+        LedgerOperation transfer = new LedgerOperation.Transfer(getAccount(SHARD), getAccount(1), 1);
+        process.setCallDelays((shard, request) -> {
+            if (shard != lateShard || !(request instanceof BackupRequest.TakeCut)) {
+                return 0;
+            }
+            events.scheduleMillis(15, () -> engine.submitPayment(Payment.create(simulation.context, transfer, 0)));
+            return delayMillis;
+        });
+        List<BackupManifest.ShardCut> cuts = process.awaitBackup().getManifest().cuts();
+        events.runFor(100);
+        return cuts;
+    }
+
+    private Backup takeBackup(boolean keepCheckpoint) throws IOException {
+        return startBackup(keepCheckpoint, Generation.UNSPECIFIED).awaitBackup();
+    }
+
+    private BackupProcess startBackup(boolean keepCheckpoint, long acceptedGeneration) throws IOException {
+        return new BackupProcess(
+                simulation, directory, new BackupOptions(keepCheckpoint, acceptedGeneration, FILE_BYTES));
+    }
+}
