@@ -148,6 +148,13 @@ final class KeyRequests {
             if (reply == null) {
                 proposals.add(command, this);
                 replica.requestFlush();
+            } else if (lookup instanceof KeyLookup.Settled) {
+                // With one lookup each, retries could arrive faster than a slow disk answers them.
+                List<Attempt> repetitions = List.copyOf(waiters);
+                waiters.clear();
+                finish(reply);
+                repetitions.forEach(
+                        attempt -> attempt.sendReply(Objects.requireNonNull(findReply(id, lookup, attempt.command))));
             } else {
                 finish(reply);
             }
@@ -166,12 +173,16 @@ final class KeyRequests {
 
         private void finish(Reply reply) {
             reservations.remove(id);
+            sendReply(reply);
+            waiters.forEach(Attempt::start);
+        }
+
+        private void sendReply(Reply reply) {
             if (reply instanceof Reply.Verdicts verdicts
                     && verdicts.verdicts().get(0).status() == RecordVerdict.Status.NEVER) {
                 context.metrics().count(ReplicaMetrics.Event.NEVER_VERDICTS, 1);
             }
             callback.accept(reply);
-            waiters.forEach(Attempt::start);
         }
     }
 }

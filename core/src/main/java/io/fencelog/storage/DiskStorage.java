@@ -311,7 +311,9 @@ public final class DiskStorage implements Storage, AutoCloseable {
                 context.segmentWriter.stop(() -> {}),
                 context.snapshotWriter.stop(() -> {}),
                 context.reader.stop(() -> {}),
-                context.keyReader.stop(() -> {}));
+                CompletableFuture.allOf(context.keyReaders.stream()
+                        .map(reader -> reader.stop(() -> {}))
+                        .toArray(CompletableFuture<?>[]::new)));
         Closeable files = context.openFiles;
         try (lock;
                 files) {

@@ -1,5 +1,6 @@
 package io.fencelog.storage;
 
+import java.util.List;
 import java.util.concurrent.Executor;
 
 /**
@@ -11,7 +12,7 @@ import java.util.concurrent.Executor;
  * @param segmentWriter appends to segments and deletes files
  * @param snapshotWriter writes, receives and loads snapshots; its tasks may take seconds
  * @param reader reads segments and snapshots, and allocates write-ahead log files
- * @param keyReader searches the key index; on the critical path of a keyed request whose filter is not in memory
+ * @param keyReaders search the key index, each for some of the shards; on the critical path of a keyed request whose filter is not in memory
  */
 public record StorageExecutors(
         Executor eventLoop,
@@ -19,10 +20,10 @@ public record StorageExecutors(
         Executor segmentWriter,
         Executor snapshotWriter,
         Executor reader,
-        Executor keyReader) {
+        List<Executor> keyReaders) {
     /** Searches the key index on {@code reader}. */
     public StorageExecutors(
             Executor eventLoop, Executor wal, Executor segmentWriter, Executor snapshotWriter, Executor reader) {
-        this(eventLoop, wal, segmentWriter, snapshotWriter, reader, reader);
+        this(eventLoop, wal, segmentWriter, snapshotWriter, reader, List.of(reader));
     }
 }

@@ -16,9 +16,13 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** The threads of one node that may block. A task that throws has lost work, which is fatal. Thread-safe. */
 final class BackgroundThreads implements AutoCloseable {
+    /** A prime, so that the shards which a node leads spread over all readers. A thread starts with its first task. */
+    private static final int KEY_READER_COUNT = 7;
+
     private final int nodeId;
     private final Consumer<Throwable> fatalErrorHandler;
     private final Queue<ExecutorService> executors = new ConcurrentLinkedQueue<>();
@@ -68,7 +72,9 @@ final class BackgroundThreads implements AutoCloseable {
                 createSerialExecutor("segment-writer"),
                 createSerialExecutor("snapshot-writer"),
                 new ThrottledExecutor(createSerialExecutor("reader"), eventLoop, isLoopHalted),
-                createSerialExecutor("key-reader"));
+                Stream.generate(() -> createSerialExecutor("key-reader"))
+                        .limit(KEY_READER_COUNT)
+                        .toList());
     }
 
     Executor createSerialExecutor(String name) {

@@ -9,6 +9,7 @@ import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,6 +53,22 @@ class KeyRaceScenarioTest extends KeyScenario {
         hang.heal();
 
         assertThat(calls).map(this::awaitAnswer).containsExactlyInAnyOrder(Status.APPLIED, Status.DUPLICATE);
+    }
+
+    @Test
+    void waitingRepetitionsShareOneLookup() {
+        Request append = commitKeys(1, this::createKeyed).get(0).createAppend();
+        saveSnapshot(1);
+        ActiveFault delay = cluster.getNode(1).disk.addDelay(20);
+        List<CompletableFuture<Reply>> calls =
+                Stream.generate(() -> sendCall(1, append)).limit(30).toList();
+        events.runFor(100);
+
+        assertThat(calls)
+                .allMatch(CompletableFuture::isDone)
+                .map(this::awaitAnswer)
+                .containsOnly(Status.DUPLICATE);
+        delay.heal();
     }
 
     @Test

@@ -211,7 +211,7 @@ final class NodeProcess {
                 createDiskThread(),
                 createDiskThread(),
                 createDiskThread(),
-                createDiskThread(() -> keyReaderHangCount == 0));
+                List.of(createDiskThread(() -> keyReaderHangCount == 0)));
         try {
             return DiskStorage.open(
                     machine.disk.getFiles(),

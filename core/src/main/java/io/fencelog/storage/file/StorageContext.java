@@ -7,6 +7,7 @@ import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.FileSource;
 import io.fencelog.storage.disk.UncachedFiles;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /** The resources that all files of one open data directory share. Thread-safe unless a method says otherwise. */
 public final class StorageContext {
@@ -19,7 +20,7 @@ public final class StorageContext {
     public final TaskRunner segmentWriter;
     public final TaskRunner snapshotWriter;
     public final TaskRunner reader;
-    public final TaskRunner keyReader;
+    public final List<TaskRunner> keyReaders;
     public final FileDeleter deleter;
     public final FileIds fileIds;
     public final OpenFiles openFiles;
@@ -46,7 +47,9 @@ public final class StorageContext {
         segmentWriter = new TaskRunner(executors.segmentWriter(), executors.eventLoop());
         snapshotWriter = new TaskRunner(executors.snapshotWriter(), executors.eventLoop());
         reader = new TaskRunner(executors.reader(), executors.eventLoop());
-        keyReader = new TaskRunner(executors.keyReader(), executors.eventLoop());
+        keyReaders = executors.keyReaders().stream()
+                .map(executor -> new TaskRunner(executor, executors.eventLoop()))
+                .toList();
         deleter = new FileDeleter(disk, reader, segmentWriter, options.ioBytes());
         snapshotBuffer = disk.allocateBuffer(options.ioBytes());
         uncachedFiles = new UncachedFiles(disk, options.ioBytes());

@@ -13,11 +13,12 @@ final class FilterCache {
     private static final int FILTERS_PER_READ = 16;
 
     /**
-     * Each run without a cached filter costs every new key without a time one read, so small runs save the most per byte.
+     * Only leaders search, so their runs come first. Each run without a cached filter costs every new key without a time one read, so small runs save the most per byte.
      * A new key with a time meets only the newest runs.
      */
-    private static final Comparator<OwnedRun> PRIORITY =
-            Comparator.comparingLong(owned -> owned.run.footer.untimedCount() > 0
+    private static final Comparator<OwnedRun> PRIORITY = Comparator.<OwnedRun, Boolean>comparing(
+                    owned -> !owned.owner.isInUse())
+            .thenComparingLong(owned -> owned.run.footer.untimedCount() > 0
                     ? owned.run.footer.entryCount()
                     : Long.MAX_VALUE - owned.run.footer.maxTimeMillis());
 
@@ -28,7 +29,8 @@ final class FilterCache {
 
     private record OwnedRun(RunSet owner, KeyRun run) {}
 
-    private record Load(OwnedRun target, int endGroup) {}
+    /** Reads the filters below {@code endGroup}: into the heap if {@code isRetained}, and otherwise into the page cache. */
+    private record Load(OwnedRun target, int endGroup, boolean isRetained) {}
 
     FilterCache(StorageContext context, long maxBytes) {
         this.context = context;
@@ -56,9 +58,13 @@ final class FilterCache {
                 freeBytes -= run.getFilterBytes(endGroup++);
             }
             if (endGroup > run.getCachedFilterCount()) {
-                loads.add(new Load(candidate, endGroup));
+                loads.add(new Load(candidate, endGroup, true));
             }
         }
+        // Runs are written past the page cache, so each filter page would delay one request by a device read.
+        candidates.stream()
+                .filter(candidate -> candidate.owner.isInUse() && candidate.run.footer.untimedCount() > 0)
+                .forEach(candidate -> loads.add(new Load(candidate, candidate.run.footer.groupCount(), false)));
         pendingLoads = loads;
         loadNext();
     }
@@ -67,22 +73,21 @@ final class FilterCache {
         while (!isLoading && !pendingLoads.isEmpty()) {
             Load load = pendingLoads.element();
             KeyRun run = load.target.run;
-            int firstGroup = run.getCachedFilterCount();
+            int firstGroup = Math.max(run.getCachedFilterCount(), load.isRetained ? 0 : run.prefetchedFilterCount);
             if (firstGroup >= load.endGroup || !load.target.owner.getRuns().contains(run)) {
                 pendingLoads.remove();
                 continue;
             }
             isLoading = true;
-            load.target.owner.readRun(
-                    run,
-                    () -> readFilters(run, firstGroup, Math.min(load.endGroup, firstGroup + FILTERS_PER_READ)),
-                    filters -> {
-                        isLoading = false;
-                        if (run.getCachedFilterCount() == firstGroup) {
-                            filters.orElse(List.of()).forEach(run::cacheFilter);
-                        }
-                        loadNext();
-                    });
+            int endGroup = Math.min(load.endGroup, firstGroup + FILTERS_PER_READ);
+            run.prefetchedFilterCount = load.isRetained ? 0 : endGroup;
+            load.target.owner.readRun(run, () -> readFilters(run, firstGroup, endGroup), filters -> {
+                isLoading = false;
+                if (load.isRetained && run.getCachedFilterCount() == firstGroup) {
+                    filters.orElse(List.of()).forEach(run::cacheFilter);
+                }
+                loadNext();
+            });
         }
     }
 

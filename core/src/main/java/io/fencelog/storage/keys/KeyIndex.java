@@ -107,6 +107,7 @@ public final class KeyIndex {
             return;
         }
         KeyLookup fallback = getGaps().isEmpty() ? KeyLookup.Missing.ABSENT : KeyLookup.Missing.UNKNOWN;
+        runs.recordSearch();
         List<KeyRun.Search> searches = new ArrayList<>();
         for (int index = runs.getRuns().size() - 1; index >= 0; index--) {
             KeyRun run = runs.getRuns().get(index);
@@ -119,7 +120,7 @@ public final class KeyIndex {
         if (searches.isEmpty()) {
             callback.accept(fallback);
         } else {
-            node.searcher.findVerdict(runs, searches, encodedId, fallback, callback);
+            runs.searcher.findVerdict(runs, searches, encodedId, fallback, callback);
         }
     }
 

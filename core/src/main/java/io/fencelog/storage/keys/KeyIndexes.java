@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** What the key indexes of one node share: the memory budget, the key reader, and one merge at a time. Event loop only. */
+/** What the key indexes of one node share: the memory budget, the key readers, and one merge at a time. Event loop only. */
 public final class KeyIndexes {
     private static final int PLANNING_INTERVAL_MILLIS = 100;
     private static final int MERGE_RETRY_MILLIS = 5000;
@@ -22,7 +22,7 @@ public final class KeyIndexes {
     private static final int MAX_RUNS_FOR_PACING = 24;
 
     final StorageContext context;
-    final RunSearcher searcher;
+    final List<RunSearcher> searchers;
     final long seed;
 
     /** Set while a recovering shard stands in for the snapshot writer. */
@@ -46,7 +46,9 @@ public final class KeyIndexes {
     public KeyIndexes(StorageContext context, long salt, BooleanSupplier isDiskFull) {
         this.context = context;
         this.isDiskFull = isDiskFull;
-        searcher = new RunSearcher(context);
+        searchers = context.keyReaders.stream()
+                .map(reader -> new RunSearcher(context, reader))
+                .toList();
         seed = Hashing.combine(salt, context.time.getMonotonicNanos());
         long memoryBytes = context.options.keyMemoryBytes();
         tableBudgetBytes = memoryBytes / 8;
@@ -107,6 +109,9 @@ public final class KeyIndexes {
         long version = 0;
         for (KeyIndex index : indexes) {
             version += index.runs.getVersion();
+            if (index.runs.updateUse(context.time.getMonotonicMillis())) {
+                balancedVersion = -1;
+            }
         }
         if (version != balancedVersion) {
             balancedVersion = version;

@@ -34,6 +34,9 @@ public final class KeyRun {
     final long endOrdinal;
     final RunFooter footer;
 
+    /** The uncached filters below this group have been read once, so the page cache may hold them. */
+    int prefetchedFilterCount;
+
     private final byte[] groupRows;
 
     /** The first page of each group, and then that of the group table. */
@@ -179,6 +182,7 @@ public final class KeyRun {
 
     void evictFilters(long retainedBytes) {
         while (cachedFilterBytes > retainedBytes) {
+            prefetchedFilterCount = 0;
             cachedFilterBytes -= cachedFilters.remove(cachedFilters.size() - 1).length;
         }
     }

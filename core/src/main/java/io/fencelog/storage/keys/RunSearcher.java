@@ -4,6 +4,7 @@ import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.DiskFile;
 import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.file.StorageContext;
+import io.fencelog.storage.file.TaskRunner;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.LinkedHashMap;
@@ -11,23 +12,25 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** Searches runs on the key reader, which keeps the files that it used last open. */
+/** Searches runs on one key reader, which keeps the files that it used last open. */
 final class RunSearcher {
-    private static final int MAX_OPEN_FILES = 256;
+    private static final int MAX_OPEN_FILES = 48;
 
     private final StorageContext context;
+    private final TaskRunner reader;
 
     /** In order of use. Key reader only. */
     private final Map<KeyRun, DiskFile> openFiles = new LinkedHashMap<>(16, 0.75f, true);
 
-    RunSearcher(StorageContext context) {
+    RunSearcher(StorageContext context, TaskRunner reader) {
+        this.reader = reader;
         this.context = context;
     }
 
     /** {@code callback} receives {@code fallback} if every search is intact and finds nothing. */
     void findVerdict(
             RunSet runs, List<KeyRun.Search> searches, byte[] id, KeyLookup fallback, Consumer<KeyLookup> callback) {
-        context.keyReader.submit(
+        reader.submit(
                 () -> {
                     KeyLookup answer = fallback;
                     for (KeyRun.Search search : searches) {
@@ -48,7 +51,7 @@ final class RunSearcher {
 
     /** Runs {@code callback} once the searches that were started before have ended. */
     void closeFile(KeyRun run, Runnable callback) {
-        context.keyReader.execute(() -> closeIfOpen(run), callback);
+        reader.execute(() -> closeIfOpen(run), callback);
     }
 
     private DiskFile openFile(KeyRun run) throws IOException {

@@ -18,8 +18,10 @@ import org.slf4j.LoggerFactory;
 /** The runs of one replica, and the jobs that create more. File names say which ordinals are stored. Event loop only. */
 final class RunSet {
     private static final Logger LOGGER = LoggerFactory.getLogger(RunSet.class);
+    private static final int USE_TIMEOUT_MILLIS = 5000;
 
     final ReplicaId replica;
+    final RunSearcher searcher;
 
     private final KeyIndexes node;
     private final StorageContext context;
@@ -33,11 +35,15 @@ final class RunSet {
     private final List<RunJob> jobs = new ArrayList<>();
     private long version;
     private boolean isClosed;
+    private boolean wasSearched;
+    private boolean isInUse;
+    private long useEndMillis;
 
     RunSet(KeyIndexes node, ReplicaId replica) {
         this.node = node;
         this.replica = replica;
         context = node.context;
+        searcher = node.searchers.get(Math.floorMod(replica.shard(), node.searchers.size()));
     }
 
     /**
@@ -66,6 +72,24 @@ final class RunSet {
 
     List<KeyRun> getRuns() {
         return runs;
+    }
+
+    void recordSearch() {
+        wasSearched = true;
+    }
+
+    /** Returns whether the runs were searched recently, as only those of a leader are. */
+    boolean isInUse() {
+        return isInUse;
+    }
+
+    /** Returns whether {@link #isInUse} has changed. */
+    boolean updateUse(long nowMillis) {
+        boolean wasInUse = isInUse;
+        useEndMillis = wasSearched ? nowMillis + USE_TIMEOUT_MILLIS : useEndMillis;
+        wasSearched = false;
+        isInUse = nowMillis < useEndMillis;
+        return isInUse != wasInUse;
     }
 
     /** Returns a number that rises whenever {@link #getRuns} changes. */
@@ -99,7 +123,7 @@ final class RunSet {
         for (KeyRun run : List.copyOf(runs)) {
             if (run.fromOrdinal >= created.fromOrdinal && run.endOrdinal <= created.endOrdinal) {
                 runs.remove(run);
-                node.searcher.closeFile(run, () -> context.deleter.deleteLater(run.name));
+                searcher.closeFile(run, () -> context.deleter.deleteLater(run.name));
             }
         }
         addRun(created);
@@ -131,7 +155,7 @@ final class RunSet {
             if (runs.remove(run)) {
                 version++;
                 recordDamage(run.name, damage);
-                node.searcher.closeFile(run, () -> {});
+                searcher.closeFile(run, () -> {});
             }
         });
     }
@@ -164,7 +188,7 @@ final class RunSet {
 
     private void releaseAll() {
         List.copyOf(jobs).forEach(RunJob::cancel);
-        runs.forEach(run -> node.searcher.closeFile(run, () -> {}));
+        runs.forEach(run -> searcher.closeFile(run, () -> {}));
         runs.clear();
         damagedFiles.clear();
         version++;
