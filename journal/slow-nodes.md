@@ -68,3 +68,9 @@ meanwhile: a grant, 40 opens, a Resolve and the append follow each other.
 
 A restarted node has compiled only a follower's code. With four shards at once, its loop iterations took 20 to 50 ms. One shard, and the next
 1.7 s later, leaves 71 ms. `PerMethodTrapLimit=0`, against deoptimization, did not help (409 against 204 ms) and raised p50 from 3.5 to 6.5 ms.
+
+One run of `da14048` had a workload that nothing was tuned on: 200 clients, 512-byte records and three hot accounts, with a healthy p99 of 9.
+With one node paused and another isolated, p99 was 7 to 16 after 1 s, but the longest waits were 263 at the start and 270 at the end.
+The elections needed all three survivors and took up to 183 ms; the end was not traced. With one node stopped for 30 of each 100 ms and another
+behind 10 ms links, both gave up their leaders within 0.6 s, and p99 was 11 to 17. A burst of 1.2 million transfers/s, 40% of them from one
+account, did not finish within 100 s, so leader moves under a real overload are unmeasured.
