@@ -25,7 +25,19 @@ entries were needed, and the interval fell from 10 s to 1 s, because a wrong lea
 once. A random seed halted a correct replica. The stored hash described the state of whoever wrote the snapshot, not the restored
 state. A replica now reports only hashes that it computed, and a leader repeats the check for a member that reports none.
 
-**What remains.** A diverged replica can donate a snapshot or stored results before it halts.
+**Copies of a wrong state.** A diverged leader that gave its snapshot to two of five replicas had a majority, and the two correct
+replicas halted for good (`DivergenceScenarioTest.copiesOfAWrongStateOutvoteNoCorrectReplica`).
+
+| Option | Result |
+| --- | --- |
+| Donate only snapshots that a majority has confirmed | Not built. If the majority needs the recipient, nothing can be confirmed, and writes never resume |
+| An unconfirmed copy has no vote | Not built. With most replicas unconfirmed, no majority could ever confirm or halt one again |
+| Unconfirmed copies add no vote to a hash that has one, and the majority is of the remaining votes | Chosen. One error has one vote, however often it was copied, and unanimity always confirms |
+
+The mark is a node value that is written before the snapshot is installed, so a restart does not turn a copy into a vote. The cost is
+ties: if one of three replicas is wrong while another is an unconfirmed copy, the hashes cannot tell which side is right.
+
+**What remains.** A diverged replica can donate stored results before it halts.
 
 **A second wrong guess.** At first the halt was only in memory. After a plain restart, replay repaired the state but not the results in the
 segments, and the replica served again; while halted, it still exported them. The halt is now stored, but only if a majority agrees on one

@@ -115,6 +115,7 @@
       <field name="entryIndex" id="3" type="int64"/>
       <field name="term" id="4" type="int64"/>
       <field name="stateHash" id="5" type="int64"/>
+      <field name="copied" id="6" type="flag"/>
     </group>
   </sbe:message>
   <sbe:message name="TopologyPoll" id="8">

@@ -1,5 +1,7 @@
 package io.fencelog.node;
 
+import io.fencelog.protocol.ClusterMetadata;
+import io.fencelog.protocol.HashVote;
 import io.fencelog.protocol.Membership;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.StateDigest;
@@ -9,7 +11,6 @@ import io.fencelog.replica.Replica;
 import io.fencelog.storage.Storage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -22,9 +23,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Exchanges each replica's latest state hash with its peers, and halts a replica of this node once a majority of its
- * shard's voters has reported other hashes for the same entry. So a minority of wrong replicas halts no correct one,
- * whichever of them leads. Reports repeat, so a lost one needs no retry.
+ * Exchanges each replica's latest state hash with its peers, and halts a replica of this node once other hashes
+ * for the same entry have a majority in a {@link HashVoteCounter}.
+ * So a minority of wrong replicas halts no correct one, whichever of them leads. Reports repeat, so a lost one needs no retry.
  */
 final class DivergenceDetector {
     private static final Logger LOG = LoggerFactory.getLogger(DivergenceDetector.class);
@@ -35,11 +36,16 @@ final class DivergenceDetector {
     /** Lets a replica that applies entries four seconds after its peers compare with them. */
     private static final int RETAINED_REPORTS = 16;
 
+    private static final int COPIES_STORAGE_KEY = 43;
+
     private final int ownId;
     private final ReplicaSet replicas;
     private final PeerNetwork network;
     private final OutvotedReplicas outvoted;
     private final Interval reportInterval = new Interval(REPORT_INTERVAL_MILLIS);
+
+    /** The shards whose state derives from a peer's snapshot, and has not had a majority since. */
+    private final StoredShardSet unconfirmedCopies;
 
     /** Newest first. */
     private final Map<Integer, Deque<PeerMessage.HashReport>> reportsByPeer = new HashMap<>();
@@ -52,6 +58,13 @@ final class DivergenceDetector {
         this.replicas = replicas;
         this.network = network;
         outvoted = new OutvotedReplicas(storage, replicas);
+        unconfirmedCopies = new StoredShardSet(storage, COPIES_STORAGE_KEY);
+    }
+
+    void markStateAsCopied(int shard) {
+        if (shard != ClusterMetadata.METADATA_SHARD) {
+            unconfirmedCopies.setMember(shard, true);
+        }
     }
 
     void onReport(int senderId, PeerMessage.HashReport report) {
@@ -73,15 +86,16 @@ final class DivergenceDetector {
             return;
         }
         problems.clear();
-        SortedMap<Integer, StateDigest> digestsByShard = new TreeMap<>();
+        SortedMap<Integer, HashVote> votesByShard = new TreeMap<>();
         for (Replica replica : replicas.getAll()) {
             StateDigest digest = replica.getState().getHashCheck().findDigest();
-            if (digest != null) {
-                digestsByShard.put(replica.getShard(), digest);
-                compareWithVoters(replica, digest);
+            if (digest != null && replica.getShard() != ClusterMetadata.METADATA_SHARD) {
+                HashVote vote = new HashVote(digest, unconfirmedCopies.contains(replica.getShard()));
+                votesByShard.put(replica.getShard(), vote);
+                compareWithVoters(replica, vote);
             }
         }
-        PeerMessage.HashReport report = new PeerMessage.HashReport(digestsByShard);
+        PeerMessage.HashReport report = new PeerMessage.HashReport(votesByShard);
         peerIds.forEach(peerId -> network.send(peerId, TrafficClass.CONTROL, report));
     }
 
@@ -90,7 +104,7 @@ final class DivergenceDetector {
         return replica.getMembership().getMembers().stream()
                 .map(reportsByPeer::get)
                 .anyMatch(reports ->
-                        reports != null && !reports.getFirst().digestsByShard().containsKey(replica.getShard()));
+                        reports != null && !reports.getFirst().votesByShard().containsKey(replica.getShard()));
     }
 
     /** Describes the differences that no majority has decided. */
@@ -98,35 +112,37 @@ final class DivergenceDetector {
         return problems;
     }
 
-    private void compareWithVoters(Replica replica, StateDigest digest) {
+    private void compareWithVoters(Replica replica, HashVote ownVote) {
+        StateDigest digest = ownVote.digest();
         int shard = replica.getShard();
         if (replica.getHaltReason() != null || digest.equals(confirmedDigestsByShard.get(shard))) {
             return;
         }
         Membership membership = replica.getMembership();
         SortedMap<Integer, String> otherHashesByNode = new TreeMap<>();
-        int equalCount = 0;
+        HashVoteCounter votes = new HashVoteCounter(membership.voters().size());
         for (int voterId : membership.voters()) {
-            StateDigest reported = voterId == ownId ? digest : findReportedDigest(voterId, shard, digest);
-            if (digest.equals(reported)) {
-                equalCount++;
-            } else if (reported != null) {
-                otherHashesByNode.put(voterId, "%016x".formatted(reported.stateHash()));
+            HashVote vote = voterId == ownId ? ownVote : findVote(voterId, shard, digest);
+            if (vote != null) {
+                votes.addVote(vote);
+                if (!digest.equals(vote.digest())) {
+                    otherHashesByNode.put(
+                            voterId, "%016x".formatted(vote.digest().stateHash()));
+                }
             }
         }
-        if (otherHashesByNode.size() >= membership.getMajority()) {
+        if (votes.isOutvoted(digest.stateHash())) {
             String reason = "shard=%d halted: %s differs from the majority's, which are by node %s;"
                             .formatted(shard, describeDigest(digest), otherHashesByNode)
                     + " check that the state machine is deterministic, then restart this node on an empty directory";
             LOG.error("{}", reason);
             replica.halt(reason);
             // Without a majority that agrees, every replica may halt, and a restart must be able to repair the shard.
-            if (otherHashesByNode.values().stream()
-                    .anyMatch(hash ->
-                            Collections.frequency(otherHashesByNode.values(), hash) >= membership.getMajority())) {
+            if (votes.isAnyHashConfirmed()) {
                 outvoted.addShard(shard);
             }
-        } else if (equalCount >= membership.getMajority()) {
+        } else if (votes.isConfirmed(digest.stateHash())) {
+            unconfirmedCopies.setMember(shard, false);
             confirmedDigestsByShard.put(shard, digest);
         } else if (!otherHashesByNode.isEmpty()
                 || replica.getState().getHashCheck().differsFromLoggedHash()) {
@@ -135,15 +151,15 @@ final class DivergenceDetector {
         }
     }
 
-    private @Nullable StateDigest findReportedDigest(int peerId, int shard, StateDigest ownDigest) {
+    private @Nullable HashVote findVote(int peerId, int shard, StateDigest ownDigest) {
         Deque<PeerMessage.HashReport> reports = reportsByPeer.get(peerId);
         if (reports == null) {
             return null;
         }
         for (PeerMessage.HashReport report : reports) {
-            StateDigest digest = report.digestsByShard().get(shard);
-            if (digest != null && digest.isOfSameEntry(ownDigest)) {
-                return digest;
+            HashVote vote = report.votesByShard().get(shard);
+            if (vote != null && vote.digest().isOfSameEntry(ownDigest)) {
+                return vote;
             }
         }
         return null;

@@ -536,6 +536,11 @@ public final class Node {
         }
 
         @Override
+        public void markStateAsCopied(int shard) {
+            divergence.markStateAsCopied(shard);
+        }
+
+        @Override
         public void resetReplica(Replica replica) {
             reconciler.deleteReplica(replica, "the replica held history that its shard has lost");
             commitMarks.saveIfChanged();

@@ -447,7 +447,10 @@ public final class Replica {
         if (haltReason != null) {
             return;
         }
-        if (raft.installSnapshot(base, donorTerm, store::installReceivedSnapshot)) {
+        if (raft.installSnapshot(base, donorTerm, () -> {
+            context.host().markStateAsCopied(shard);
+            return store.installReceivedSnapshot();
+        })) {
             LOG.info(
                     "shard={}: installed a snapshot at index={} over appliedIndex={}",
                     shard,

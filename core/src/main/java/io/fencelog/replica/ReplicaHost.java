@@ -41,6 +41,9 @@ public interface ReplicaHost {
     /** See {@link io.fencelog.storage.LostHistory#saveEntries}. */
     void saveLostHistory(int shard, long fromIndex, long toIndex, Consumer<Boolean> callback);
 
+    /** Stores that the state of {@code shard} derives from a peer's. Must precede the write that installs the snapshot. */
+    void markStateAsCopied(int shard);
+
     /** Replaces {@code replica} and all of its stored data with an empty, untrusted replica. */
     void resetReplica(Replica replica);
 

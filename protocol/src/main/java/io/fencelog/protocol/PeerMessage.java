@@ -44,7 +44,7 @@ public sealed interface PeerMessage extends Message
     }
 
     /** The latest state hash of each of the sender's replicas. */
-    record HashReport(SortedMap<Integer, StateDigest> digestsByShard) implements PeerMessage {
+    record HashReport(SortedMap<Integer, HashVote> votesByShard) implements PeerMessage {
         @Override
         public @Nullable Message toWireVersion(int wireVersion) {
             return wireVersion >= WireVersion.V2 ? this : null;

@@ -2,13 +2,16 @@ package io.fencelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.node.GenerationPlanner;
 import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.StateDigest;
+import io.fencelog.replica.ReplicaMetrics;
 import io.fencelog.storage.disk.MemoryDisk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -136,6 +139,85 @@ class DivergenceScenarioTest extends Scenario {
 
         assertThat(chunks).allMatch(chunk -> chunk.bytes().length == 0);
         wipeNodes(List.of(3));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void copiesOfAWrongStateOutvoteNoCorrectReplica(boolean restartsRecipients) {
+        List<Integer> recipientIds = List.of(4, 5);
+        ActiveFault silence = copyWrongStateOfLeader(recipientIds);
+        if (restartsRecipients) {
+            crashNodes(recipientIds);
+            startNodes(recipientIds);
+            recipientIds.forEach(nodeId -> DivergentMachine.injectError(getReplica(nodeId), 1));
+            writeAndCompareHashes();
+        }
+
+        silence.heal();
+        events.runFor(3000);
+
+        assertThat(findHaltedNodeIds()).containsExactly(1, 4, 5);
+        recoverFromCorrectReplicas(List.of(1, 4, 5));
+    }
+
+    @Test
+    void copyOfAWrongStateDecidesNoTie() {
+        startCluster(Profile.createFixed(1).withNodes(3, 3));
+        copyWrongStateOfLeader(List.of(3)).heal();
+        events.runFor(3000);
+
+        assertThat(getReplica(2).getHaltReason()).isNull();
+        assertThat(getStatus(2).problems()).anyMatch(problem -> problem.contains("have different states"));
+        crashNodes(List.of(1, 3));
+    }
+
+    @Test
+    void confirmedCopiesOutvoteTheirDonor() {
+        startCluster(Profile.createFixed(1).withNodes(3, 3));
+        for (int nodeId : List.of(2, 3)) {
+            installSnapshots(List.of(nodeId));
+            writeAndCompareHashes();
+        }
+
+        DivergentMachine.injectError(getReplica(1), 1);
+        writeAndCompareHashes();
+
+        assertThat(getReplica(1).getHaltReason()).contains("differs from the majority's");
+        wipeNodes(List.of(1));
+    }
+
+    /** No hashes are compared until the result is healed. The error is injected again because no snapshot holds it. */
+    private ActiveFault copyWrongStateOfLeader(List<Integer> recipientIds) {
+        ActiveFault silence = network.dropPackets(packet -> packet.message() instanceof PeerMessage.HashReport);
+        DivergentMachine.injectError(getReplica(1), 1);
+        installSnapshots(recipientIds);
+        recipientIds.forEach(nodeId -> DivergentMachine.injectError(getReplica(nodeId), 1));
+        writeAndCompareHashes();
+        return silence;
+    }
+
+    private void installSnapshots(List<Integer> recipientIds) {
+        long expectedCount = getCount(ReplicaMetrics.Event.SNAPSHOTS_INSTALLED) + recipientIds.size();
+        ActiveFault partition = network.partitionNodes(recipientIds);
+        commitPayments(300);
+        partition.heal();
+        simulation.waitUntil(
+                "snapshots-installed", () -> getCount(ReplicaMetrics.Event.SNAPSHOTS_INSTALLED) == expectedCount);
+    }
+
+    /** Runs {@code unsafe-recover}, and then replaces the cluster, because the final checks permit no new generation. */
+    private void recoverFromCorrectReplicas(List<Integer> haltedIds) {
+        long endOffset = getEndOffset();
+        cluster.permitHistoryLoss();
+        wipeNodes(haltedIds);
+        startNodes(haltedIds);
+        events.runFor(3000);
+        RecoveryOperator operator = new RecoveryOperator(simulation);
+        operator.startGeneration(
+                RecoveryOperator.Access.ONLINE, new GenerationPlanner.Decision(Set.of(), Set.of(), false));
+        operator.awaitConvergence();
+        assertThat(getReplica(1).getState().getEndOffset()).isEqualTo(endOffset);
+        startDefaultCluster();
     }
 
     private void wipeNodes(List<Integer> nodeIds) {

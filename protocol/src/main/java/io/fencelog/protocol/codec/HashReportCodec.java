@@ -1,5 +1,6 @@
 package io.fencelog.protocol.codec;
 
+import io.fencelog.protocol.HashVote;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.StateDigest;
 import io.fencelog.protocol.codec.sbe.HashReportDecoder;
@@ -13,24 +14,26 @@ final class HashReportCodec {
 
     static void encode(PeerMessage.HashReport report, MessageOutput output) {
         HashReportEncoder.DigestsEncoder group = output.begin(new HashReportEncoder())
-                .digestsCount(report.digestsByShard().size());
-        report.digestsByShard()
-                .forEach((shard, digest) -> group.next()
+                .digestsCount(report.votesByShard().size());
+        report.votesByShard()
+                .forEach((shard, vote) -> group.next()
                         .shard(shard)
-                        .entryIndex(digest.index())
-                        .term(digest.term())
-                        .stateHash(digest.stateHash()));
+                        .entryIndex(vote.digest().index())
+                        .term(vote.digest().term())
+                        .stateHash(vote.digest().stateHash())
+                        .copied(MessageOutput.toFlag(vote.copied())));
     }
 
     static PeerMessage.HashReport decode(MessageInput input) {
         HashReportDecoder.DigestsDecoder group =
                 input.begin(new HashReportDecoder()).digests();
         MessageInput.checkBlockLength(group.actingBlockLength(), HashReportDecoder.DigestsDecoder.sbeBlockLength());
-        SortedMap<Integer, StateDigest> digestsByShard = new TreeMap<>();
+        SortedMap<Integer, HashVote> votesByShard = new TreeMap<>();
         while (group.hasNext()) {
             group.next();
-            digestsByShard.put(group.shard(), new StateDigest(group.entryIndex(), group.term(), group.stateHash()));
+            StateDigest digest = new StateDigest(group.entryIndex(), group.term(), group.stateHash());
+            votesByShard.put(group.shard(), new HashVote(digest, group.copied() != 0));
         }
-        return new PeerMessage.HashReport(digestsByShard);
+        return new PeerMessage.HashReport(votesByShard);
     }
 }

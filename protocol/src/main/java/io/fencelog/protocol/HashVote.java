@@ -1,0 +1,8 @@
+package io.fencelog.protocol;
+
+/**
+ * One replica's part of a {@link PeerMessage.HashReport}.
+ *
+ * @param copied whether the state derives from a peer's snapshot, and has not had a majority since
+ */
+public record HashVote(StateDigest digest, boolean copied) {}
