@@ -28,6 +28,7 @@ final class BackupDonor {
     private final Replica replica;
     private final ReplicaContext context;
     private final ShardStore store;
+    private final BackupPacer pacer;
     private final List<Call> calls = new ArrayList<>();
 
     /** In order of expiry. */
@@ -48,6 +49,10 @@ final class BackupDonor {
         }
 
         void finish(Reply reply) {
+            if (reply instanceof Reply.Value value) {
+                pacer.recordRead(
+                        context.getNowMillis(), replica.getSnapshots().getAppliedBytes(), value.bytes().length);
+            }
             if (calls.remove(this)) {
                 callback.accept(reply);
             }
@@ -58,6 +63,7 @@ final class BackupDonor {
         this.replica = replica;
         this.context = context;
         this.store = store;
+        pacer = new BackupPacer(context.getNowMillis(), replica.getState().getEndOffset());
     }
 
     void add(BackupRequest request, Consumer<Reply> callback) {
@@ -80,6 +86,7 @@ final class BackupDonor {
     }
 
     void tick() {
+        pacer.tick(context.getNowMillis(), replica.getState().getEndOffset());
         if (!calls.isEmpty()) {
             calls.stream().filter(call -> !call.reading).toList().forEach(this::advanceCall);
         }
@@ -116,7 +123,9 @@ final class BackupDonor {
     }
 
     private boolean tryStartRead(Call call) {
-        call.reading = context.pacer().tryAcquire(context.tuning().chunkBytes(), false);
+        call.reading =
+                pacer.isReadDue(context.getNowMillis(), replica.getSnapshots().getAppliedBytes())
+                        && context.pacer().tryAcquire(context.tuning().chunkBytes(), false);
         return call.reading;
     }
 

@@ -85,6 +85,11 @@ public final class SnapshotSaver {
         return applier.getAppliedBytes() - coveredBytes;
     }
 
+    /** See {@link Applier#getAppliedBytes}. */
+    long getAppliedBytes() {
+        return applier.getAppliedBytes();
+    }
+
     /** Starts to write a snapshot, unless one is being written. */
     void save() {
         AppliedState applied = applier.getApplied();
