@@ -2,7 +2,7 @@
 
 Every entry was written to the WAL and again to a segment, and five nodes saturated one disk below 1,000,000 transfers/s.
 A [prototype](capacity.md#wal-files-kept-as-segments) gained 30 to 46% but never freed a file. These are the decisions that
-completed it (`8d2551f`). [Capacity](capacity.md) has the throughput, and [Storage](../docs/storage.md#archives) the behaviour.
+completed it (`8d2551f`). [Capacity](capacity.md) has the throughput, and [Storage](../docs/storage.md#the-pool) the behaviour.
 
 ## Decisions
 

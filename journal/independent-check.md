@@ -96,7 +96,7 @@ does not prove that the later, unthrottled trims overlapped the transfer.
 ## Third check, for release 0.2.0
 
 The tool gained two subscribers (`check_subscriptions`) and large records, so that it covers all nine promises and
-[archives](../docs/storage.md#archives). Wrong guess: that one writer of large records would keep archives in use. In 90 s they
+[archives](../docs/storage.md#the-pool). Wrong guess: that one writer of large records would keep archives in use. In 90 s they
 were written during only 2 kills and no wipe, so each run now starts with a trim, a SIGKILL of all nodes and a wipe under heavy load.
 
 Two new seeds ran once each at commit e08a102, with `--duration 150`, on 32 shared cores at a load average of 19 to 28.

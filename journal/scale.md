@@ -100,7 +100,7 @@ These runs had no TLS.
 | a zone with two nodes cut off for 15 s, round trip 10 | 22a2e3d; 5a25195 | 406, 335; 346. After healing 100, 190; 110 |
 | power loss of two machines | 5a25195 | 298 |
 | power loss of all machines, twice | 5a25195 | 7,586, 7,279 |
-| the same three times, and once of two machines, at 70,000/s and 65 MB/s over 8 shards, in [archives](../docs/storage.md#archives) | 22a2e3d; 5a25195 | 7,668; 7,078 |
+| the same three times, and once of two machines, at 70,000/s and 65 MB/s over 8 shards, in [archives](../docs/storage.md#the-pool) | 22a2e3d; 5a25195 | 7,668; 7,078 |
 
 The three runs with power losses committed 14.0 million transfers and lost none. In the last two, the clients' full buffers refused
 3% and 2% of the transfers.

@@ -344,7 +344,8 @@ public final class Node {
                 .pacer()
                 .refill(
                         nowMillis,
-                        metadataStore.getMetadata().getSetting(Setting.CATCH_UP_BYTES_PER_SECOND),
+                        (long) (environment.storage().getBackgroundShare()
+                                * metadataStore.getMetadata().getSetting(Setting.CATCH_UP_BYTES_PER_SECOND)),
                         replicas.countIncompleteHistories());
         for (Replica replica : replicas.getAll()) {
             if (!enrollment.isPending(replica.getShard())) {

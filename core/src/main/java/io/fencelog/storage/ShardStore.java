@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * #recover}, only the event loop calls it and no method blocks. A callback runs in a later task on the event loop.
  *
  * <p>The history may have gaps, left by an installed snapshot or a damaged segment. They are filled from peers.
+ * If there is no gap when the callback of a read runs, that read has missed no untrimmed record.
  */
 public interface ShardStore extends RaftStore {
     /**

@@ -44,6 +44,17 @@ class RestoreTest {
     }
 
     @Test
+    void backupDuringAllocationExcludesTheFinishedFile() throws IOException {
+        StorageFixture fresh = StorageFixture.createWithEntries(2);
+        fresh.runUntil(() -> !fresh.listFiles("allocating").isEmpty());
+        MemoryDisk backup = fresh.disk.copy(false);
+        fresh.applyEntries(3, 200);
+        fresh.disk.killProcess();
+        RestoreTool.TAR.restore(backup, fresh.disk);
+        assertThat(fresh.start().getLastIndex()).isEqualTo(2);
+    }
+
+    @Test
     void restoreOfWalFilesAloneIsEvident() throws IOException {
         MemoryDisk backup = takeBackupAndRestart();
         backup.retainFiles(node.listFiles("wal"));

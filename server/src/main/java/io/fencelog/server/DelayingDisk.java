@@ -64,6 +64,11 @@ final class DelayingDisk implements Disk {
     }
 
     @Override
+    public DiskFile openForReading(String name) throws IOException {
+        return open(name, Mode.READ);
+    }
+
+    @Override
     public ByteBuffer allocateBuffer(int byteCount) {
         return disk.allocateBuffer(byteCount);
     }

@@ -135,16 +135,14 @@ public final class RecordReader {
         if (attempts.size() > 1) {
             return;
         }
-        boolean hadNoGap = store.getGaps().isEmpty();
+
         store.readBySequence(session, range.firstSequence(), range.count(), entries -> {
             attemptsByRead.remove(range);
             // A message that the machine received by its own means, before an upgrade, has no record under its request
             // ID.
             boolean mayLackRecord = state.getTrimOffset() > 0 || session.isMessageStream();
-            // Absence proves a trim only if the history was whole throughout the read: a gap may be filled after the
-            // read passed it, or be opened by damage that the read found.
-            boolean absenceProvesTrim =
-                    mayLackRecord && hadNoGap && store.getGaps().isEmpty();
+
+            boolean absenceProvesTrim = mayLackRecord && store.getGaps().isEmpty();
             attempts.forEach(attempt -> attempt.callback()
                     .accept(createVerdicts(session, attempt.collector(), entries, absenceProvesTrim)));
         });

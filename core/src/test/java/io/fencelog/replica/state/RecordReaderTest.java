@@ -50,17 +50,14 @@ class RecordReaderTest {
                 .containsExactly("PAYLOAD_MISMATCH", "PAYLOAD_MISMATCH", "PAYLOAD_MISMATCH", "APPLIED 3 d");
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void gapAtEitherEndOfTheReadIsNoVerdict(boolean gapBeforeRead) {
+    @Test
+    void gapAtTheEndOfTheReadIsNoVerdict() {
         shard.apply(new Command.Trim(1));
         discardRecords();
-        shard.gaps.addAll(gapBeforeRead ? List.of(GAP) : List.of());
 
         Reply reply = shard.awaitReply(callback -> {
             shard.reader.findVerdicts(SESSION, 2, 1, null, Long.MAX_VALUE, callback);
-            shard.gaps.clear();
-            shard.gaps.addAll(gapBeforeRead ? List.of() : List.of(GAP));
+            shard.gaps.add(GAP);
         });
 
         assertThat(((Reply.Failure) reply).code()).isEqualTo(ErrorCode.UNAVAILABLE);

@@ -34,7 +34,8 @@ public final class WriteBenchmark {
     private static final long SNAPSHOT_INTERVAL_NANOS =
             TimeUnit.SECONDS.toNanos(Integer.getInteger("snapshotSeconds", 60));
 
-    private static final byte[] SNAPSHOT_STATE = TestEntries.createBytes(1, 6 << 20);
+    private static final byte[] SNAPSHOT_STATE =
+            TestEntries.createBytes(1, Integer.getInteger("snapshotBytes", 6 << 20));
     private static final long MAX_BACKLOG_BYTES = 128 << 20;
 
     private final BenchmarkNode node;

@@ -1,0 +1,38 @@
+# One pool of WAL files
+
+**Problem.** Recycled files and [archives](archives.md) had separate allocators and lifetimes, and a segment pinned its archives until all of its
+64 MiB were trimmed. So heavy load kept writing into new blocks. Five writers of 512 KiB reach 1,611 MB/s over existing blocks and 1,008 MB/s
+into new ones (one run of 4 and 6 s; longer runs into new blocks have given 640 to 780).
+
+The rejected options were reasoned about, not built.
+
+| question | rejected | chosen |
+| --- | --- | --- |
+| Reuse | Under the same name: start-up would open every retained file to find the log | A rename to a new ID, off the commit path. IDs then order the files and tell those that are newer than a backup |
+| Growth under load | Zeros ahead of need. They go into new blocks too, and 1 / (1/0.7 + 1/1.5) is 68% of that limit | Zeros only for the reserve, and sparse files beyond it |
+| Light load | Refer to the WAL and compact later. It writes the same bytes, and first reads those of all shards | Compact from memory at once. So light load is still written twice |
+| Trim inside a segment | Smaller segments, which multiply the files; a copy | A rename to a smaller range |
+| Full disk | | Segments never refer to the seven files of the reserve |
+
+**Wrong guess:** that the reserve could be tracked in memory. After a restart, pinned files counted as reserve, and the full-disk test stopped
+storing votes. A file's name now says whether segments may refer to it.
+
+**Price:** reuse needs a rename, which a directory without a free block can refuse. The pool retries with other names.
+
+## Entries beyond the log, and backups of a running node
+
+A sealed segment can be ahead of the manifest, and the writer skipped indexes that it already held. Rewriting such a segment at each start would
+copy 64 MiB and fail on a full disk, so the same rename cuts it. After a damaged snapshot the whole history is beyond the log; one entry from a
+peer decides whether it stays.
+
+The boot generation could not tell a backup from the later files of its boot. A stored bound of the IDs can, for one fsync per created file.
+Random seeds then found a file that took its ID before the backup and its contents afterwards. A new ID for each use closes that.
+
+## A fuzz target that read nothing
+
+The WAL target named its files `wal_1` to `wal_3`, which the parser of names had come to reject. It now asserts that its files are listed.
+
+## Measurements
+
+The first run offered 237 MB/s to each of five processes, with a snapshot per shard every 15 s. Both designs filled a 17 GB disk within 20 s:
+the entries since a snapshot stay, whatever the retention, so the pool needs the write rate times the snapshot cycle.
