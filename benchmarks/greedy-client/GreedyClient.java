@@ -6,7 +6,7 @@ import io.fencelog.protocol.SessionId;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -30,7 +30,7 @@ final class GreedyClient {
     private static final int WRITES_PER_SECOND = 200;
     private static final int WRITES_PER_RESOLVE = 10;
 
-    private final Random random = new Random();
+    private final SplittableRandom random = new SplittableRandom();
     private final FencelogClient client;
     private final int durationSeconds;
 
@@ -110,7 +110,9 @@ final class GreedyClient {
 
     private CompletableFuture<Committed> appendRecord(int payloadBytes) {
         byte[] key = ByteBuffer.allocate(Long.BYTES).putLong(random.nextLong()).array();
-        return client.append(key, new byte[payloadBytes]).thenApply(Committed.class::cast);
+        byte[] payload = new byte[payloadBytes];
+        random.nextBytes(payload);
+        return client.append(key, payload).thenApply(Committed.class::cast);
     }
 
     private int drawShard() {

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.LongSupplier;
+import org.agrona.collections.Hashing;
 
 /**
  * Starts the calls of all connections for a bounded part of each loop iteration, by start-time fair queueing. A
@@ -21,6 +22,12 @@ public final class CallScheduler {
 
     /** Every write waits for those before it in the WAL, so a longer queue is kept in front of it, where it is fair. */
     static final int BUSY_WAL_BYTES = 1 << 20;
+
+    /** A disk that stays busy still takes one large write per interval. */
+    static final long MAX_LARGE_WRITE_INTERVAL_NANOS = 200_000_000;
+
+    /** A shorter busy period needs no backoff, because several of them in a row delay nobody much. */
+    private static final long MIN_BACKOFF_PERIOD_NANOS = 10_000_000;
 
     private final LongSupplier nanoClock;
     private final LongSupplier walBacklogBytes;
@@ -40,6 +47,8 @@ public final class CallScheduler {
     private long sliceBacklogBytes;
 
     private boolean windowOpened;
+    private long busySinceNanos = Long.MAX_VALUE;
+    private long backoffEndNanos = Long.MIN_VALUE;
 
     /** {@code maxQueuedBytes} is the limit for long queues; short ones may bring the total to three times as much. */
     public CallScheduler(LongSupplier nanoClock, LongSupplier walBacklogBytes, long maxQueuedBytes) {
@@ -95,6 +104,25 @@ public final class CallScheduler {
             sliceBacklogBytes = walBacklogBytes.getAsLong();
         }
         return sliceBacklogBytes >= BUSY_WAL_BYTES;
+    }
+
+    /**
+     * Returns whether a write that fills the disk's queue by itself may start. All leaders see a busy period end together,
+     * so each backs off for a random part of it, and sees the write of the first.
+     */
+    boolean tryStartLargeWrite(long nowNanos) {
+        long busyNanos = nowNanos - Math.min(nowNanos, busySinceNanos);
+        if (isDiskBusy()) {
+            boolean overdue = busyNanos >= MAX_LARGE_WRITE_INTERVAL_NANOS;
+            busySinceNanos = overdue ? nowNanos : nowNanos - busyNanos;
+            return overdue;
+        }
+        busySinceNanos = Long.MAX_VALUE;
+        if (busyNanos >= MIN_BACKOFF_PERIOD_NANOS) {
+            backoffEndNanos = nowNanos
+                    + Math.floorMod(Hashing.hash(nowNanos), Math.min(busyNanos, MAX_LARGE_WRITE_INTERVAL_NANOS));
+        }
+        return nowNanos >= backoffEndNanos;
     }
 
     /** Returns whether a call fits that brings its connection to {@code connectionBytes}. Long queues are refused first. */

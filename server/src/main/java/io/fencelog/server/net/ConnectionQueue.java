@@ -22,7 +22,7 @@ final class ConnectionQueue {
     /** Half of the default request timeout. The caller of an older call would give up before it had the answer. */
     static final long EXPIRY_NANOS = 1_000_000_000;
 
-    /** The unanswered writes that a connection may have while the disk is busy. One write is always allowed. */
+    /** The unanswered writes that a connection may have while the disk is busy. */
     static final int BUSY_WRITE_WINDOW_BYTES = 512 << 10;
 
     /** The heap of a queued call besides its payload. */
@@ -84,7 +84,7 @@ final class ConnectionQueue {
             Flow flow = activeFlows.remove();
             QueuedCall queued = flow.calls.element();
             boolean expired = nowNanos - queued.arrivalNanos > EXPIRY_NANOS;
-            if (!expired && !canStart(queued)) {
+            if (!expired && !canStart(queued, nowNanos)) {
                 activeFlows.add(flow);
                 continue;
             }
@@ -114,11 +114,11 @@ final class ConnectionQueue {
         addQueuedBytes(-queuedBytes);
     }
 
-    private boolean canStart(QueuedCall queued) {
+    private boolean canStart(QueuedCall queued, long nowNanos) {
         if (queued.flow.kind == CallKind.WRITE) {
-            return inFlightWriteBytes == 0
-                    || inFlightWriteBytes + queued.byteCount <= BUSY_WRITE_WINDOW_BYTES
-                    || !scheduler.isDiskBusy();
+            return queued.byteCount > BUSY_WRITE_WINDOW_BYTES
+                    ? scheduler.tryStartLargeWrite(nowNanos)
+                    : inFlightWriteBytes + queued.byteCount <= BUSY_WRITE_WINDOW_BYTES || !scheduler.isDiskBusy();
         }
         return queued.flow.inFlightLookupBytes < CallKind.LOOKUP_WINDOW_BYTES
                 && !(queued.flow.kind == CallKind.RESOLVE && followsQueuedWrite(queued));

@@ -53,7 +53,7 @@ class CallSchedulerTest {
     @Test
     void busyDiskHoldsBackOnlyTheConnectionWithManyBytesInFlight() {
         walBacklogBytes = CallScheduler.BUSY_WAL_BYTES;
-        addCalls(greedy, 0, LARGE_APPEND, 3);
+        addCalls(greedy, 0, new Command.Append(new byte[256 << 10]), 3);
         addCalls(light, 0, SMALL_APPEND, 2);
         runSlices(5);
         assertThat(startedCalls).containsOnlyKeys(1L, 4L, 5L);
@@ -66,6 +66,26 @@ class CallSchedulerTest {
         walBacklogBytes = 0;
         runSlices(1);
         assertThat(startedCalls).containsKey(3L);
+    }
+
+    @Test
+    void largeAppendsWaitForAnIdleDiskButDoNotStarve() {
+        walBacklogBytes = CallScheduler.BUSY_WAL_BYTES;
+        addCalls(greedy, 0, LARGE_APPEND, 2);
+        runSlices(5);
+        assertThat(startedCalls).isEmpty();
+        nowNanos = CallScheduler.MAX_LARGE_WRITE_INTERVAL_NANOS;
+        runSlices(5);
+        assertThat(startedCalls).containsOnlyKeys(1L);
+
+        long busyNanos = 50_000_000;
+        nowNanos += busyNanos;
+        walBacklogBytes = 0;
+        runSlices(5);
+        assertThat(startedCalls).containsOnlyKeys(1L);
+        nowNanos += busyNanos;
+        runSlices(1);
+        assertThat(startedCalls).containsOnlyKeys(1L, 2L);
     }
 
     @Test
