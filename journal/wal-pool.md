@@ -36,3 +36,14 @@ The WAL target named its files `wal_1` to `wal_3`, which the parser of names had
 
 The first run offered 237 MB/s to each of five processes, with a snapshot per shard every 15 s. Both designs filled a 17 GB disk within 20 s:
 the entries since a snapshot stay, whatever the retention, so the pool needs the write rate times the snapshot cycle.
+
+The second had a 2 MB snapshot per shard every 5 s and 32 MiB of retention per shard, and measured 13 s after 12 s. It is one run of each
+design, on a machine with a load average of about 50. The ranges cover the three or four processes whose output was kept.
+
+| design | MB/s per process | fsync p50, ms | arrival to durable p99, ms | directory after 25 s |
+| --- | --- | --- | --- | --- |
+| archives | 222 to 224 | 7.2 to 7.5 | 132 to 222 | 5.5 GB and growing |
+| pool | 231 to 233 | 1.7 to 1.9 | 30 to 55 | 2.5 GB, level from 15 s |
+
+The pacing of background work has only a unit test: its thresholds are guesses. The change was meant to shrink storage, but with pacing and
+cuts it grew from 9,485 to 9,828 lines.
