@@ -13,19 +13,13 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the commands of docs/cli.md from the server archive, and compares their output with the page. */
+/** Runs the commands of the manual from the server archive, and compares their output with the page. */
 class ManualIT {
     private static final Pattern EXAMPLE =
             Pattern.compile("^\\$ ([^\\n]+)\\n(.*?)^(?=\\$ |```)", Pattern.MULTILINE | Pattern.DOTALL);
 
     @Test
     void commandsPrintWhatTheManualShows(@TempDir Path temporaryDirectory) throws Exception {
-        String manual = Files.readString(Path.of("../docs/cli.md"));
-        List<MatchResult> examples = EXAMPLE.matcher(manual).results().toList();
-        assertThat(examples)
-                .isNotEmpty()
-                .hasSameSizeAs(
-                        manual.lines().filter(line -> line.startsWith("$ ")).toList());
         try (Installation installation = new Installation(temporaryDirectory)) {
             installation.runCommand("share-classes");
             // With -Xshare:on, the JVM fails unless it can map the class archive.
@@ -33,13 +27,28 @@ class ManualIT {
                             .runCommand("FENCELOG_JAVA_OPTS='-Xshare:on -Xlog:class+load' fencelog --version")
                             .output())
                     .contains("io.fencelog.cli.Main source: shared objects file");
-            for (MatchResult example : examples) {
-                String command =
-                        example.group(1).replace("--base-port 7500", "--base-port " + ClusterSpec.reserveBasePort(1));
-                assertThat(installation.runCommand(command).output())
-                        .as(command)
-                        .matches(toPattern(example.group(2)));
-            }
+            runExamples(installation, "cli.md");
+        }
+    }
+
+    @Test
+    void disasterDrillPrintsWhatTheManualShows(@TempDir Path temporaryDirectory) throws Exception {
+        try (Installation installation = new Installation(temporaryDirectory)) {
+            runExamples(installation, "backup.md");
+        }
+    }
+
+    private static void runExamples(Installation installation, String page) throws Exception {
+        String manual = Files.readString(Path.of("../docs", page));
+        List<MatchResult> examples = EXAMPLE.matcher(manual).results().toList();
+        assertThat(examples)
+                .isNotEmpty()
+                .hasSameSizeAs(
+                        manual.lines().filter(line -> line.startsWith("$ ")).toList());
+        for (MatchResult example : examples) {
+            String command =
+                    example.group(1).replace("--base-port 7500", "--base-port " + ClusterSpec.reserveBasePort(1));
+            assertThat(installation.runCommand(command).output()).as(command).matches(toPattern(example.group(2)));
         }
     }
 

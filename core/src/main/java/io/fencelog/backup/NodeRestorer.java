@@ -48,29 +48,31 @@ public final class NodeRestorer {
         metadata = initial.withSettings(createSettings(backup));
     }
 
-    /** Returns the bytes of the backup that {@link #restoreNode} reads. */
+    /** Returns the bytes of the backup that the shards of {@code nodeId} need. */
     public long countBytes(int nodeId) {
         return findShards(nodeId).stream().mapToLong(backup::countRestoredBytes).sum();
     }
 
-    /** The caller closes {@code storage}. {@code progress} receives the size of each part that was restored. */
-    public void restoreNode(OfflineStorage storage, int nodeId, LongConsumer progress) throws IOException {
-        // The first term of a generation belongs to a sole voter that an operator chose, which ignores evidence of
-        // loss.
-        long term = Generation.getBase(metadata.getGeneration()) + 1;
-        for (int shard : findShards(nodeId)) {
-            new ShardRestorer(backup, shard, metadata, storage, progress).restoreShard(machines.get(), term);
-        }
-        // Until these last writes, an interrupted restore leaves only untrusted replicas.
-        storage.getStorage()
-                .getShards()
-                .values()
-                .forEach(store -> store.saveHardState(new HardState(term, NodeInfo.NO_NODE, DiskTrust.INTACT)));
-        Node.bootstrap(storage.getStorage(), nodeId, metadata, ReplicatedFormat.CURRENT);
-        storage.finishWrites();
+    /** Different shards may be restored concurrently. {@code progress} receives the size of each part that was restored. */
+    public void restoreShard(OfflineStorage storage, int shard, LongConsumer progress) throws IOException {
+        new ShardRestorer(backup, shard, metadata, storage, progress).restoreShard(machines.get(), getTerm());
     }
 
-    private List<Integer> findShards(int nodeId) {
+    /** Follows the last shard. Until these writes, an interrupted restore leaves only untrusted replicas. */
+    public void finishNode(OfflineStorage storage, int nodeId) throws IOException {
+        HardState trusted = new HardState(getTerm(), NodeInfo.NO_NODE, DiskTrust.INTACT);
+        storage.runOnLoop(() -> {
+            storage.getStorage().getShards().values().forEach(store -> store.saveHardState(trusted));
+            Node.bootstrap(storage.getStorage(), nodeId, metadata, ReplicatedFormat.CURRENT);
+        });
+    }
+
+    /** The first term of a generation belongs to a sole voter that an operator chose, which ignores evidence of loss. */
+    private long getTerm() {
+        return Generation.getBase(metadata.getGeneration()) + 1;
+    }
+
+    public List<Integer> findShards(int nodeId) {
         return IntStream.range(0, metadata.shardCount())
                 .filter(shard -> metadata.getPlacement(shard).contains(nodeId))
                 .boxed()

@@ -22,7 +22,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 
 /** Builds one replica from a backup as a follower catches up: it installs the snapshot, imports the older records and applies the newer ones. */
 final class ShardRestorer {
@@ -35,8 +37,10 @@ final class ShardRestorer {
     private final ShardStore store;
     private final LongConsumer progress;
     private long appliedIndex;
+    private boolean historyComplete;
 
-    ShardRestorer(Backup backup, int shard, ClusterMetadata metadata, OfflineStorage storage, LongConsumer progress) {
+    ShardRestorer(Backup backup, int shard, ClusterMetadata metadata, OfflineStorage storage, LongConsumer progress)
+            throws IOException {
         this.backup = backup;
         this.shard = shard;
         this.metadata = metadata;
@@ -44,7 +48,7 @@ final class ShardRestorer {
         this.progress = progress;
         cut = backup.getCut(shard);
         header = FileHeader.of(metadata.clusterId());
-        store = storage.getStorage().createShard(shard);
+        store = storage.callOnLoop(() -> storage.getStorage().createShard(shard));
         appliedIndex = cut.snapshotIndex();
     }
 
@@ -54,37 +58,40 @@ final class ShardRestorer {
         machine.initialize(shard, metadata.shardCount());
         ShardState state = installSnapshot(files.getSnapshot(cut.snapshotIndex()), machine);
         importKeys(files, state);
-        store.setTrimOffset(cut.trimOffset());
+        historyComplete = storage.callOnLoop(() -> {
+            store.setTrimOffset(cut.trimOffset());
+            return store.getGaps().isEmpty();
+        });
         for (BackupFile file : files.selectRecordFiles(cut)) {
             backup.directory.readFrames(file, chunk -> restoreChunk(file.getExtent(), chunk, state));
         }
-        if (appliedIndex != cut.index()
-                || state.getEndOffset() != cut.endOffset()
-                || !store.getGaps().isEmpty()
-                || !store.getKeyIndex().getGaps().isEmpty()) {
+        List<?> gaps =
+                storage.callOnLoop(() -> Stream.concat(store.getGaps().stream(), store.getKeyIndex().getGaps().stream())
+                        .toList());
+        if (appliedIndex != cut.index() || state.getEndOffset() != cut.endOffset() || !gaps.isEmpty()) {
             throw backup.directory.createFailure(
-                    "does not restore shard=%d through index=%d: reached index=%d with gaps=%s and keyGaps=%s"
-                            .formatted(
-                                    shard,
-                                    cut.index(),
-                                    appliedIndex,
-                                    store.getGaps(),
-                                    store.getKeyIndex().getGaps()));
+                    "does not restore shard=%d through index=%d: reached index=%d with gaps=%s"
+                            .formatted(shard, cut.index(), appliedIndex, gaps));
         }
         // No backup of the original cluster would ever move its checkpoint here, so it would block every trim.
         List<Command> deletions = state.describe().checkpoints().keySet().stream()
                 .filter(consumer -> consumer.startsWith(BackupDirectory.CONSUMER_PREFIX))
                 .<Command>map(consumer -> new Command.SetCheckpoint(consumer, Command.SetCheckpoint.DELETE))
                 .toList();
-        applyEntry(
-                new LogEntry(
-                        appliedIndex + 1,
-                        term,
-                        LogEntry.Kind.COMMANDS,
-                        EntryBuilder.encode(state.getTimestampMillis(), deletions)),
-                state);
         Membership membership = new Membership(metadata.version(), metadata.getPlacement(shard), List.of());
-        applyEntry(new LogEntry(appliedIndex + 1, term, LogEntry.Kind.MEMBERSHIP, membership.encode()), state);
+        storeEntries(
+                List.of(
+                        state.apply(
+                                new LogEntry(
+                                        appliedIndex + 1,
+                                        term,
+                                        LogEntry.Kind.COMMANDS,
+                                        EntryBuilder.encode(state.getTimestampMillis(), deletions)),
+                                null),
+                        state.apply(
+                                new LogEntry(appliedIndex + 2, term, LogEntry.Kind.MEMBERSHIP, membership.encode()),
+                                null)),
+                state);
         saveSnapshot(new LogBase(appliedIndex, term, membership), state);
     }
 
@@ -103,7 +110,7 @@ final class ShardRestorer {
             throw backup.directory.createFailure("has a snapshot in file=%s that stateMachine=%s cannot load"
                     .formatted(file, metadata.stateMachine()));
         }
-        store.installReceivedSnapshot();
+        storage.runOnLoop(store::installReceivedSnapshot);
         return loaded.get(0);
     }
 
@@ -111,7 +118,7 @@ final class ShardRestorer {
     private void importKeys(ShardFiles files, ShardState state) throws IOException {
         KeyIndex index = store.getKeyIndex();
         long keyCount = state.getKeys().getCount();
-        index.skipTo(keyCount);
+        storage.runOnLoop(() -> index.skipTo(keyCount));
         for (BackupFile file : files.selectKeyFiles(keyCount)) {
             backup.directory.readFrames(file, frame -> {
                 byte[] chunk = KeyChunk.decode(frame).limitRange(keyCount).encode();
@@ -122,46 +129,54 @@ final class ShardRestorer {
                 progress.accept(frame.length);
             });
         }
-        state.getKeys().updateIndex(index);
+        storage.runOnLoop(() -> state.getKeys().updateIndex(index));
     }
 
     private void restoreChunk(Extent fileExtent, byte[] chunk, ShardState state) throws IOException {
         System.arraycopy(header.encode(), 0, chunk, 0, Math.min(chunk.length, FileHeader.BYTES));
-        if (!store.getGaps().isEmpty()) {
-            storage.awaitCompletion(callback -> store.importHistory(chunk, callback));
+        if (!historyComplete) {
+            historyComplete = storage.<Boolean>awaitResult(callback -> store.importHistory(
+                    chunk, () -> callback.accept(store.getGaps().isEmpty())));
         }
-        if (store.getGaps().isEmpty() && fileExtent.lastIndex() > appliedIndex) {
+        if (historyComplete && fileExtent.lastIndex() > appliedIndex) {
+            List<AppliedEntry> replayed = new ArrayList<>();
             for (AppliedEntry original : HistoryChunk.decode(header, shard, chunk)) {
-                if (original.entry().index() == appliedIndex + 1 && appliedIndex < cut.index()) {
-                    replayEntry(original, state);
+                long index = original.entry().index();
+                if (index == appliedIndex + replayed.size() + 1 && index <= cut.index()) {
+                    replayed.add(replayEntry(original, state));
                 }
             }
-            storage.finishWrites();
+            storeEntries(replayed, state);
         }
         progress.accept(chunk.length);
     }
 
-    private void replayEntry(AppliedEntry original, ShardState state) {
-        if (!Arrays.equals(applyEntry(original.entry(), state).results(), original.results())) {
+    private AppliedEntry replayEntry(AppliedEntry original, ShardState state) {
+        AppliedEntry replayed = state.apply(original.entry(), null);
+        if (!Arrays.equals(replayed.results(), original.results())) {
             throw backup.directory.createFailure(
                     "has other results at index=%d of shard=%d than stateMachine=%s computes; restore it with the state machine that wrote it"
-                            .formatted(appliedIndex, shard, metadata.stateMachine()));
+                            .formatted(original.entry().index(), shard, metadata.stateMachine()));
         }
+        return replayed;
     }
 
-    private AppliedEntry applyEntry(LogEntry entry, ShardState state) {
-        store.appendEntry(entry);
-        AppliedEntry applied = state.apply(entry, null);
-        store.appendApplied(applied);
-        state.getKeys().updateIndex(store.getKeyIndex());
-        appliedIndex = entry.index();
-        return applied;
+    private void storeEntries(List<AppliedEntry> entries, ShardState state) throws IOException {
+        appliedIndex += entries.size();
+        storage.runOnLoop(() -> {
+            for (AppliedEntry applied : entries) {
+                store.appendEntry(applied.entry());
+                store.appendApplied(applied);
+            }
+            state.getKeys().updateIndex(store.getKeyIndex());
+        });
     }
 
     private void saveSnapshot(LogBase base, ShardState state) throws IOException {
         storage.awaitCompletion(callback -> store.saveSnapshot(base, state.getEndOffset(), state.snapshot(), callback));
-        ShardStore.SnapshotInfo saved = store.getSnapshot();
-        if (saved == null || saved.index() != base.index()) {
+        if (storage.callOnLoop(() -> Optional.ofNullable(store.getSnapshot()))
+                .filter(saved -> saved.index() == base.index())
+                .isEmpty()) {
             throw new IOException(
                     "cannot write the snapshot of shard=" + shard + "; check the free space of the dataDirectory");
         }

@@ -5,25 +5,27 @@ import io.fencelog.backup.Backup;
 import io.fencelog.backup.BackupManifest;
 import io.fencelog.backup.NodeRestorer;
 import io.fencelog.protocol.ClusterIdentity;
-import io.fencelog.protocol.TimeSource;
 import io.fencelog.server.config.ClusterConfig;
 import io.fencelog.server.config.NodeConfig;
 import io.fencelog.server.security.AuditLog;
-import io.fencelog.storage.OfflineStorage;
-import io.fencelog.storage.StorageOptions;
-import io.fencelog.storage.disk.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /** Takes the place of {@link ClusterInitializer} for a new cluster that continues from a backup. */
 public final class ClusterRestorer {
+    /** Each has its state on the heap. More would only wait for the storage threads. */
+    private static final int CONCURRENT_SHARDS = 4;
+
     private final Backup backup;
     private final AtomicLong restoredBytes = new AtomicLong();
     private volatile long totalBytes;
@@ -66,8 +68,8 @@ public final class ClusterRestorer {
     private Path restoreNode(NodeRestorer restorer, String clusterId, NodeConfig node, Queue<Path> formattedDirectories)
             throws IOException {
         Path directory = node.dataDirectory();
-        try (OfflineStorage storage = new OfflineStorage(
-                new LocalDisk(directory), clusterId, node.id(), StorageOptions.forHeap(0), TimeSource.SYSTEM)) {
+        ExecutorService executor = Executors.newFixedThreadPool(CONCURRENT_SHARDS);
+        try (ThreadedStorage storage = new ThreadedStorage(clusterId, node)) {
             formattedDirectories.add(directory);
             AuditLog.recordOfflineAction(
                     directory,
@@ -75,9 +77,23 @@ public final class ClusterRestorer {
                             .formatted(
                                     getManifest().number(),
                                     ClusterIdentity.of(getManifest().metadata()).formatInstanceId()));
-            restorer.restoreNode(storage, node.id(), restoredBytes::addAndGet);
+            Futures.await(Futures.collectResults(restorer.findShards(node.id()).stream()
+                    .map(shard -> CompletableFuture.runAsync(() -> restoreShard(restorer, storage, shard), executor))
+                    .toList()));
+            restorer.finishNode(storage, node.id());
+        } finally {
+            executor.shutdown();
         }
         return directory;
+    }
+
+    /** A failure ends the other shards too, and {@link NodeRestorer#finishNode} then throws it. */
+    private void restoreShard(NodeRestorer restorer, ThreadedStorage storage, int shard) {
+        try {
+            restorer.restoreShard(storage, shard, restoredBytes::addAndGet);
+        } catch (IOException | RuntimeException e) {
+            storage.failOperations(e);
+        }
     }
 
     private static void deleteFiles(Path directory) throws IOException {

@@ -18,6 +18,7 @@ import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.SessionId;
 import io.fencelog.protocol.TimeSource;
 import io.fencelog.replica.state.ShardState;
+import io.fencelog.storage.InlineStorage;
 import io.fencelog.storage.OfflineStorage;
 import io.fencelog.storage.disk.MemoryDisk;
 import java.io.IOException;
@@ -65,14 +66,17 @@ final class RestoredCluster {
     /** Leaves {@code node} stopped. A power loss follows the restore. */
     void restoreNode(SimulatedNode node, Backup source) throws IOException {
         MemoryDisk files = node.disk.getFiles().createEmptyDirectory();
-        try (OfflineStorage storage = new OfflineStorage(
+        try (OfflineStorage storage = new InlineStorage(
                 files,
                 SimulatedCluster.CLUSTER_ID,
                 node.id,
                 simulation.context.profile().storageOptions(),
                 new RunningClock(node.clock))) {
-            new NodeRestorer(source, simulation.cluster.getMetadata(), LedgerStateMachine::new)
-                    .restoreNode(storage, node.id, bytes -> {});
+            NodeRestorer restorer = new NodeRestorer(source, simulation.cluster.getMetadata(), LedgerStateMachine::new);
+            for (int shard : restorer.findShards(node.id)) {
+                restorer.restoreShard(storage, shard, bytes -> {});
+            }
+            restorer.finishNode(storage, node.id);
             simulation.cluster.setInitialMetadata(
                     Node.findStoredMetadata(storage.getStorage()).orElseThrow());
         }

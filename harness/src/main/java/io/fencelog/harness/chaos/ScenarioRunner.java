@@ -36,6 +36,7 @@ public final class ScenarioRunner {
                     Map.entry("bit-flips", BitFlips::new),
                     Map.entry("silent-peer", SilentPeer::new),
                     Map.entry("hung-disk", HungDisk::new),
+                    Map.entry("backup-restore", BackupAndRestore::new),
                     Map.entry("replayed-client", ReplayedClient::new),
                     Map.entry("trimmed-verdicts", TrimmedVerdicts::new)));
     private static final int WARM_UP_SECONDS = 10;
@@ -116,9 +117,7 @@ public final class ScenarioRunner {
                 LedgerStateMachine.NAME,
                 null,
                 ClusterSpec.reserveBasePort(options.nodes() + RandomFaults.MAX_SPARE_NODES),
-                options.scale() <= MAX_SMALL_SCALE && options.nodes() == ScenarioOptions.REPLICA_COUNT
-                        ? SMALL_HEAP_MEBIBYTES
-                        : 0,
+                selectHeapMebibytes(options),
                 true);
     }
 
@@ -138,5 +137,11 @@ public final class ScenarioRunner {
         return Workload.parse(JsonMapper.shared().writeValueAsString(keys))
                 .withRate(peak.rate().getMaxRate() * options.scale())
                 .withTimes(Workload.MAX_SECONDS, options.scaleSize(WARM_UP_SECONDS));
+    }
+
+    static int selectHeapMebibytes(ScenarioOptions options) {
+        return options.scale() <= MAX_SMALL_SCALE && options.nodes() == ScenarioOptions.REPLICA_COUNT
+                ? SMALL_HEAP_MEBIBYTES
+                : 0;
     }
 }

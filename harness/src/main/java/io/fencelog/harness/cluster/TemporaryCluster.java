@@ -1,5 +1,6 @@
 package io.fencelog.harness.cluster;
 
+import io.fencelog.server.ClusterRestorer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -7,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
+import org.jspecify.annotations.Nullable;
 
 /** A running cluster in a temporary directory. Closing it, or the exit of this JVM, kills it and deletes its data. */
 public final class TemporaryCluster implements AutoCloseable {
@@ -21,7 +23,12 @@ public final class TemporaryCluster implements AutoCloseable {
 
     /** Formats and starts the cluster, and returns when every shard serves. */
     public LocalCluster start(ClusterSpec spec) throws IOException {
-        LocalCluster cluster = formatCluster(spec);
+        return start(spec, null);
+    }
+
+    /** With a {@code restorer}, the cluster continues from its backup. */
+    public LocalCluster start(ClusterSpec spec, @Nullable ClusterRestorer restorer) throws IOException {
+        LocalCluster cluster = formatCluster(spec, restorer);
         cluster.startAll();
         return cluster;
     }
@@ -53,8 +60,9 @@ public final class TemporaryCluster implements AutoCloseable {
         }
     }
 
-    private synchronized LocalCluster formatCluster(ClusterSpec spec) throws IOException {
-        return LocalCluster.create(directory.toRealPath(), spec);
+    private synchronized LocalCluster formatCluster(ClusterSpec spec, @Nullable ClusterRestorer restorer)
+            throws IOException {
+        return LocalCluster.create(directory.toRealPath(), spec, restorer);
     }
 
     private synchronized void deleteCluster() {
