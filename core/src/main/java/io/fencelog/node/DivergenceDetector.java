@@ -132,15 +132,23 @@ final class DivergenceDetector {
             }
         }
         if (votes.isOutvoted(digest.stateHash())) {
-            String reason = "shard=%d halted: %s differs from the majority's, which are by node %s;"
-                            .formatted(shard, describeDigest(digest), otherHashesByNode)
-                    + " check that the state machine is deterministic, then restart this node on an empty directory";
-            LOG.error("{}", reason);
-            replica.halt(reason);
+            haltReplica(
+                    replica,
+                    digest,
+                    otherHashesByNode,
+                    "check that the state machine is deterministic, then restart this node on an empty directory");
             // Without a majority that agrees, every replica may halt, and a restart must be able to repair the shard.
             if (votes.isAnyHashConfirmed()) {
                 outvoted.addShard(shard);
             }
+        } else if (votes.isTied(digest.stateHash()) && otherHashesByNode.size() >= membership.getMajority()) {
+            // Two states must not both serve. The halt also keeps a snapshot from replacing the only evidence.
+            haltReplica(
+                    replica,
+                    digest,
+                    otherHashesByNode,
+                    "some of those are copies of one another, so this replica may be the correct one:"
+                            + " keep its directory until the results are compared");
         } else if (votes.isConfirmed(digest.stateHash())) {
             unconfirmedCopies.setMember(shard, false);
             confirmedDigestsByShard.put(shard, digest);
@@ -149,6 +157,14 @@ final class DivergenceDetector {
             problems.add("the replicas of shard=%d have different states, and no majority has confirmed this node's %s"
                     .formatted(shard, describeDigest(digest)));
         }
+    }
+
+    private static void haltReplica(
+            Replica replica, StateDigest digest, Map<Integer, String> otherHashesByNode, String advice) {
+        String reason = "shard=%d halted: %s differs from the majority's, which are by node %s; %s"
+                .formatted(replica.getShard(), describeDigest(digest), otherHashesByNode, advice);
+        LOG.error("{}", reason);
+        replica.halt(reason);
     }
 
     private @Nullable HashVote findVote(int peerId, int shard, StateDigest ownDigest) {

@@ -30,6 +30,11 @@ final class HashVoteCounter {
         return isMajority(countReportedVotes() - countVotes(stateHash));
     }
 
+    /** Returns whether every voter has reported, and {@code stateHash} has exactly half of the votes. */
+    boolean isTied(long stateHash) {
+        return unreportedCount == 0 && 2 * countVotes(stateHash) == countReportedVotes();
+    }
+
     boolean isAnyHashConfirmed() {
         return independentCountsByHash.keySet().stream().anyMatch(this::isConfirmed);
     }

@@ -161,14 +161,19 @@ class DivergenceScenarioTest extends Scenario {
     }
 
     @Test
-    void copyOfAWrongStateDecidesNoTie() {
+    void tieHaltsTheSmallerSideOnlyUntilARestart() {
         startCluster(Profile.createFixed(1).withNodes(3, 3));
-        copyWrongStateOfLeader(List.of(3)).heal();
-        events.runFor(3000);
+        ActiveFault silence = network.dropPackets(packet -> packet.message() instanceof PeerMessage.HashReport);
+        DivergentMachine.injectError(getReplica(2), 1);
+        installSnapshots(List.of(3));
+        silence.heal();
+        writeAndCompareHashes();
 
+        assertThat(getReplica(2).getHaltReason()).contains("may be the correct one");
+        crashNodes(List.of(2));
+        startNodes(List.of(2));
+        writeAndCompareHashes();
         assertThat(getReplica(2).getHaltReason()).isNull();
-        assertThat(getStatus(2).problems()).anyMatch(problem -> problem.contains("have different states"));
-        crashNodes(List.of(1, 3));
     }
 
     @Test

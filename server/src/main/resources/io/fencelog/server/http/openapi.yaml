@@ -111,7 +111,6 @@ paths:
               required: [payload]
               properties:
                 requestId: {$ref: '#/components/schemas/RequestId'}
-                idempotencyKey: {$ref: '#/components/schemas/IdempotencyKey', description: 'Only in an element of a batch, in place of the header'}
                 key: {type: string, description: 'Text, which is stored and hashed as UTF-8'}
                 keyBase64: {$ref: '#/components/schemas/Base64'}
                 payload: {$ref: '#/components/schemas/Base64'}
@@ -385,7 +384,6 @@ paths:
               required: [debitAccount, creditAccount, amount]
               properties:
                 requestId: {$ref: '#/components/schemas/RequestId'}
-                idempotencyKey: {$ref: '#/components/schemas/IdempotencyKey', description: 'Only in an element of a batch, in place of the header'}
                 debitAccount: {$ref: '#/components/schemas/Int64'}
                 creditAccount: {$ref: '#/components/schemas/Int64'}
                 amount: {$ref: '#/components/schemas/Int64'}
@@ -415,7 +413,6 @@ paths:
               required: [account, amount]
               properties:
                 requestId: {$ref: '#/components/schemas/RequestId'}
-                idempotencyKey: {$ref: '#/components/schemas/IdempotencyKey', description: 'Only in an element of a batch, in place of the header'}
                 account: {$ref: '#/components/schemas/Int64'}
                 amount: {$ref: '#/components/schemas/Int64'}
                 memo: {$ref: '#/components/schemas/Base64'}
@@ -1232,16 +1229,6 @@ components:
         trimOffset: {type: integer, format: int64, minimum: 0}
         endOffset: {type: integer, format: int64, minimum: 0}
         snapshotIndex: {type: integer, format: int64, minimum: 0}
-        keys:
-          type: object
-          properties:
-            count: {type: integer, format: int64, minimum: 0}
-            missingCount: {type: integer, format: int64, minimum: 0}
-            horizonMillis: {type: integer, format: int64, minimum: 0}
-            reconciled: {type: boolean}
-            runCount: {type: integer, format: int64, minimum: 0}
-            diskBytes: {type: integer, format: int64, minimum: 0}
-            memoryBytes: {type: integer, format: int64, minimum: 0}
         missingRecords: {type: integer, format: int64, minimum: 0}
         stateHash: {$ref: '#/components/schemas/Int64'}
         formatVersion: {type: integer, format: int64, minimum: 1}
@@ -1255,5 +1242,15 @@ components:
             trusted: {type: boolean}
             lastTerm: {type: integer, format: int64, minimum: 0}
             lastIndex: {type: integer, format: int64, minimum: 0}
+        keys:
+          type: object
+          properties:
+            count: {type: integer, format: int64, minimum: 0}
+            missingCount: {type: integer, format: int64, minimum: 0}
+            horizonMillis: {type: integer, format: int64, minimum: 0}
+            reconciled: {type: boolean}
+            runCount: {type: integer, format: int64, minimum: 0}
+            diskBytes: {type: integer, format: int64, minimum: 0}
+            memoryBytes: {type: integer, format: int64, minimum: 0}
         problem: {type: [string, 'null']}
         laggingVoters: {type: array, items: {type: integer}, description: 'On a leader, the voters that do not answer or are over a second behind'}
