@@ -73,4 +73,6 @@ One run of `da14048` had a workload that nothing was tuned on: 200 clients, 512-
 With one node paused and another isolated, p99 was 7 to 16 after 1 s, but the longest waits were 263 at the start and 270 at the end.
 The elections needed all three survivors and took up to 183 ms; the end was not traced. With one node stopped for 30 of each 100 ms and another
 behind 10 ms links, both gave up their leaders within 0.6 s, and p99 was 11 to 17. A burst of 1.2 million transfers/s, 40% of them from one
-account, did not finish within 100 s, so leader moves under a real overload are unmeasured.
+account, had no result, because bench did not finish within 100 s. The nodes logged no election, transfer or slowness between their start and the end of that time.
+
+`workloads/fleet-pause.json`, with 12 million accounts, had longest waits of 139 at the pause and 49 at its end.
