@@ -1,5 +1,7 @@
 # One event loop per node
 
+Apply has since moved to [worker threads](threads.md) under load.
+
 ## Problem
 
 Forty shards per node can share one thread or be spread over several. The goals conflict: a p99.9 near 2 ms at
