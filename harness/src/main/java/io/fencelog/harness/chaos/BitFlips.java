@@ -43,8 +43,8 @@ final class BitFlips implements Scenario {
                 "segment",
                 nodeIds,
                 old,
-                files -> files.findBytes(
-                        old.transfer().payload(), FileName.Kind.OPEN, FileName.Kind.SEGMENT, FileName.Kind.WAL));
+                files -> files.findTransfer(
+                        old.transfer(), FileName.Kind.OPEN, FileName.Kind.SEGMENT, FileName.Kind.WAL));
         damageNodes(context, "snapshot", nodeIds, old, BitFlips::findSnapshotMiddles);
         StoredRecord recent = storeRecord(context, client, nodeIds);
         damageNodes(
@@ -52,7 +52,7 @@ final class BitFlips implements Scenario {
                 "WAL",
                 nodeIds,
                 recent,
-                files -> files.findBytes(recent.transfer().payload(), FileName.Kind.WAL, FileName.Kind.RESERVE_WAL));
+                files -> files.findTransfer(recent.transfer(), FileName.Kind.WAL, FileName.Kind.RESERVE_WAL));
     }
 
     private static StoredRecord storeRecord(ScenarioContext context, RecordedClient client, List<Integer> nodeIds) {

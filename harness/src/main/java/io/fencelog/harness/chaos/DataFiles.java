@@ -1,5 +1,6 @@
 package io.fencelog.harness.chaos;
 
+import io.fencelog.harness.bench.workload.Transfer;
 import io.fencelog.harness.cluster.LocalCluster;
 import io.fencelog.storage.file.FileName;
 import io.netty.buffer.ByteBufUtil;
@@ -10,11 +11,14 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** Inspects and damages the data directory of one node of a temporary cluster. */
 record DataFiles(Path directory) {
+    private static final int SEARCH_BYTES = 32;
+
     static DataFiles of(LocalCluster cluster, int nodeId) {
         return new DataFiles(cluster.readConfig().getNode(nodeId).dataDirectory());
     }
@@ -31,8 +35,11 @@ record DataFiles(Path directory) {
                 .toList();
     }
 
-    /** Returns the first occurrence of {@code bytes} in each file of these kinds. The node must not be running. */
-    List<Position> findBytes(byte[] bytes, FileName.Kind... kinds) {
+    /** Returns a byte of the first copy of {@code transfer} in each file of these kinds. The node must not be running. */
+    List<Position> findTransfer(Transfer transfer, FileName.Kind... kinds) {
+        // Entries may be compressed, so only the random padding in the middle of the payload is stored verbatim.
+        int middleIndex = transfer.payload().length / 2;
+        byte[] bytes = Arrays.copyOfRange(transfer.payload(), middleIndex, middleIndex + SEARCH_BYTES);
         List<Position> positions = new ArrayList<>();
         for (Path file : listFiles(kinds)) {
             try {

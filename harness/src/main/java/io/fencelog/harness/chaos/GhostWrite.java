@@ -82,7 +82,7 @@ final class GhostWrite implements Scenario {
         payment.recordOutcome(Futures.await(attempt));
         boolean never = payment.resolveAndResend();
         boolean logged = !DataFiles.of(context.cluster, leaderId)
-                .findBytes(payment.transfer.payload(), FileName.Kind.WAL, FileName.Kind.RESERVE_WAL)
+                .findTransfer(payment.transfer, FileName.Kind.WAL, FileName.Kind.RESERVE_WAL)
                 .isEmpty();
         kill.heal();
         context.transferLeader(leaderId);
