@@ -83,14 +83,13 @@ public final class FormatFixtureWriter {
         postTransfer(node, "open:1:1:6", 15);
     }
 
-    private static void postDeposit(JsonClient node, String requestId, long amount, int memoBytes)
-            throws InterruptedException {
+    static void postDeposit(JsonClient node, String requestId, long amount, int memoBytes) throws InterruptedException {
         String body = "{'requestId':'%s','account':1,'amount':%d,'memo':'%s'}"
                 .formatted(requestId, amount, Base64.getEncoder().encodeToString(new byte[memoBytes]));
         node.call("POST /v1/ledger/deposits", body).assertSuccess();
     }
 
-    private static void postTransfer(JsonClient node, String requestId, long amount) throws InterruptedException {
+    static void postTransfer(JsonClient node, String requestId, long amount) throws InterruptedException {
         String body = "{'requestId':'%s','debitAccount':1,'creditAccount':4,'amount':%d}".formatted(requestId, amount);
         node.call("POST /v1/ledger/transfers", body).assertSuccess();
     }
@@ -99,7 +98,7 @@ public final class FormatFixtureWriter {
         return Stream.of(directory.toFile().list()).anyMatch(name -> name.startsWith("snapshot_" + shard + "_"));
     }
 
-    private static void writeArchive(Path directory, Path archive) throws IOException {
+    static void writeArchive(Path directory, Path archive) throws IOException {
         try (ZipOutputStream output =
                         new ZipOutputStream(Files.newOutputStream(archive, StandardOpenOption.CREATE_NEW));
                 Stream<Path> files = Files.list(directory)) {

@@ -52,7 +52,7 @@ class ReleasedDirectoryTest {
         return cluster;
     }
 
-    private static void extractFixture(String fileName, Path directory) throws IOException {
+    static void extractFixture(String fileName, Path directory) throws IOException {
         try (ZipFile zip = new ZipFile("src/test/resources/" + fileName)) {
             for (ZipEntry entry : Collections.list(zip.entries())) {
                 Files.copy(zip.getInputStream(entry), directory.resolve(entry.getName()));

@@ -1,0 +1,86 @@
+package io.fencelog.testkit.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencelog.api.LogRecord;
+import io.fencelog.backup.BackupDirectory;
+import io.fencelog.backup.BackupVerifier;
+import io.fencelog.server.ClusterRestorer;
+import io.fencelog.storage.disk.LocalDisk;
+import io.fencelog.testkit.EmbeddedCluster;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Opens the data directory and the backup that release 0.4.0 wrote. Later releases must pass with the same ZIP files. */
+class ReleaseFixtureTest {
+    @Test
+    void opensDataDirectory() throws Exception {
+        try (EmbeddedCluster cluster = ReleasedDirectoryTest.startOnFixture("data-directory-0.4.0.zip")) {
+            checkContents(JsonClient.of(cluster, 1));
+        }
+    }
+
+    @Test
+    void verifiesReadsAndRestoresBackup(@TempDir Path directory) throws Exception {
+        ReleasedDirectoryTest.extractFixture("backup-0.4.0.zip", directory);
+        BackupDirectory backups = BackupDirectory.open(new LocalDisk(directory));
+        assertThat(BackupVerifier.findProblems(backups, bytes -> {})).isEmpty();
+        List<LogRecord> records = new ArrayList<>();
+        backups.readLatestBackup().readRecords(1, 0, 100, records::addAll);
+        assertThat(records).map(LogRecord::offset).containsExactly(0L, 1L, 2L, 3L, 4L);
+
+        try (EmbeddedCluster cluster = FormatFixtureWriter.startCluster()) {
+            cluster.crashNode(1);
+            cluster.wipeNode(1);
+            new ClusterRestorer(backups.readLatestBackup()).restoreNodes(cluster.getConfig(), List.of(1));
+            cluster.startNode(1);
+            cluster.awaitReady();
+            checkContents(JsonClient.of(cluster, 1));
+        }
+    }
+
+    private static void checkContents(JsonClient node) throws InterruptedException {
+        checkPayments(node, "early", 2);
+        checkPayments(node, "late", 4);
+        node.call("GET /v1/ledger/accounts/1").assertBody("{'account':1,'balance':780}");
+        node.call("GET /v1/ledger/accounts/4").assertBody("{'account':4,'balance':220}");
+        assertThat(node.call("GET /v1/shards/0/records?from=0").assertSuccess().get("records"))
+                .hasSize(4);
+        JsonNode shard = node.call("GET /v1/shards/1").assertSuccess();
+        assertThat(List.of("/trimOffset", "/endOffset", "/checkpoints/reports"))
+                .map(field -> shard.at(field).asInt())
+                .containsExactly(1, 5, 2);
+
+        assertThat(ReleaseFixtureWriter.postKeyedTransfer(node, "new").status()).isEqualTo(410);
+        node.call("POST /v1/shards/1/keys/reconcile", "{'generation':%s}".formatted(shard.get("generation")))
+                .assertSuccess();
+        ReleaseFixtureWriter.postKeyedTransfer(node, "new").assertSuccess();
+        node.awaitBalance(4, 230);
+    }
+
+    /** The transfer with {@code sequence} has the offset before that number, and the keyed one follows it. */
+    private static void checkPayments(JsonClient node, String idempotencyKey, int sequence)
+            throws InterruptedException {
+        String resolve = "{'requestId':'open:1:1:%d'}";
+        assertThat(node.call("POST /v1/resolve", resolve.formatted(sequence))
+                        .assertSuccess()
+                        .get("offset")
+                        .asInt())
+                .isEqualTo(sequence - 1);
+        node.call("POST /v1/resolve", resolve.formatted(sequence + 1)).assertBody("{'outcome':'never'}");
+        assertThat(ReleaseFixtureWriter.postKeyedTransfer(node, idempotencyKey)
+                        .assertSuccess()
+                        .get("offset")
+                        .asInt())
+                .isEqualTo(sequence);
+        assertThat(node.call("GET /v1/ledger/accounts/1/postings/" + idempotencyKey + "-fenced")
+                        .assertSuccess()
+                        .get("outcome")
+                        .asString())
+                .isEqualTo("never");
+    }
+}
