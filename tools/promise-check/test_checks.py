@@ -1,54 +1,29 @@
 """Shows that each check accepts a valid history, and reports a history with one defect."""
 
-import unittest
+import struct
 from base64 import b64encode
 from dataclasses import replace
 
-from promise_check import checks
-from promise_check.analysis import Analysis
-from promise_check.history import Call, CallKind, History, Interval, Json
-from promise_check.ledger import encode_payload, get_shard
-
-ACCOUNT = 1
-SHARD = get_shard(ACCOUNT)
-NODE = 1
+from history_test_case import ACCOUNT, NODE, SHARD, HistoryTestCase, create_deposit, create_verdict
+from promise_check import checks, ledger_checks
+from promise_check.history import Interval
+from promise_check.ledger import CREDIT, FIRST_STREAM_EPOCH, get_shard
 
 
-def create_deposit(sequence: int, memo: str = "") -> Json:
-    return {"requestId": f"a:{SHARD}:1:{sequence}", "account": ACCOUNT, "amount": 5, "memo": memo}
-
-
-class ChecksTest(unittest.TestCase):
-    def setUp(self) -> None:
-        self.history = History()
-        self.records: list[Json] = []
-        self.commit_write(create_deposit(1))
-        self.add_call("resolve", create_deposit(2), {"outcome": "never"})
-        self.add_call("balance", {"account": ACCOUNT}, {"balance": 5})
-        self.add_call("long_poll", {"shard": SHARD, "from": 0}, {"records": self.records.copy(), "nextOffset": 1})
-        self.add_call("status", {}, {})
-        for check in checks.CHECKS:
-            self.assertEqual(list(check(Analysis(self.history))), [])
-
-    def add_call(self, kind: CallKind, request: Json, reply: Json, status: int = 200) -> None:
-        start = len(self.history.calls) + 1
-        self.history.calls.append(Call(kind, NODE, start, start + 0.5, request, status, reply))
-
-    def read_records(self, records: list[Json]) -> None:
-        self.add_call("records", {"shard": SHARD, "from": 0}, {"records": records.copy(), "endOffset": len(records)})
-
-    def commit_write(self, write: Json) -> None:
-        offset, payload = len(self.records), b64encode(encode_payload(write)).decode()
-        self.add_call("write", write, {"outcome": "committed", "offset": offset, "result": "ok"})
-        self.records.append({"offset": offset, "requestId": write["requestId"], "payload": payload, "result": "AA=="})
-        self.read_records(self.records)
-
-    def commit_transfer(self, amount: int) -> None:
-        accounts = {"debitAccount": ACCOUNT, "creditAccount": 2}
-        self.commit_write({"requestId": f"a:{SHARD}:1:3", "amount": amount, "memo": "", **accounts})
-
-    def assert_violation(self, check: checks.Check, expected_text: str) -> None:
-        self.assertIn(expected_text, "\n".join(check(Analysis(self.history))))
+class ChecksTest(HistoryTestCase):
+    def read_credits(self, transfer_offsets: list[int]) -> None:
+        """Reads a log of the payee's shard with one credit for `commit_transfer(5)` per element."""
+        shard = get_shard(2)
+        records = [
+            {
+                "offset": offset,
+                "requestId": f"shard:{shard}:{FIRST_STREAM_EPOCH + SHARD}:{offset + 1}",
+                "payload": b64encode(struct.pack("<bqqqiqq", CREDIT, 2, 5, 1, SHARD, ACCOUNT, origin)).decode(),
+                "result": "AA==",
+            }
+            for offset, origin in enumerate(transfer_offsets)
+        ]
+        self.add_call("records", {"shard": shard, "from": 0}, {"records": records, "endOffset": len(records)})
 
     def test_lost_write(self) -> None:
         self.add_call("write", create_deposit(3), {"outcome": "committed", "offset": 1, "result": "ok"})
@@ -87,11 +62,34 @@ class ChecksTest(unittest.TestCase):
 
     def test_overdraft(self) -> None:
         self.commit_transfer(6)
-        self.assert_violation(checks.check_ledger, "insufficient_funds")
+        self.assert_violation(ledger_checks.check_ledger, "insufficient_funds")
 
     def test_missing_credit(self) -> None:
         self.commit_transfer(5)
-        self.assert_violation(checks.check_ledger, "not posted")
+        self.assert_violation(ledger_checks.check_ledger, "not posted")
+
+    def test_single_credit(self) -> None:
+        self.commit_transfer(5)
+        self.add_call("balance", {"account": 2}, {"balance": 0})
+        self.read_credits([1])
+        self.assert_valid()
+
+    def test_double_credit(self) -> None:
+        self.commit_transfer(5)
+        self.read_credits([1, 1])
+        self.assert_violation(ledger_checks.check_ledger, "already_credited")
+
+    def test_credit_that_names_another_transfer(self) -> None:
+        self.commit_transfer(5)
+        self.read_credits([0])
+        self.assert_violation(ledger_checks.check_credit_origins, "transfer_offset=1")
+
+    def test_reply_with_credited_before_the_credit(self) -> None:
+        self.commit_transfer(5)
+        self.add_call("write", self.history.calls[-2].request, create_verdict(1) | {"credited": True})
+        self.add_call("balance", {"account": 2}, {"balance": 0})
+        self.read_credits([1])
+        self.assert_violation(checks.check_linearizability, "stale read")
 
     def test_stale_balance(self) -> None:
         self.add_call("balance", {"account": ACCOUNT}, {"balance": 0})

@@ -1,7 +1,6 @@
 """Runs clients against a temporary five-node cluster under faults, and checks their history against each promise."""
 
 import argparse
-import json
 import shutil
 import signal
 import subprocess
@@ -16,11 +15,13 @@ from random import Random
 from typing import get_args
 
 from .analysis import Analysis
+from .backups import restore_backups
 from .checks import CHECKS, TIMING_CHECKS
 from .cluster import Cluster, wait_until
 from .faults import FaultInjector
 from .final_reads import read_final_state
 from .history import ArchiveEvent, History
+from .ledger import SHARD_COUNT
 from .workload import run_workload
 
 
@@ -48,13 +49,9 @@ def run_old_relay(cluster: Cluster) -> Iterator[None]:
             relay.kill()
 
 
-def count_uncredited(cluster: Cluster) -> int:
-    return int(json.loads(cluster.run_command("ledger audit --json"))["uncreditedCount"])
-
-
 def record_history(cluster: Cluster, arguments: argparse.Namespace) -> None:
     injector = FaultInjector(cluster, Random(f"faults {arguments.seed}"))
-    with cluster.run_nodes():
+    with cluster.run_nodes(f"--proxy --shards {SHARD_COUNT}"):
         cluster.run_command("config set snapshotIntervalBytes 262144")
         with run_workload(cluster, Random(f"load {arguments.seed}")):
             time.sleep(3)
@@ -71,15 +68,23 @@ def record_history(cluster: Cluster, arguments: argparse.Namespace) -> None:
             cluster.wait_until_healthy()
         injector.kill_all(cluster.nodes)
         cluster.wait_until_healthy()
-        wait_until("every payee is paid", lambda: count_uncredited(cluster) == 0)
+        cluster.wait_until_credited()
         read_final_state(cluster)
+    restore_backups(cluster, Random(f"restores {arguments.seed}"))
+
+
+def format_counts(analysis: Analysis) -> str:
+    calls = analysis.history.calls
+    counts = Counter(call.reply.get("error") or f"{call.kind} {call.outcome or 'ok'}" for call in calls)
+    details = ", ".join(f"{name}: {count}" for name, count in sorted(counts.items()))
+    return f"{len(calls)} calls, {len(analysis.records_by_id)} records\n{details}"
 
 
 def print_coverage(analysis: Analysis) -> None:
     calls = analysis.history.calls
-    counts = Counter(call.reply.get("error") or f"{call.kind} {call.outcome or 'ok'}" for call in calls)
-    print(f"{len(calls)} calls, {len(analysis.records_by_id)} records")
-    print(", ".join(f"{name}: {count}" for name, count in sorted(counts.items())))
+    print(format_counts(analysis))
+    for backup, restored in analysis.restores:
+        print(f"restored backup {backup.reply['backup']}: {format_counts(restored)}")
     intervals = analysis.history.select_intervals("no_quorum")
     minority_count = sum(interval.contains_call(call) for interval in intervals for call in calls if call.status == 503)
     print(f"refusals by nodes without a majority: {minority_count}")

@@ -12,8 +12,15 @@ from .cluster import Cluster
 from .history import Call, CallKind, Json
 from .ledger import ACCOUNTS
 
+RESOLVE_ROUTE = "POST /v1/ledger/resolve"
+RECORDS_ROUTE = "GET /v1/shards/{shard}/records"
+BALANCE_ROUTE = "GET /v1/ledger/accounts/{account}"
 WRITER_COUNT = 16
 ZIPF_WEIGHTS = [1 / account for account in ACCOUNTS]
+
+
+def get_write_route(write: Json) -> str:
+    return f"POST /v1/ledger/{'deposits' if 'account' in write else 'transfers'}"
 
 
 @dataclass
@@ -23,6 +30,7 @@ class SharedState:
     stopped: Event = field(default_factory=Event)
     # Every write that has a request ID, whether or not its writer sent it.
     prepared_writes: list[Json] = field(default_factory=list)
+    keyed_writes: list[Json] = field(default_factory=list)
     tail_offsets: Counter[int] = field(default_factory=Counter)
 
 
@@ -39,16 +47,30 @@ class Actor(ABC):
         while not self.shared.stopped.is_set():
             self.run_step()
 
+    def get_nodes(self) -> list[int]:
+        return self.shared.cluster.nodes
+
     def send_call(self, kind: CallKind, route: str, request: Json) -> Call:
         # Short timeouts leave requests in flight, and keep a paused node from blocking every thread.
         timeout = self.random.choices([0.001, 0.4, TIMEOUT_SECONDS], [4, 90, 6])[0]
-        call = self.client.send_call(kind, self.random.choice(self.shared.cluster.nodes), route, request, timeout)
+        call = self.client.send_call(kind, self.random.choice(self.get_nodes()), route, request, timeout)
         if call.status != 200:
             time.sleep(self.random.uniform(0, 0.02))
         return call
 
     def send_write(self, write: Json, kind: CallKind = "write") -> Call:
-        return self.send_call(kind, f"POST /v1/ledger/{'deposits' if 'account' in write else 'transfers'}", write)
+        return self.send_call(kind, get_write_route(write), write)
+
+    def create_payment(self) -> Json:
+        account, amount = self.choose_account(), self.random.randint(1, 10**6)
+        if self.random.random() < 0.1:
+            return {"account": account, "amount": amount}
+        payee = self.random.choice([other for other in ACCOUNTS if other != account])
+        transfer = {"debitAccount": account, "creditAccount": payee, "amount": amount}
+        # Releases before 0.4.0 refuse the field.
+        if self.random.random() < 0.2 and not self.shared.cluster.old_release_nodes:
+            transfer["waitForCredit"] = True
+        return transfer
 
     def choose_account(self) -> int:
         return self.random.choices(ACCOUNTS, ZIPF_WEIGHTS)[0]

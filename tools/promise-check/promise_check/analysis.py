@@ -3,10 +3,11 @@
 from base64 import b64decode
 from collections import defaultdict
 from functools import cached_property
+from itertools import islice
 from typing import NamedTuple
 
-from .history import Call, History, Json
-from .ledger import ACCOUNTS, SHARD_COUNT, ShardModel, get_shard
+from .history import Call, History, Json, PaymentKey, get_record_key
+from .ledger import ACCOUNTS, SHARD_COUNT, ShardModel, encode_payload, get_shard
 
 
 class Replay(NamedTuple):
@@ -18,8 +19,10 @@ class Replay(NamedTuple):
 
 
 class Analysis:
-    def __init__(self, history: History) -> None:
+    def __init__(self, history: History, original: "Analysis | None" = None) -> None:
+        """For the `history` of a restored cluster, `original` supplies the records below its trim offsets."""
         self.history = history
+        self._original = original
 
     @cached_property
     def logs(self) -> list[dict[int, Json]]:
@@ -28,6 +31,10 @@ class Analysis:
         for page in self.history.select_successes("records"):
             for record in page.reply["records"]:
                 logs[page.request["shard"]].setdefault(record["offset"], record)
+        if self._original is not None:
+            for bounds in (call.reply for call in self.history.select_successes("admin")):
+                original_records = self._original.logs[bounds["shard"]].items()
+                logs[bounds["shard"]].update(islice(original_records, bounds["trimOffset"]))
         return [dict(sorted(log.items())) for log in logs]
 
     @cached_property
@@ -35,9 +42,47 @@ class Analysis:
         return {record["requestId"]: record for log in self.logs for record in log.values()}
 
     @cached_property
+    def records_by_key(self) -> dict[PaymentKey, Json]:
+        records = (record for log in self.logs for record in log.values())
+        return {get_record_key(record): record for record in records if "idempotencyKey" in record}
+
+    def find_record(self, call: Call) -> Json | None:
+        return self.records_by_key.get(call.payment_key) if call.is_keyed else self.records_by_id.get(call.request_id)
+
+    @cached_property
     def first_writes(self) -> dict[str, Call]:
-        writes = (call for call in self.history.calls if call.kind == "write")
-        return {call.request_id: call for call in sorted(writes, key=lambda call: -call.start)}
+        """The earliest write of each request ID. For a keyed record, that is the earliest with its key and payload."""
+        writes: dict[str, Call] = {}
+        for call in sorted(self.history.calls, key=lambda call: call.start):
+            if call.kind == "write":
+                writes.setdefault(call.request_id, call)
+            record = self.find_record(call) if call.kind == "keyed_write" else None
+            if record is not None and encode_payload(call.request) == b64decode(record["payload"]):
+                writes.setdefault(record["requestId"], call)
+        return writes
+
+    @cached_property
+    def keyed_calls(self) -> dict[PaymentKey, list[Call]]:
+        calls = defaultdict(list)
+        for call in self.history.calls:
+            if call.is_keyed:
+                calls[call.payment_key].append(call)
+        return dict(calls)
+
+    @cached_property
+    def credit_positions(self) -> dict[tuple[int, int], tuple[int, int]]:
+        """Maps the shard and offset of each credited transfer to those of its credit."""
+        origins = {credit: origin for replay in self.replays for credit, origin in replay.model.owed_credits.items()}
+        return {
+            (credit.source_shard, origins[credit].transfer_offset): (shard, offset)
+            for shard, replay in enumerate(self.replays)
+            for credit, offset in replay.model.posted_credits.items()
+            if credit in origins
+        }
+
+    @cached_property
+    def restores(self) -> "list[tuple[Call, Analysis]]":
+        return [(backup, Analysis(history, self)) for backup, history in self.history.restores]
 
     @cached_property
     def verdicts(self) -> dict[str, list[Call]]:

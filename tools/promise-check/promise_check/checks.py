@@ -6,8 +6,11 @@ from collections.abc import Callable, Iterator
 from itertools import pairwise
 
 from .analysis import Analysis
-from .history import NO_REPLY, Call, RequestId
+from .history import NO_REPLY, Call, PaymentKey, RequestId
+from .key_checks import check_key_lookups, check_key_verdicts, check_keys_applied_once
 from .ledger import CREDIT, FIRST_STREAM_EPOCH, SHARD_COUNT, decode_result, encode_payload, get_shard
+from .ledger_checks import check_credit_origins, check_ledger
+from .restore_checks import check_restored_ledger, check_restored_records, check_restored_verdicts
 
 Check = Callable[[Analysis], Iterator[str]]
 
@@ -16,6 +19,8 @@ MAX_STATUS_SECONDS = 1
 DOCUMENTED_ERRORS = {
     "admin": [(428, "CONDITION_REQUIRED")],
     "altered_write": [(409, "PAYLOAD_MISMATCH")],
+    "keyed_write": [(409, "PAYLOAD_MISMATCH")],
+    "keyed_lookup": [(404, "NOT_FOUND")],
     "records": [(410, "OFFSET_TRIMMED")],
     "long_poll": [(410, "OFFSET_TRIMMED")],
     "change": [(409, "FENCED"), (409, "CONFLICT")],
@@ -26,7 +31,7 @@ DOCUMENTED_ERRORS = {
 def check_durability(analysis: Analysis) -> Iterator[str]:
     """A committed request is in the log, with the acknowledged offset and result."""
     for call in analysis.history.calls:
-        if call.outcome == "committed":
+        if call.outcome == "committed" and not call.is_keyed:
             record = analysis.records_by_id.get(call.request_id)
             has_details = call.kind in ("write", "resolve") and not call.reply.get("detailsTrimmed")
             details = (call.reply.get("offset"), call.reply.get("result"))
@@ -69,6 +74,8 @@ def check_sequence_order(analysis: Analysis) -> Iterator[str]:
     for log in analysis.logs:
         previous_ids: dict[str, RequestId] = {}
         for offset, record in log.items():
+            if "idempotencyKey" in record:
+                continue
             request_id = RequestId.parse(record["requestId"])
             # Delivered credits share one client ID, with an epoch for each source shard.
             sender = f":{request_id.epoch}" if request_id.epoch >= FIRST_STREAM_EPOCH else request_id.client
@@ -92,24 +99,13 @@ def check_payments(analysis: Analysis) -> Iterator[str]:
             yield f"ghost write: one payment committed as {request_ids_by_payload[payload]} and as {request_id}"
 
 
-def check_ledger(analysis: Analysis) -> Iterator[str]:
-    """Results follow from the log, and each cross-shard transfer is credited exactly once."""
-    for log, replay in zip(analysis.logs, analysis.replays, strict=True):
-        for record, expected_result in zip(log.values(), replay.results, strict=True):
-            if decode_result(record) != expected_result:
-                yield f"expected result={expected_result} for record={record}"
-    owed = {credit for replay in analysis.replays for credit in replay.model.owed_credits}
-    posted = {credit for replay in analysis.replays for credit in replay.model.posted_credits}
-    for credit in owed ^ posted:
-        yield f"{credit} is {'not posted' if credit in owed else 'posted without a transfer'}"
-
-
 def check_linearizability(analysis: Analysis) -> Iterator[str]:
     """Each call observes a log length at or above those of all calls that ended before it started.
 
     A balance may match several lengths. The lowest valid one constrains later calls least, so no search is needed.
+    A reply with `credited` also observes the credit in the log of the payee's shard.
     """
-    calls = [call for call in analysis.history.calls if call.status == 200 and _find_observed_shard(call) is not None]
+    calls = [call for call in analysis.history.calls if _find_observed_shard(call) is not None]
     events = sorted(
         (time, is_end, index) for index, call in enumerate(calls) for is_end, time in enumerate([call.start, call.end])
     )
@@ -123,8 +119,11 @@ def check_linearizability(analysis: Analysis) -> Iterator[str]:
             min_lengths[index] = observed_lengths[shard]
             continue
         min_length = min_lengths.pop(index)
-        if call.kind in ("write", "resolve"):
+        if call.kind not in ("balance", "records") and call.status == 200:
             length = call.reply["offset"] + 1
+            if call.reply.get("credited") and (position := analysis.credit_positions.get((shard, length - 1))):
+                credit_shard, credit_offset = position
+                observed_lengths[credit_shard] = max(observed_lengths[credit_shard], credit_offset + 1)
         else:
             if call.request_id in analysis.records_by_id and RequestId.parse(call.request_id).shard == shard:
                 min_length = max(min_length, analysis.records_by_id[call.request_id]["offset"] + 1)
@@ -135,11 +134,15 @@ def check_linearizability(analysis: Analysis) -> Iterator[str]:
         for offset in range(observed_lengths[shard], length):
             write = analysis.first_writes.get(analysis.logs[shard].get(offset, {}).get("requestId", ""))
             if write is not None and write.start > call.end:
-                yield f"request={write.request_id} at offset={offset} was first sent after it was observed by {call}"
+                yield f"request={write.request} at offset={offset} was first sent after it was observed by {call}"
         observed_lengths[shard] = max(observed_lengths[shard], length)
 
 
 def _find_observed_shard(call: Call) -> int | None:
+    if call.is_keyed:
+        return get_shard(call.payment_key[0]) if call.status == 404 or "offset" in call.reply else None
+    if call.status != 200:
+        return None
     if call.kind == "balance":
         return get_shard(call.request["account"])
     if call.kind == "records":
@@ -150,6 +153,9 @@ def _find_observed_shard(call: Call) -> int | None:
 
 
 def _find_read_length(analysis: Analysis, read: Call, shard: int, min_length: int) -> int | None:
+    if read.is_keyed:
+        record = analysis.find_record(read)
+        return min_length if record is None or record["offset"] >= min_length else None
     if read.kind == "records":
         return int(read.reply["endOffset"]) if read.reply["endOffset"] >= min_length else None
     try:
@@ -161,14 +167,19 @@ def _find_read_length(analysis: Analysis, read: Call, shard: int, min_length: in
 def check_minority_refusal(analysis: Analysis) -> Iterator[str]:
     """A node without a majority serves no read and settles no new request. It may repeat a final verdict."""
     first_starts = {
-        call.request_id: call.start for call in sorted(analysis.history.calls, key=lambda call: -call.start)
+        _get_identity(call): call.start for call in sorted(analysis.history.calls, key=lambda call: -call.start)
     }
     for interval in analysis.history.select_intervals("no_quorum"):
         for call in analysis.history.calls:
-            if call.status == 200 and interval.contains_call(call):
-                is_new = call.outcome and first_starts[call.request_id] > interval.start
-                if call.kind in ("balance", "records") or (is_new and not call.reply.get("sessionClosed")):
+            if call.status in (200, 404) and interval.contains_call(call):
+                is_read = call.kind in ("balance", "records") or call.status == 404
+                is_new = call.outcome and first_starts[_get_identity(call)] > interval.start
+                if is_read or (is_new and not call.reply.get("sessionClosed")):
                     yield f"nodes={interval.nodes} had no majority during {call}"
+
+
+def _get_identity(call: Call) -> PaymentKey | str:
+    return call.payment_key if call.is_keyed else call.request_id
 
 
 def check_fencing(analysis: Analysis) -> Iterator[str]:
@@ -268,11 +279,18 @@ CHECKS: list[Check] = [
     check_sequence_order,
     check_payments,
     check_ledger,
+    check_credit_origins,
+    check_keys_applied_once,
+    check_key_verdicts,
+    check_key_lookups,
     check_linearizability,
     check_minority_refusal,
     check_fencing,
     check_errors,
     check_trims,
     check_delayed_changes,
+    check_restored_records,
+    check_restored_ledger,
+    check_restored_verdicts,
     *TIMING_CHECKS,
 ]

@@ -3,7 +3,8 @@
 import http.client
 import json
 import time
-from urllib.parse import urlencode
+from dataclasses import replace
+from urllib.parse import quote, urlencode
 
 from .history import NO_REPLY, Call, CallKind, History, Json
 from .payloads import expand_memo, shorten_records
@@ -21,8 +22,10 @@ class RecordingClient:
 
     def send_call(self, kind: CallKind, node: int, route: str, request: Json, timeout: float = TIMEOUT_SECONDS) -> Call:
         """Sends `request` to a route such as `GET /v1/shards/{shard}`. Other fields form the query or the body."""
-        method, path = route.format(**request).split()
-        fields = {name: value for name, value in expand_memo(request).items() if f"{{{name}}}" not in route}
+        path_names = [name for name in request if f"{{{name}}}" in route]
+        method, path = route.format(**{name: quote(str(request[name]), safe="") for name in path_names}).split()
+        fields = {name: value for name, value in expand_memo(request).items() if name not in path_names}
+        headers = {"Idempotency-Key": fields.pop("idempotencyKey")} if kind == "keyed_write" else {}
         if node not in self._connections:
             self._connections[node] = http.client.HTTPConnection("127.0.0.1", self._base_port + 10 * node + 1)
         connection = self._connections[node]
@@ -34,7 +37,7 @@ class RecordingClient:
             if method == "GET":
                 connection.request(method, f"{path}?{urlencode(fields)}" if fields else path)
             else:
-                connection.request(method, path, json.dumps(fields).encode() if fields else None)
+                connection.request(method, path, json.dumps(fields).encode() if fields else None, headers)
             response = connection.getresponse()
             status, reply = response.status, json.loads(response.read())
         except (OSError, http.client.HTTPException) as error:
@@ -43,4 +46,15 @@ class RecordingClient:
         call = Call(kind, node, start, time.monotonic(), request, status, reply)
         shorten_records(reply)
         self._history.calls.append(call)
+        if kind == "keyed_batch":
+            self._record_elements(call)
         return call
+
+    def _record_elements(self, batch: Call) -> None:
+        """Records each element of `batch` as a single call."""
+        requests = batch.request["requests"]
+        responses = batch.reply.get("responses", [{"status": batch.status, "body": batch.reply}] * len(requests))
+        for request, response in zip(requests, responses, strict=True):
+            self._history.calls.append(
+                replace(batch, kind="keyed_write", request=request, status=response["status"], reply=response["body"])
+            )

@@ -15,7 +15,6 @@ from threading import Event
 
 from .client import RecordingClient
 from .history import ArchiveEvent, History, Interval, IntervalKind, Json
-from .ledger import SHARD_COUNT
 
 LAUNCHER = Path(__file__).resolve().parents[3] / "bin" / "fencelog"
 WAIT_TIMEOUT_SECONDS = 120
@@ -37,19 +36,21 @@ def read_process_state(pid: int) -> str:
 
 
 class Cluster:
-    def __init__(self, directory: Path, base_port: int, history: History, old_launcher: Path | None) -> None:
+    def __init__(
+        self, directory: Path, base_port: int, history: History, old_launcher: Path | None, node_count: int = 5
+    ) -> None:
         """With `old_launcher`, the nodes and the relay start on that release."""
         self.directory = directory
         self.history = history
-        self.nodes = [1, 2, 3, 4, 5]
+        self.nodes = list(range(1, node_count + 1))
         self.first_launcher = old_launcher or LAUNCHER
         self.old_release_nodes = set(self.nodes if old_launcher else [])
         self.heavy_load_requested = Event()
-        self._base_port = base_port
+        self.base_port = base_port
         self._cluster_id = ""
 
     def create_client(self) -> RecordingClient:
-        return RecordingClient(self.history, self._base_port)
+        return RecordingClient(self.history, self.base_port)
 
     def build_command(self, arguments: str, launcher: Path) -> list[str]:
         return [str(launcher), *arguments.split(), "--dir", str(self.directory)]
@@ -63,9 +64,10 @@ class Cluster:
         return result.stdout
 
     @contextmanager
-    def run_nodes(self) -> Iterator[None]:
+    def run_nodes(self, options: str) -> Iterator[None]:
         self.run_command(
-            f"cluster up --proxy --shards {SHARD_COUNT} --heap 256 --base-port {self._base_port}", self.first_launcher
+            f"cluster up --nodes {len(self.nodes)} --heap 256 --base-port {self.base_port} {options}",
+            self.first_launcher,
         )
         try:
             self.wait_until_healthy()
@@ -80,6 +82,11 @@ class Cluster:
 
     def wait_until_healthy(self) -> None:
         wait_until("every node is healthy", lambda: all(status.get("healthy") for status in self.fetch_statuses()))
+
+    def wait_until_credited(self) -> None:
+        wait_until(
+            "every payee is paid", lambda: json.loads(self.run_command("ledger audit --json"))["uncreditedCount"] == 0
+        )
 
     def wait_until_archiving(self) -> None:
         wait_until("every node writes archives", lambda: all(map(self._is_archiving, self.nodes)))
@@ -126,7 +133,7 @@ class Cluster:
             "delayMillis": delay_millis,
             "dropPercent": drop_percent,
         }
-        address = ("127.0.0.1", self._base_port)
+        address = ("127.0.0.1", self.base_port)
         with socket.create_connection(address, WAIT_TIMEOUT_SECONDS) as control, control.makefile("rw") as stream:
             print(json.dumps({"clusterId": self._cluster_id, "rule": rule}), file=stream, flush=True)
             if (reply := stream.readline().strip()) != "accepted":
@@ -181,8 +188,9 @@ class Cluster:
     def _is_archiving(self, node: int) -> bool:
         """An archive that is only prepared has no header. Files and the directory may be deleted concurrently."""
         min_write_time = time.time() - 1
+        pattern = "archive_*" if node in self.old_release_nodes else "wal-data_*"
         with suppress(FileNotFoundError):
-            for path in self._get_path(node, "data").glob("wal-data_*"):
+            for path in self._get_path(node, "data").glob(pattern):
                 with suppress(FileNotFoundError), path.open("rb", buffering=0) as archive:
                     if path.stat().st_mtime > min_write_time and archive.read(4) == b"FLOG":
                         return True

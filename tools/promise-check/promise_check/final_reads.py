@@ -2,33 +2,49 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+from .actor import BALANCE_ROUTE, RECORDS_ROUTE, RESOLVE_ROUTE
 from .cluster import Cluster, wait_until
 from .history import Call, CallKind, Json, RequestId
+from .keys import build_keyed_call, select_keyed_writes
 from .ledger import ACCOUNTS, SHARD_COUNT, get_shard
-from .workload import BALANCE_ROUTE, RECORDS_ROUTE, RESOLVE_ROUTE
 
 
 class ShardReader:
-    def __init__(self, cluster: Cluster, shard: int) -> None:
+    def __init__(self, cluster: Cluster, shard: int, calls: list[Call]) -> None:
+        """`calls` supplies the request IDs and keys whose verdicts are read."""
         self._nodes = cluster.nodes
         self._client = cluster.create_client()
         self._shard = shard
+        request_ids = sorted({call.request_id for call in calls} - {""})
+        self._request_ids = [text for text in request_ids if RequestId.parse(text).shard == shard]
+        keyed_writes = select_keyed_writes(calls).items()
+        self._keyed_writes = [write for (account, _), write in keyed_writes if get_shard(account) == shard]
 
-    def read_replicas(self, request_ids: list[str]) -> None:
+    def read_replicas(self) -> None:
         """Makes each node the leader in turn. It serves the retained log, the balances and a share of the verdicts."""
+        for node in self._nodes:
+            self._fetch_reply("admin", node, "POST /v1/shards/{shard}/leader", {"shard": self._shard, "node": node})
+            self.read_state(node)
+            self.read_verdicts(node, "keyed_resolve")
+
+    def read_state(self, node: int) -> None:
         shard = {"shard": self._shard}
-        for index, node in enumerate(self._nodes):
-            self._fetch_reply("admin", node, "POST /v1/shards/{shard}/leader", shard | {"node": node})
-            bounds = self._fetch_reply("admin", node, "GET /v1/shards/{shard}", shard)
-            offset = bounds["trimOffset"]
-            while offset < bounds["endOffset"]:
-                page = self._fetch_reply("records", node, RECORDS_ROUTE, shard | {"from": offset, "limit": 2000})
-                offset = max(offset + 1, page["nextOffset"])
-            for account in ACCOUNTS:
-                if get_shard(account) == self._shard:
-                    self._fetch_reply("balance", node, BALANCE_ROUTE, {"account": account})
-            for request_id in request_ids[index :: len(self._nodes)]:
-                self._fetch_reply("resolve", node, RESOLVE_ROUTE, {"requestId": request_id})
+        bounds = self._fetch_reply("admin", node, "GET /v1/shards/{shard}", shard)
+        offset = bounds["trimOffset"]
+        while offset < bounds["endOffset"]:
+            page = self._fetch_reply("records", node, RECORDS_ROUTE, shard | {"from": offset, "limit": 2000})
+            offset = max(offset + 1, page["nextOffset"])
+        for account in ACCOUNTS:
+            if get_shard(account) == self._shard:
+                self._fetch_reply("balance", node, BALANCE_ROUTE, {"account": account})
+
+    def read_verdicts(self, node: int, keyed_kind: CallKind) -> None:
+        """Reads the share of the verdicts that belongs to `node`, those of keys by calls of `keyed_kind`."""
+        share = slice(self._nodes.index(node), None, len(self._nodes))
+        for request_id in self._request_ids[share]:
+            self._fetch_reply("resolve", node, RESOLVE_ROUTE, {"requestId": request_id})
+        for write in self._keyed_writes[share]:
+            self._fetch_reply(keyed_kind, node, *build_keyed_call(keyed_kind, write))
 
     def _fetch_reply(self, kind: CallKind, node: int, route: str, request: Json) -> Json:
         attempts: list[Call] = []
@@ -42,12 +58,6 @@ class ShardReader:
 
 
 def read_final_state(cluster: Cluster) -> None:
-    request_ids = sorted({call.request_id for call in cluster.history.calls} - {""})
-
-    def read_shard(shard: int) -> None:
-        ShardReader(cluster, shard).read_replicas(
-            [text for text in request_ids if RequestId.parse(text).shard == shard]
-        )
-
+    readers = [ShardReader(cluster, shard, cluster.history.calls) for shard in range(SHARD_COUNT)]
     with ThreadPoolExecutor(SHARD_COUNT) as executor:
-        list(executor.map(read_shard, range(SHARD_COUNT)))
+        list(executor.map(ShardReader.read_replicas, readers))

@@ -21,11 +21,27 @@ CallKind = Literal[
     "repeated_change",
     "checkpoint",
     "settings",
+    "keyed_write",
+    "keyed_resolve",
+    "keyed_lookup",
+    "keyed_batch",
+    "backup",
 ]
 IntervalKind = Literal["load", "outage", "no_quorum", "node_down"]
 ArchiveEvent = Literal["kills", "wipes", "trims"]
 
+# The debited or funded account, and the idempotency key.
+PaymentKey = tuple[int, str]
+
 NO_REPLY = 0
+
+
+def get_paying_account(request: Json) -> int:
+    return int(request["account"] if "account" in request else request["debitAccount"])
+
+
+def get_record_key(record: Json) -> PaymentKey:
+    return int(record["key"]), record["idempotencyKey"]
 
 
 class RequestId(NamedTuple):
@@ -60,6 +76,14 @@ class Call:
         return str(self.request.get("requestId") or self.request.get("settle") or "")
 
     @property
+    def is_keyed(self) -> bool:
+        return "idempotencyKey" in self.request
+
+    @property
+    def payment_key(self) -> PaymentKey:
+        return get_paying_account(self.request), self.request["idempotencyKey"]
+
+    @property
     def outcome(self) -> str | None:
         return self.reply.get("outcome")
 
@@ -84,12 +108,20 @@ class Interval:
         return self.start < call.end and call.start < self.end and call.node in self.nodes
 
 
+class Restore(NamedTuple):
+    """The call that took a backup, and the history of a cluster that was restored from it."""
+
+    backup: Call
+    history: "History"
+
+
 @dataclass
 class History:
     calls: list[Call] = field(default_factory=list)
     intervals: list[Interval] = field(default_factory=list)
     # Events that occurred while a node wrote archives. They measure coverage; no promise depends on them.
     archive_events: list[ArchiveEvent] = field(default_factory=list)
+    restores: list[Restore] = field(default_factory=list)
 
     def select_successes(self, kind: CallKind) -> list[Call]:
         return [call for call in self.calls if call.kind == kind and call.status == 200]
@@ -101,3 +133,5 @@ class History:
         with gzip.open(path, "wt", compresslevel=1) as output:
             output.writelines(json.dumps(asdict(interval)) + "\n" for interval in self.intervals)
             output.writelines(json.dumps(asdict(call)) + "\n" for call in self.calls)
+        for backup, history in self.restores:
+            history.write_file(path.with_name(f"restore-{backup.reply['backup']}-{path.name}"))

@@ -31,6 +31,11 @@ class Credit(NamedTuple):
     source_shard: int
 
 
+class Origin(NamedTuple):
+    debit_account: int
+    transfer_offset: int
+
+
 def get_shard(account: int) -> int:
     return zlib.crc32(str(account).encode()) % SHARD_COUNT
 
@@ -44,6 +49,10 @@ def encode_payload(payment: Json) -> bytes:
     return shorten_payload(operation + b64decode(expand_memo(payment)["memo"]))
 
 
+def decode_origin(credit_payload: bytes) -> Origin:
+    return Origin(*struct.unpack_from("<qq", credit_payload, struct.calcsize("<bqqqi")))
+
+
 def decode_result(record: Json) -> str:
     return RESULT_NAMES[b64decode(record["result"])[0]]
 
@@ -51,14 +60,17 @@ def decode_result(record: Json) -> str:
 class ShardModel:
     def __init__(self, shard: int) -> None:
         self.balances: Counter[int] = Counter()
-        self.owed_credits: set[Credit] = set()
-        self.posted_credits: set[Credit] = set()
+        self.owed_credits: dict[Credit, Origin] = {}
+        # The offset of each credit that moved money.
+        self.posted_credits: dict[Credit, int] = {}
+        self._offset = -1
         self._shard = shard
         self._sent_counts: Counter[int] = Counter()
         self._received_counts: Counter[int] = Counter()
 
     def apply_payload(self, payload: bytes) -> str:
         """Applies one operation and returns the name of its result."""
+        self._offset += 1
         if payload[0] == TRANSFER:
             return self._apply_transfer(*struct.unpack_from("<qqq", payload, 1))
         if payload[0] == CREDIT:
@@ -76,7 +88,8 @@ class ShardModel:
             self.balances[credit_account] += amount
         else:
             self._sent_counts[credit_shard] += 1
-            self.owed_credits.add(Credit(credit_account, amount, self._sent_counts[credit_shard], self._shard))
+            credit = Credit(credit_account, amount, self._sent_counts[credit_shard], self._shard)
+            self.owed_credits[credit] = Origin(debit_account, self._offset)
         return "ok"
 
     def _apply_credit(self, credit: Credit) -> str:
@@ -85,5 +98,5 @@ class ShardModel:
             return "already_credited" if credit.pair_number < expected_number else "credit_out_of_order"
         self._received_counts[credit.source_shard] += 1
         self.balances[credit.account] += credit.amount
-        self.posted_credits.add(credit)
+        self.posted_credits[credit] = self._offset
         return "ok"

@@ -8,15 +8,13 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from random import Random
 
-from .actor import WRITER_COUNT, Actor, SharedState
+from .actor import BALANCE_ROUTE, RECORDS_ROUTE, RESOLVE_ROUTE, WRITER_COUNT, Actor, SharedState
+from .backups import BackupTaker
 from .changes import CheckpointChanger, SettingChanger
 from .cluster import Cluster
-from .history import Json, RequestId
-from .ledger import ACCOUNTS, SHARD_COUNT, get_shard
-
-RESOLVE_ROUTE = "POST /v1/ledger/resolve"
-RECORDS_ROUTE = "GET /v1/shards/{shard}/records"
-BALANCE_ROUTE = "GET /v1/ledger/accounts/{account}"
+from .history import Json, RequestId, get_paying_account
+from .keys import KEYED_WRITER_COUNT, KeyedDuplicator, KeyedWriter
+from .ledger import SHARD_COUNT, get_shard
 
 
 class Writer(Actor):
@@ -31,14 +29,9 @@ class Writer(Actor):
     def run_step(self) -> None:
         if self._epoch == 0:
             self._open_session()
-        account = self.choose_account()
-        payment = self.create_memo_fields() | {"amount": self.random.randint(1, 10**6)}
-        if self.random.random() < 0.1:
-            payment["account"] = account
-        else:
-            others = [other for other in ACCOUNTS if other != account]
-            payment |= {"debitAccount": account, "creditAccount": self.random.choice(others)}
-        while not self.shared.stopped.is_set() and self._attempt_payment(payment, get_shard(account)) == "never":
+        payment = self.create_payment() | self.create_memo_fields()
+        shard = get_shard(get_paying_account(payment))
+        while not self.shared.stopped.is_set() and self._attempt_payment(payment, shard) == "never":
             pass
 
     def create_memo_fields(self) -> Json:
@@ -180,6 +173,8 @@ def run_workload(cluster: Cluster, random: Random) -> Iterator[None]:
     actors = [
         *(Writer(shared, f"writer-{index}") for index in range(WRITER_COUNT)),
         *(Duplicator(shared) for _ in range(6)),
+        *(KeyedWriter(shared) for _ in range(KEYED_WRITER_COUNT)),
+        *(KeyedDuplicator(shared) for _ in range(8)),
         *(Reader(shared) for _ in range(8)),
         *(Consumer(shared, shard) for shard in range(SHARD_COUNT)),
         *(StatusPoller(shared, index) for index in range(len(cluster.nodes))),
@@ -189,6 +184,7 @@ def run_workload(cluster: Cluster, random: Random) -> Iterator[None]:
         CheckpointChanger(shared, shard=1),
         CheckpointChanger(shared, shard=3),
         SettingChanger(shared),
+        BackupTaker(shared),
     ]
     with ThreadPoolExecutor(len(actors)) as executor, cluster.record_interval("load"):
         futures = [executor.submit(actor.run_steps) for actor in actors]

@@ -1,0 +1,64 @@
+"""Takes backups during the faults, and records the state of clusters that are restored from them."""
+
+import json
+import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
+from random import Random
+
+from .actor import Actor
+from .cluster import Cluster
+from .final_reads import ShardReader
+from .history import NO_REPLY, Call, History, Restore
+from .ledger import SHARD_COUNT
+
+RESTORE_COUNT = 2
+SAMPLE_CALL_COUNT = 4000
+
+
+class BackupTaker(Actor):
+    """Adds backups to one directory. A fault may fail the command, and the next one continues its work."""
+
+    def run_step(self) -> None:
+        cluster, start = self.shared.cluster, time.monotonic()
+        option = self.random.choice(["", "--keep-checkpoint"])
+        try:
+            output = cluster.run_command(f"backup create --json --to {cluster.directory / 'backups'} {option}")
+            status, reply = 200, json.loads(output)
+        except RuntimeError as error:
+            status, reply = NO_REPLY, {"error": "backup failed", "message": str(error)}
+        cluster.history.calls.append(Call("backup", 0, start, time.monotonic(), {}, status, reply))
+        self.shared.stopped.wait(self.random.uniform(2, 10))
+
+
+def restore_backups(original: Cluster, random: Random) -> None:
+    """Restores the last backup and random earlier ones, each on three nodes. The nodes of `original` are stopped."""
+    backups = original.history.select_successes("backup")
+    if not backups:
+        raise RuntimeError("no backup succeeded")
+    source = original.directory / "backups"
+    for backup in [backups[-1], *random.sample(backups[:-1], min(RESTORE_COUNT, len(backups)) - 1)]:
+        cluster = Cluster(original.directory / "restored", original.base_port, History(), None, node_count=3)
+        original.history.restores.append(Restore(backup, cluster.history))
+        with cluster.run_nodes(f"--restore-from {source} --backup {backup.reply['backup']}"):
+            cluster.wait_until_credited()
+            read_restored_state(cluster, sample_writes(original.history, backup, random))
+        shutil.rmtree(cluster.directory)
+
+
+def sample_writes(history: History, backup: Call, random: Random) -> list[Call]:
+    """Returns the writes nearest to the start and the end of `backup`, and random ones of any age."""
+    writes = [call for call in history.calls if call.kind in ("write", "keyed_write")]
+    writes.sort(key=lambda call: min(abs(call.end - backup.start), abs(call.end - backup.end)))
+    return writes[:SAMPLE_CALL_COUNT] + random.choices(writes, k=SAMPLE_CALL_COUNT)
+
+
+def read_restored_state(cluster: Cluster, writes: list[Call]) -> None:
+    def read_shard(shard: int) -> None:
+        reader = ShardReader(cluster, shard, writes)
+        for node in cluster.nodes:
+            reader.read_verdicts(node, "keyed_write")
+        reader.read_state(cluster.nodes[0])
+
+    with ThreadPoolExecutor(SHARD_COUNT) as executor:
+        list(executor.map(read_shard, range(SHARD_COUNT)))
