@@ -82,7 +82,8 @@ final class GenerationStarter {
         replica.forceMembership(
                 request.generation(),
                 Membership.ofSoleVoter(
-                        metadata.version(),
+                        // Another shard may have reported the generation already.
+                        Math.min(metadata.version(), Generation.getBase(request.generation()) - 1),
                         localNodeId,
                         request.wholeCopy() ? metadata.getPlacement(shard) : List.of()));
         return new Reply.Done();

@@ -86,7 +86,9 @@ final class ReplicaStatusCollector {
                     + "; if no node has them, no learner can vote until they are trimmed";
         }
         if (replica.isLeading() && replica.isAwaitingGeneration()) {
-            return "starting a new generation, which needs the learners and a metadata shard whose replicas are all upgraded";
+            return replica.hasAllKeys()
+                    ? "starting a new generation, which needs the learners and a metadata shard whose replicas are all upgraded"
+                    : "starting a new generation without some idempotency keys; if no node has them, see `fencelog unsafe-recover`";
         }
         List<Integer> conflictingIds = raft.getConflicts().getPeerIds();
         if (!conflictingIds.isEmpty()) {

@@ -61,7 +61,7 @@ public final class UnsafeRecovery implements AutoCloseable {
                     0,
                     new LogStatus(log.stored.trust().isTrusted(), log.lastTerm, log.lastIndex),
                     log.membership.voters(),
-                    false));
+                    log.isOpening(nodeId)));
         }
         return survivors;
     }
@@ -128,6 +128,13 @@ public final class UnsafeRecovery implements AutoCloseable {
             if (tailMatches) {
                 tail.forEach(this::observeEntry);
             }
+        }
+
+        /** Only the start of a whole copy has that many learners in a membership from before its generation. */
+        boolean isOpening(int nodeId) {
+            return membership.voters().contains(nodeId)
+                    && membership.learners().size() >= membership.voters().size()
+                    && Generation.of(membership.metadataVersion()) < Generation.of(lastTerm);
         }
 
         void adoptSalvagedEntries(ShardLog log) {

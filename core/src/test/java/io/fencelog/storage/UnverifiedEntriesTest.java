@@ -67,6 +67,27 @@ class UnverifiedEntriesTest {
         }
     }
 
+    @Test
+    void trimmedEntriesOfALostLogDoNotBlockTheImport() throws IOException {
+        int snapshotIndex = LAST_INDEX + 20;
+        for (int index = LAST_INDEX + 1; index <= snapshotIndex; index++) {
+            peer.getStore().appendApplied(peer.createApplied(index, 2));
+        }
+        peer.saveSnapshot(snapshotIndex);
+        node.disk.flipBit(node.listFiles("snapshot").get(0), 999);
+        node.start();
+        node.installSnapshotFrom(peer);
+        long trimOffset = node.getStore().getGaps().get(0).endOffset();
+        node.getStore().setTrimOffset(trimOffset);
+
+        node.fillGapsFrom(peer);
+
+        assertThat(node.readFrom(node.getStore(), trimOffset))
+                .allMatch(applied -> applied.entry().term() == 2)
+                .anyMatch(applied -> applied.firstOffset() == trimOffset)
+                .anyMatch(applied -> applied.getEndOffset() == TestEntries.getEndOffset(snapshotIndex));
+    }
+
     private static void applyAfterFork(StorageFixture fixture, long term) {
         for (int index = FORK_INDEX + 1; index <= LAST_INDEX; index++) {
             fixture.getStore().appendApplied(fixture.createApplied(index, term));

@@ -20,6 +20,7 @@ final class ConvergenceChecker {
     }
 
     void checkConvergence() {
+        simulation.pollUntil("call-answered", simulation.operator::isIdle);
         new CreditChecker(simulation).checkCredits();
         simulation.pollUntil("replicas-converge", this::haveAllShardsConverged);
         List<RecordScan> scans = new ArrayList<>();

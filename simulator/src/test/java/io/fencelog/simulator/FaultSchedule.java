@@ -1,6 +1,5 @@
 package io.fencelog.simulator;
 
-import io.fencelog.protocol.ReplicatedFormat;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -119,18 +118,9 @@ final class FaultSchedule {
     /** A rollback without evidence is tolerated only while stale and unreachable nodes together are a minority. */
     private void rollBackAlone(SimulatedNode node, long durationMillis) {
         waitUntilHealed();
-        if (node.isRunning() && dataLoss.findDamagedNodeIds().isEmpty() && !isAwaitingUpgrade(node)) {
+        if (node.isRunning() && dataLoss.findDamagedNodeIds().isEmpty() && !cluster.isAwaitingUpgrade(node)) {
             new RollbackFaults(simulation, dataLoss, factory).rollBack(node, durationMillis);
         }
-    }
-
-    /** An added node of the previous release joins no shard whose format has risen, so it cannot recover yet. */
-    private boolean isAwaitingUpgrade(SimulatedNode node) {
-        return node.getRelease() == Release.PREVIOUS
-                && cluster.getMetadata().placement().entrySet().stream()
-                        .anyMatch(placement -> placement.getValue().contains(node.id)
-                                && cluster.getLog(placement.getKey()).getState().getFormatVersion()
-                                        > ReplicatedFormat.V1);
     }
 
     private void waitUntilHealed() {

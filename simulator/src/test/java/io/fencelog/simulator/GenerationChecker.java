@@ -19,6 +19,7 @@ import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.SessionId;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -197,7 +198,8 @@ final class GenerationChecker {
         lostIds.clear();
         for (Subscriber subscriber : subscribers) {
             int shard = subscriber.shard;
-            Subscriber log = readLog(shard);
+            Subscriber log = new Subscriber(shard);
+            readToEnd(log);
             auditKeys(log);
             long survivingOffset = findSurvivingOffset(shard);
             for (RequestId id : sentIds) {
@@ -211,10 +213,15 @@ final class GenerationChecker {
             simulation.pollUntil(
                     "subscriber-continues",
                     () -> subscriber.generation == log.generation && subscriber.ids.size() >= log.ids.size());
+            List<RequestId> receivedIds = List.copyOf(subscriber.ids);
+            // A credit may have arrived since the log was read.
+            if (receivedIds.size() > log.ids.size()) {
+                readToEnd(log);
+            }
             checkProperty(
                     "subscriber-skips-nothing",
-                    subscriber.ids.equals(log.ids),
-                    subscriber.ids + "; expected " + log.ids);
+                    Collections.indexOfSubList(log.ids, receivedIds) == 0,
+                    receivedIds + "; expected " + log.ids);
             auditedGenerations[shard] = log.generation;
         }
     }
@@ -268,14 +275,12 @@ final class GenerationChecker {
                 : Long.MAX_VALUE;
     }
 
-    private Subscriber readLog(int shard) {
-        Subscriber log = new Subscriber(shard);
+    private void readToEnd(Subscriber log) {
         Reply.Entries page;
         do {
-            page = (Reply.Entries) awaitReply(shard, log.createRead(0));
+            page = (Reply.Entries) awaitReply(log.shard, log.createRead(0));
             log.addPage(page);
         } while (log.ids.size() < page.endOffset());
-        return log;
     }
 
     private static void checkProperty(String property, boolean holds, Object details) {

@@ -22,10 +22,15 @@ final class Operator {
     private final SimulationContext context;
     private final SimulatedCluster cluster;
     private int addedNodeCount;
+    private int pendingRequestCount;
 
     Operator(SimulationContext context, SimulatedCluster cluster) {
         this.context = context;
         this.cluster = cluster;
+    }
+
+    boolean isIdle() {
+        return pendingRequestCount == 0;
     }
 
     /** Adds a node, or drains, replaces, removes or reinstates {@code nodeId}. */
@@ -119,7 +124,9 @@ final class Operator {
     private void sendRequest(int shard, Request request, Consumer<Reply> callback) {
         ClientProcess process =
                 new ClientProcess(context, cluster, new ClientOptions(1000, 2000, TimeoutPolicy.RETRY, Routing.LEADER));
+        pendingRequestCount++;
         process.core.call(shard, request, reply -> {
+            pendingRequestCount--;
             context.events().scheduleMicros(0, process::kill);
             callback.accept(reply);
         });

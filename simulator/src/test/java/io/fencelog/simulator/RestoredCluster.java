@@ -131,14 +131,7 @@ final class RestoredCluster {
         RecordHistory history = original.cluster.getHistory(shard);
         BackupManifest.ShardCut cut = backup.getManifest().cuts().get(shard);
         if (cut.endOffset() > 0) {
-            LogRecord last = history.getRecord(cut.endOffset() - 1);
-            RecordVerdict verdict = ((Reply.Verdicts) resolveRequest(last.requestId()))
-                    .verdicts()
-                    .get(0);
-            if (verdict.status() != RecordVerdict.Status.DETAILS_TRIMMED
-                    || last.offset() >= getState(shard).getTrimOffset()) {
-                history.checkCommitted(last.requestId(), verdict.offset(), verdict.result());
-            }
+            checkCommitted(shard, history.getRecord(cut.endOffset() - 1));
         }
         LongStream.range(cut.endOffset(), history.getEndOffset())
                 .mapToObj(offset -> history.getRecord(offset).requestId())
@@ -149,6 +142,24 @@ final class RestoredCluster {
                         "restored-loss-reported",
                         reply instanceof Reply.Failure failure ? failure.code() : reply,
                         ErrorCode.HISTORY_LOST));
+    }
+
+    private void checkCommitted(int shard, LogRecord record) {
+        RequestId id = record.requestId();
+        Reply reply = resolveRequest(id);
+        if (reply instanceof Reply.Failure failure) {
+            if (failure.code() != ErrorCode.KEY_EXPIRED
+                    || !KeyId.of(SessionId.of(id), id.sequence())
+                            .isExpired(getState(shard).getKeys().getHorizonMillis())) {
+                throw new Violation("verdict-true", "requestId=" + id + " was answered " + failure);
+            }
+            return;
+        }
+        RecordVerdict verdict = RecordVerdict.ofFirstRecord(reply);
+        if (verdict.status() != RecordVerdict.Status.DETAILS_TRIMMED
+                || record.offset() >= getState(shard).getTrimOffset()) {
+            original.cluster.getHistory(shard).checkCommitted(id, verdict.offset(), verdict.result());
+        }
     }
 
     private Reply resolveRequest(RequestId id) {

@@ -31,7 +31,7 @@ final class RollbackFaults {
         network = simulation.cluster.network;
     }
 
-    /** Requires a cluster without faults. Returns when {@code node} has recovered and all faults are healed. */
+    /** Requires a cluster without faults. Returns when {@code node} has recovered, or needs its upgrade to, and all faults are healed. */
     void rollBack(SimulatedNode node, long downMillis) {
         if (context.drawChance(0.8)) {
             holdEntriesExceptTo(node);
@@ -59,7 +59,10 @@ final class RollbackFaults {
         }
         events.runFor(Math.max(0, lastHealMillis - events.getNowMillis()));
         simulation.pollUntil(
-                "rollback-recovery", () -> dataLoss.findDamagedNodeIds().isEmpty());
+                "rollback-recovery",
+                () -> dataLoss.findDamagedNodeIds().stream()
+                        .map(simulation.cluster::getNode)
+                        .allMatch(simulation.cluster::isAwaitingUpgrade));
     }
 
     /** In half of the cases, no peer learns the disk positions that follow the backup. */

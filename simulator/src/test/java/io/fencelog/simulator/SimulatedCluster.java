@@ -7,6 +7,7 @@ import io.fencelog.protocol.ClusterIdentity;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.NodeInfo;
+import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Setting;
 import io.fencelog.replica.Replica;
@@ -154,6 +155,14 @@ final class SimulatedCluster {
                                 && replica.hasAllKeys())
                 && node.getProcess().getNode().getStatus().metadata().version()
                         == getMetadata().version();
+    }
+
+    /** An added node of the previous release joins no shard whose format has risen, so it cannot recover yet. */
+    boolean isAwaitingUpgrade(SimulatedNode node) {
+        return node.getRelease() == Release.PREVIOUS
+                && getMetadata().placement().entrySet().stream()
+                        .anyMatch(placement -> placement.getValue().contains(node.id)
+                                && getLog(placement.getKey()).getState().getFormatVersion() > ReplicatedFormat.V1);
     }
 
     private static ClusterMetadata createInitialMetadata(Profile profile) {

@@ -51,6 +51,11 @@ final class StopChecker {
         Trace.LOG.info("stopping node={} has blockers={}", nodeId, blockers);
         if (blockers.isEmpty()) {
             cluster.getNode(nodeId).crash(SimulatedNode.CrashMode.KILL);
+            if (context.profile().replicaCount() == 1) {
+                // The answer covers the links within each shard. All of these lie between shards, which a new session
+                // needs.
+                cluster.network.removeAllRules();
+            }
             simulation.checkWritesResume();
         }
         return blockers.isEmpty();

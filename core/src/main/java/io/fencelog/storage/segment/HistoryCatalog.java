@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /** What the event loop knows about a replica's history, and the decisions that need no I/O. */
@@ -62,6 +63,12 @@ final class HistoryCatalog {
     void updateGaps() {
         List<Extent> extents = new ArrayList<>();
         segments.forEach(segment -> extents.add(segment.extent()));
+        Optional<Extent> lastUnverified = extents.stream()
+                .takeWhile(extent -> extent.lastIndex() <= unverifiedIndex)
+                .reduce((earlier, later) -> later)
+                .filter(last -> last.endOffset() > trimOffset);
+        // Unverified entries without a retained record are never compared, so they close no gap.
+        extents.removeIf(extent -> lastUnverified.isEmpty() && extent.lastIndex() <= unverifiedIndex);
         unwritten.forEach(applied -> extents.add(Extent.of(applied)));
         extents.add(new Extent(appliedIndex + 1, Long.MAX_VALUE - 1, appliedEndOffset, appliedEndOffset));
         extents.sort(Comparator.comparingLong(Extent::firstIndex));
@@ -79,14 +86,8 @@ final class HistoryCatalog {
             nextOffset = Math.max(nextOffset, extent.endOffset());
         }
         // Equal entries have equal predecessors, so a peer's copy of the last unverified entry decides for all of them.
-        segments.stream()
-                .map(Segment::extent)
-                .takeWhile(extent -> extent.lastIndex() <= unverifiedIndex)
-                .reduce((earlier, later) -> later)
-                .filter(last -> last.endOffset() > trimOffset)
-                .ifPresent(last -> found.add(
-                        0,
-                        new ShardStore.HistoryGap(last.lastIndex(), last.lastIndex(), trimOffset, last.endOffset())));
+        lastUnverified.ifPresent(last -> found.add(
+                0, new ShardStore.HistoryGap(last.lastIndex(), last.lastIndex(), trimOffset, last.endOffset())));
         gaps = List.copyOf(found);
     }
 

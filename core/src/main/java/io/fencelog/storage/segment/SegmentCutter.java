@@ -73,15 +73,21 @@ final class SegmentCutter {
 
     /**
      * Compares the last stored entry through {@code unverifiedIndex} with a peer's, and durably deletes all segments
-     * through that index if they differ. Returns false if {@code peerEntries} lacks that entry.
+     * through that index if they differ, or end by {@code trimOffset}, before which no peer need keep entries. Returns
+     * false if {@code peerEntries} lacks the entry to compare.
      */
-    boolean verifyPrefix(long unverifiedIndex, List<AppliedEntry> peerEntries) throws IOException {
+    boolean verifyPrefix(long unverifiedIndex, long trimOffset, List<AppliedEntry> peerEntries) throws IOException {
         Segment last = history.findLastSegment(extent -> extent.lastIndex() <= unverifiedIndex)
                 .orElse(null);
         if (last == null) {
             return true;
         }
         long index = last.extent().lastIndex();
+        if (last.extent().endOffset() <= trimOffset) {
+            history.deleteSegments(extent -> extent.lastIndex() <= index);
+            history.deleteUnusedFiles();
+            return true;
+        }
         List<AppliedEntry> expected = peerEntries.stream()
                 .filter(applied -> applied.entry().index() == index)
                 .toList();

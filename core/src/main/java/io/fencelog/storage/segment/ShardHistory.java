@@ -252,12 +252,14 @@ public final class ShardHistory {
         List<ShardStore.HistoryGap> gaps = catalog.getGaps();
         appender.addUnsyncedBytes(chunk.length);
         long unverifiedIndex = catalog.unverifiedIndex;
+        long trimOffset = catalog.trimOffset;
         AtomicBoolean isVerified = new AtomicBoolean();
         tasks.changeFiles(
                 () -> {
                     try {
                         List<AppliedEntry> entries = HistoryChunk.decode(context.header, replica.shard(), chunk);
-                        isVerified.set(unverifiedIndex == 0 || cutter.verifyPrefix(unverifiedIndex, entries));
+                        isVerified.set(
+                                unverifiedIndex == 0 || cutter.verifyPrefix(unverifiedIndex, trimOffset, entries));
                         if (isVerified.get()) {
                             writer.importEntries(entries, gaps);
                         }
