@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -222,6 +223,53 @@ class GenerationScenarioTest {
         assertThat(checker.awaitReply(SHARD, new Command.ReconcileKeys(0, 0))).isInstanceOf(Reply.Failure.class);
         checker.awaitReply(SHARD, new Command.ReconcileKeys(generation, 0));
         assertThat(checker.awaitReply(SHARD, lost.get(1).createAppend())).isInstanceOf(Reply.Applied.class);
+    }
+
+    @Test
+    void runsBeyondTheSurvivingLogAreDropped() {
+        startCluster(Profile.createFixed(1));
+        simulation.operator.setSetting(Setting.SNAPSHOT_INTERVAL_BYTES, 1 << 30);
+        SimulatedNode survivor = cluster.getNode(5);
+        simulation.context.events().runFor(500);
+        survivor.getReplicas().forEach(Replica::saveSnapshot);
+        Stream.generate(() -> false).limit(50).forEach(this::commitKeyed);
+        simulation.context.events().runFor(500);
+        stopNodes(Scenario.ALL_NODE_IDS);
+        MemoryDisk files = survivor.disk.getFiles();
+        assertThat(files.listFiles()).anyMatch(name -> name.startsWith("keys_"));
+        files.retainFiles(files.listFiles().stream()
+                .filter(name -> !name.matches("(open|segment)_0_.*"))
+                .toList());
+        survivor.start();
+        startGeneration(Access.ONLINE, createDecision(1, 2, 3, 4));
+
+        assertThat(getLeader().getState().getKeys().getCount()).isZero();
+        auditHistory(Set.of());
+    }
+
+    @Test
+    void snapshotOfALaterGenerationReplacesTheKeysOfALostHistory() {
+        startCluster(Profile.createFixed(1));
+        stopNodes(List.of(5));
+        KeyedPayment lost = commitKeyed(false);
+        simulation.context.events().runFor(500);
+        cluster.getNode(1).getReplicas().forEach(Replica::saveSnapshot);
+        simulation.context.events().runFor(500);
+        stopNodes(List.of(1, 2, 3, 4));
+        cluster.getNode(5).start();
+        startGeneration(Access.ONLINE, createDecision(1, 2, 3, 4));
+        List<KeyedPayment> later =
+                Stream.generate(() -> commitKeyed(true)).limit(600).toList();
+        // No entry remains by which the returning nodes could recognize their history as lost.
+        checker.awaitReply(SHARD, new Command.Trim(later.size()));
+        getLeader().saveSnapshot();
+        simulation.context.events().runFor(3000);
+        simulation.healAll();
+        operator.awaitConvergence();
+        assertThat(checker.awaitReply(SHARD, new Request.TransferLeader(1))).isInstanceOf(Reply.Done.class);
+
+        assertThat(checker.awaitReply(SHARD, later.get(0).createAppend())).isInstanceOf(Reply.Verdicts.class);
+        assertThat(checker.awaitReply(SHARD, lost.createLookup())).isInstanceOf(Reply.Failure.class);
     }
 
     @Test

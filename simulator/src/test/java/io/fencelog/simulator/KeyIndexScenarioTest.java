@@ -27,17 +27,19 @@ class KeyIndexScenarioTest extends KeyScenario {
 
     @Test
     void snapshotIsNotPublishedWithoutItsKeys() {
-        List<KeyedPayment> payments = commitKeys(3, this::createKeyed);
-        events.runFor(200);
+
         for (SimulatedNode node : cluster.getNodes()) {
             node.disk.getFiles().setHook((operation, name) -> {
                 if (operation == MemoryDisk.Operation.WRITE && name.startsWith("keydraft")) {
                     throw new DiskFullException(name, null);
                 }
             });
-            getReplica(node.id).saveSnapshot();
         }
-        events.runFor(500);
+        List<KeyedPayment> payments = commitKeys(3, this::createKeyed);
+        events.runFor(200);
+        ALL_NODE_IDS.forEach(nodeId -> getReplica(nodeId).saveSnapshot());
+        events.runFor(3000); // Includes a second attempt of the flush.
+        assertThat(listRuns(1)).isEmpty();
         crashNodes(ALL_NODE_IDS);
         cluster.getNodes().forEach(node -> node.disk.getFiles().setHook((operation, name) -> {}));
         startNodes(ALL_NODE_IDS);
