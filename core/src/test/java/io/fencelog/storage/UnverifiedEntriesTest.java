@@ -70,18 +70,25 @@ class UnverifiedEntriesTest {
     @Test
     void trimmedEntriesOfALostLogDoNotBlockTheImport() throws IOException {
         int snapshotIndex = LAST_INDEX + 20;
-        for (int index = LAST_INDEX + 1; index <= snapshotIndex; index++) {
-            peer.getStore().appendApplied(peer.createApplied(index, 2));
-        }
+        applyEntries(peer, LAST_INDEX + 1, snapshotIndex, 2);
         peer.saveSnapshot(snapshotIndex);
         node.disk.flipBit(node.listFiles("snapshot").get(0), 999);
         node.start();
         node.installSnapshotFrom(peer);
-        long trimOffset = node.getStore().getGaps().get(0).endOffset();
+        ShardStore.HistoryGap comparison = node.getStore().getGaps().get(0);
+        long trimOffset = comparison.endOffset();
         node.getStore().setTrimOffset(trimOffset);
+        // The snapshot ends a block, so that no exported block includes the last unverified entry.
+        StorageFixture donor = StorageFixture.createWithEntries((int) comparison.toIndex());
+        donor.saveSnapshot(comparison.toIndex());
+        applyEntries(donor, comparison.toIndex() + 1, snapshotIndex, 2);
+        donor.saveSnapshot(snapshotIndex);
 
-        node.fillGapsFrom(peer);
+        for (int count = 0; count < snapshotIndex; count++) {
+            node.importChunkFrom(donor);
+        }
 
+        assertThat(node.getStore().getGaps()).isEmpty();
         assertThat(node.readFrom(node.getStore(), trimOffset))
                 .allMatch(applied -> applied.entry().term() == 2)
                 .anyMatch(applied -> applied.firstOffset() == trimOffset)
@@ -89,7 +96,11 @@ class UnverifiedEntriesTest {
     }
 
     private static void applyAfterFork(StorageFixture fixture, long term) {
-        for (int index = FORK_INDEX + 1; index <= LAST_INDEX; index++) {
+        applyEntries(fixture, FORK_INDEX + 1, LAST_INDEX, term);
+    }
+
+    private static void applyEntries(StorageFixture fixture, long fromIndex, long toIndex, long term) {
+        for (long index = fromIndex; index <= toIndex; index++) {
             fixture.getStore().appendApplied(fixture.createApplied(index, term));
         }
     }
