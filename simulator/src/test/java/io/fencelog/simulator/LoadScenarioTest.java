@@ -24,6 +24,19 @@ import org.junit.jupiter.api.Test;
 /** Overload, slow peers, compaction and membership changes under load. */
 class LoadScenarioTest extends Scenario {
     @Test
+    void payloadsOfCallsThatWaitForAMajorityAreBounded() {
+        startCluster(Profile.createFixed(1, 1024, 100, 0));
+        network.partitionNodes(List.of(1));
+        Request query = new Request.Query(new byte[2048]);
+        List<CompletableFuture<Reply>> admitted = List.of(sendCall(1, query), sendCall(1, query));
+        events.runFor(10);
+
+        assertThat(awaitReply(sendCall(1, query)).toString()).contains("OVERLOADED", "4096 bytes in waiting calls");
+        assertThat(admitted).noneMatch(CompletableFuture::isDone);
+        assertThat(admitted).map(this::awaitReply).hasOnlyElementsOfType(Reply.Failure.class);
+    }
+
+    @Test
     void membershipChangeCompletesWhileFullQueuesShedAFlood() {
         int maxWaitingCalls = 8;
         startCluster(Profile.createFixed(1, 1024, maxWaitingCalls, 0));

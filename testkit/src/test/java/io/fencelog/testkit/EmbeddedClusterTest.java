@@ -126,9 +126,7 @@ class EmbeddedClusterTest {
         List<Reply.Failure> failures =
                 replies.stream().map(reply -> (Reply.Failure) reply.join()).toList();
         cluster.startNode(2);
-        assertThat(failures)
-                .anyMatch(failure -> failure.code() == ErrorCode.OVERLOADED
-                        && failure.message().contains("bytes in waiting calls"));
+        assertThat(failures).anyMatch(failure -> failure.code() == ErrorCode.OVERLOADED);
         appendValue(1);
     }
 

@@ -126,10 +126,16 @@ class StateLimitTest {
             long existingPayee = payees.nextLong();
             ledger.deposit(payer, Integer.MAX_VALUE).join();
             ledger.deposit(existingPayee, 1).join();
-            fillUntilRefused("add state", unused -> ledger.transferAndCredit(payer, payees.nextLong(), 1));
+            long balance;
+            CompletableFuture<?> transfer;
+            // Credits in transit count as state, so the first refusals may end once they are delivered.
+            do {
+                fillUntilRefused("add state", unused -> ledger.transferAndCredit(payer, payees.nextLong(), 1));
+                balance = ledger.getBalance(payer).join();
+                transfer = ledger.transfer(payer, payees.nextLong(), 10);
+            } while (transfer.handle((unused, failure) -> failure == null).join());
 
-            long balance = ledger.getBalance(payer).join();
-            assertRefused(ledger.transfer(payer, payees.nextLong(), 10), "add state");
+            assertRefused(transfer, "add state");
             assertThat(ledger.transferAndCredit(payer, existingPayee, 5).join())
                     .isInstanceOf(LedgerOutcome.Posted.class);
 

@@ -111,6 +111,7 @@ paths:
               required: [payload]
               properties:
                 requestId: {$ref: '#/components/schemas/RequestId'}
+                idempotencyKey: {$ref: '#/components/schemas/IdempotencyKey', x-batch-only: true, description: 'Only in an element of a batch, in place of the header'}
                 key: {type: string, description: 'Text, which is stored and hashed as UTF-8'}
                 keyBase64: {$ref: '#/components/schemas/Base64'}
                 payload: {$ref: '#/components/schemas/Base64'}
@@ -384,6 +385,7 @@ paths:
               required: [debitAccount, creditAccount, amount]
               properties:
                 requestId: {$ref: '#/components/schemas/RequestId'}
+                idempotencyKey: {$ref: '#/components/schemas/IdempotencyKey', x-batch-only: true, description: 'Only in an element of a batch, in place of the header'}
                 debitAccount: {$ref: '#/components/schemas/Int64'}
                 creditAccount: {$ref: '#/components/schemas/Int64'}
                 amount: {$ref: '#/components/schemas/Int64'}
@@ -413,6 +415,7 @@ paths:
               required: [account, amount]
               properties:
                 requestId: {$ref: '#/components/schemas/RequestId'}
+                idempotencyKey: {$ref: '#/components/schemas/IdempotencyKey', x-batch-only: true, description: 'Only in an element of a batch, in place of the header'}
                 account: {$ref: '#/components/schemas/Int64'}
                 amount: {$ref: '#/components/schemas/Int64'}
                 memo: {$ref: '#/components/schemas/Base64'}

@@ -87,7 +87,9 @@ class OpenApiTest {
                 HttpMethod.valueOf(method.toUpperCase(Locale.ROOT)),
                 Route.splitPath(path),
                 queryParameters,
-                List.copyOf(fields.propertyNames()),
+                fields.propertyNames().stream()
+                        .filter(name -> !fields.get(name).has("x-batch-only"))
+                        .toList(),
                 null);
     }
 }
