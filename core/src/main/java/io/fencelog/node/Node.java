@@ -344,8 +344,8 @@ public final class Node {
                 .pacer()
                 .refill(
                         nowMillis,
-                        (long) (environment.storage().getBackgroundShare()
-                                * metadataStore.getMetadata().getSetting(Setting.CATCH_UP_BYTES_PER_SECOND)),
+                        metadataStore.getMetadata().getSetting(Setting.CATCH_UP_BYTES_PER_SECOND),
+                        environment.storage().getBackgroundShare(),
                         replicas.countIncompleteHistories());
         for (Replica replica : replicas.getAll()) {
             if (!enrollment.isPending(replica.getShard())) {
