@@ -30,7 +30,10 @@ final class ObservedLog {
             // A request that was only resolved may precede the history, but a later offset must be in the final log.
             boolean expected =
                     request.hasOperation() || request.offset >= Math.max(start.toOffset(), end.retainedOffset());
-            if (expected && request.state == Answer.State.COMMITTED) {
+            // Retention can overtake the final scan. The credits read until then precede a gap, so they count as
+            // trimmed.
+            boolean trimmedCredit = request.isCredit() && request.offset < end.retainedOffset();
+            if (expected && !trimmedCredit && request.state == Answer.State.COMMITTED) {
                 insertRequest(request);
             }
         }

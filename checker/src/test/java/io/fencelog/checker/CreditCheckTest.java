@@ -93,6 +93,22 @@ class CreditCheckTest {
         history.assertViolation(Promise.LEDGER, expectedMessage);
     }
 
+    @ParameterizedTest
+    @CsvSource({"162, true", "157, false", "155, false", "167, false"})
+    void checksCreditsOfLogThatWasTrimmedDuringItsScan(long payeeBalance, boolean correct) throws IOException {
+        appendCredit(Operation.Kind.CREDIT, 2, REMOTE_PAYEE, 7, Result.OK);
+        history.trimLogDuringScan(1, 1);
+        commitTransfer(3, 50);
+        appendCredit(Operation.Kind.CREDIT, 3, REMOTE_PAYEE, 50, Result.OK);
+        addFinalState(3, payeeBalance, 100);
+
+        CheckReport report = history.checkHistory();
+        assertThat(report.examples())
+                .hasSize(correct ? 0 : 1)
+                .allMatch(violation -> violation.message().contains("differs by " + (payeeBalance - 162)));
+        assertThat(report.balances()).isEqualTo(2);
+    }
+
     @Test
     void reportsImpossibleReadBesideTrimmedCredits() throws IOException {
         appendCredit(Operation.Kind.CREDIT, 2, REMOTE_PAYEE, 7, Result.OK);

@@ -84,7 +84,14 @@ final class TestHistory {
     }
 
     void trimLog(int shard) {
-        events.removeIf(event -> event instanceof Event.Logged && event.shard() == shard);
+        trimLogDuringScan(shard, 0);
+    }
+
+    /** Like {@link #trimLog(int)}, but the history keeps the records below {@code scannedOffset}. */
+    void trimLogDuringScan(int shard, long scannedOffset) {
+        events.removeIf(event -> event instanceof Event.Logged logged
+                && logged.shard() == shard
+                && logged.answer().offset() >= scannedOffset);
         retainedOffsets[shard] = endOffsets[shard];
     }
 
