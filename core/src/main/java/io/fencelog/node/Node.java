@@ -348,7 +348,9 @@ public final class Node {
                         environment.storage().getBackgroundShare(),
                         replicas.countIncompleteHistories());
         for (Replica replica : replicas.getAll()) {
-            if (!enrollment.isPending(replica.getShard())) {
+            if (enrollment.isPending(replica.getShard())) {
+                replica.getRaft().probePeers();
+            } else {
                 replica.tick();
             }
         }

@@ -51,7 +51,9 @@ final class RaftDispatcher {
             checkDiskPosition(answer.observedDiskPosition());
             reconciler.deleteIfRemoved(replica, answer);
         }
-        if (!enrollment.isPending(message.shard()) || message instanceof RaftMessage.Probe) {
+        if (!enrollment.isPending(message.shard())
+                || message instanceof RaftMessage.Probe
+                || message instanceof RaftMessage.ProbeReply) {
             replica.onMessage(senderId, message);
         }
     }

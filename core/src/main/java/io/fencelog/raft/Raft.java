@@ -136,6 +136,11 @@ public final class Raft {
         }
     }
 
+    /** Replaces {@link #tick} while this replica must not recover, so that the timeout of silent voters already runs. */
+    public void probePeers() {
+        recovery.probePeers();
+    }
+
     public void tick() {
         roles.getRole().tick();
         recovery.tick();

@@ -139,9 +139,7 @@ final class Recovery {
             return;
         }
         Membership membership = findMembership();
-        if (hasMajorityAnswered(membership, 0)) {
-            majorityLoadedMillis = Math.min(majorityLoadedMillis, context.getNowMillis());
-        }
+        recordMajorityContact(membership);
         copier.checkDonor();
         for (RecoveryState next = findNextState(membership); next != state; next = findNextState(membership)) {
             enterState(next);
@@ -154,6 +152,21 @@ final class Recovery {
             // The copy may replace entries that this boot has acknowledged to a leader.
             roles.advanceTerm(leaderContactTerm + 1);
             copier.startFetch();
+        }
+    }
+
+    /** Changes no state and copies no entry. */
+    void probePeers() {
+        Membership membership = findMembership();
+        recordMajorityContact(membership);
+        if (probes.tryStartRound()) {
+            sendProbes(membership);
+        }
+    }
+
+    private void recordMajorityContact(Membership membership) {
+        if (hasMajorityAnswered(membership, 0)) {
+            majorityLoadedMillis = Math.min(majorityLoadedMillis, context.getNowMillis());
         }
     }
 

@@ -9,6 +9,7 @@ import io.fencelog.protocol.Setting;
 import io.fencelog.raft.DiskTrust;
 import io.fencelog.storage.disk.MemoryDisk;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 /** How long a node that needs time to load its replicas waits for its peers. Node 3 completes a majority. */
@@ -21,6 +22,16 @@ class StartupScenarioTest extends Scenario {
         cluster.getNode(3).startWithLoadTime(LOAD_MILLIS);
 
         assertThat(measureRecoveryMillis()).isBetween(3000L, 3200L);
+    }
+
+    @Test
+    void foundersWaitForSilentPeersOnceForAllShards() {
+        Simulation founding = new Simulation(Profile.createFixed(1), new SplittableRandom(1));
+        founding.cluster.getNode(5).crash(SimulatedNode.CrashMode.POWER_LOSS);
+
+        founding.checkWritesResume();
+
+        assertThat(founding.getMaxResumeMillis()).isBetween(1000L, 1700L);
     }
 
     @Test
