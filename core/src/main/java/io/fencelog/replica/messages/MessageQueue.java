@@ -51,21 +51,6 @@ public final class MessageQueue {
         System.arraycopy(payload, 0, records, keyIndex + keyLength, payloadLength);
     }
 
-    /** Appends message {@code number} of {@code source}, with its time and running hash. */
-    void addCopy(MessageQueue source, long number) {
-        int recordBytes = source.getRecordBytes(number, number);
-        int startIndex = addRow(recordBytes);
-        System.arraycopy(source.records, source.getEndIndex(number - 1), records, startIndex, recordBytes);
-        rows[getRow(getLastNumber()) + HASH] = source.getHash(number);
-        rows[getRow(getLastNumber()) + TIMESTAMP] = source.getTimestampMillis(number);
-    }
-
-    /** Removes all messages without advancing the first number, and keeps up to {@code maxRetainedBytes} of capacity. */
-    void clear(int maxRetainedBytes) {
-        messageCount = 0;
-        records = records.length > maxRetainedBytes ? NO_RECORDS : records;
-    }
-
     /** Sets the time and the running hash of the last message, and returns that hash. */
     long sealLast(long previousHash, long timestampMillis, CRC32C checksum) {
         long number = getLastNumber();

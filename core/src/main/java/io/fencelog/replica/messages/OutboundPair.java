@@ -11,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +35,7 @@ public final class OutboundPair {
     /** The streams after that of generation 0. */
     private List<StreamStart> streams = List.of();
 
-    // These three include the messages in the outbox's SendBuffer, and spare a send the cache misses of the queue.
+    // Copies of the queue's totals, so that reading them causes no cache miss in its arrays.
     private long sentCount;
     private long queuedBytes;
     private long firstQueuedMillis;
@@ -92,11 +93,7 @@ public final class OutboundPair {
         return destinationGeneration;
     }
 
-    /** Returns the queued messages, through the last one that was sent before this call. */
     public MessageQueue getQueue() {
-        if (queue.getLastNumber() < sentCount) {
-            outbox.getSendBuffer().flush();
-        }
         return queue;
     }
 
@@ -109,7 +106,7 @@ public final class OutboundPair {
     /** Returns about when message {@code number} was sent. It must not be dropped. */
     public long getTimestampMillis(long number) {
         SpilledChunk chunk = findChunk(number);
-        return chunk == null ? getQueue().getTimestampMillis(number) : chunk.timestampMillis();
+        return chunk == null ? queue.getTimestampMillis(number) : chunk.timestampMillis();
     }
 
     /** Returns the stream of message {@code number}. */
@@ -156,8 +153,9 @@ public final class OutboundPair {
         return hash == ownHash || hash == RunningHash.UNKNOWN || ownHash == RunningHash.UNKNOWN ? count : MISMATCH;
     }
 
-    long send(byte[] key, int keyLength, byte[] payload, int payloadLength, long timestampMillis) {
-        sentHash = outbox.getSendBuffer().add(queue, key, keyLength, payload, payloadLength, sentHash, timestampMillis);
+    long send(byte[] key, int keyLength, byte[] payload, int payloadLength, long timestampMillis, CRC32C checksum) {
+        queue.add(key, keyLength, payload, payloadLength);
+        sentHash = queue.sealLast(sentHash, timestampMillis, checksum);
         sentCount++;
         firstQueuedMillis = queuedBytes == 0 ? timestampMillis : firstQueuedMillis;
         queuedBytes += MessageQueue.ROW_BYTES + RecordBatch.RECORD_HEADER_BYTES + keyLength + payloadLength;
@@ -183,7 +181,7 @@ public final class OutboundPair {
 
     /** Moves about {@code maxBytes} of the oldest queued messages into a chunk, and returns what history must store. */
     byte[] spill(int maxBytes, long offset, int resultIndex) {
-        long lastNumber = getQueue().findBatchEnd(queue.getFirstNumber(), Long.MAX_VALUE, maxBytes);
+        long lastNumber = queue.findBatchEnd(queue.getFirstNumber(), Long.MAX_VALUE, maxBytes);
         long timestampMillis = queue.getTimestampMillis(queue.getFirstNumber());
         addChunk(new SpilledChunk(lastNumber, queue.getHash(lastNumber), timestampMillis, offset, resultIndex));
         byte[] bytes = queue.encodeThrough(lastNumber);
@@ -225,7 +223,7 @@ public final class OutboundPair {
         output.writeLong(droppedHash);
         output.writeLong(acknowledgedCount);
         output.writeLong(destinationGeneration);
-        byte[] queueBytes = getQueue().encodeThrough(getSentCount());
+        byte[] queueBytes = queue.encodeThrough(getSentCount());
         output.writeInt(queueBytes.length);
         output.write(queueBytes);
         output.writeInt(streams.size());
@@ -267,7 +265,7 @@ public final class OutboundPair {
     }
 
     private long findHash(long number) {
-        if (getQueue().contains(number)) {
+        if (queue.contains(number)) {
             return queue.getHash(number);
         }
         if (number == droppedCount) {
@@ -293,7 +291,7 @@ public final class OutboundPair {
 
     private void dropThrough(long number) {
         dropChunks(chunk -> chunk.lastNumber() <= number);
-        if (getQueue().contains(number)) {
+        if (queue.contains(number)) {
             droppedCount = number;
             droppedHash = queue.getHash(number);
             queue.removeThrough(number);

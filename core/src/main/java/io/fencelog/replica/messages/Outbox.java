@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntConsumer;
+import java.util.zip.CRC32C;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -48,7 +49,7 @@ public final class Outbox {
     private final Int2ObjectHashMap<OutboundPair> pairs = new Int2ObjectHashMap<>();
 
     private final OutboundPair unusedPair = new OutboundPair(this, 0);
-    private final SendBuffer sendBuffer = new SendBuffer();
+    private final CRC32C checksum = new CRC32C();
 
     /** The pairs that became due for spilling in the current entry. */
     private final Set<OutboundPair> spillCandidates = new LinkedHashSet<>();
@@ -76,7 +77,7 @@ public final class Outbox {
             pairs.put(destinationShard, pair);
         }
         long previousBytes = pair.getQueuedBytes();
-        long number = pair.send(key, keyLength, payload, payloadLength, timestampMillis);
+        long number = pair.send(key, keyLength, payload, payloadLength, timestampMillis, checksum);
         backlogBytes += pair.getQueuedBytes() - previousBytes;
         contentHash = Hashing.combine(contentHash + destinationShard, pair.getSentHash());
         if (isSpillDue(pair, timestampMillis)) {
@@ -152,10 +153,6 @@ public final class Outbox {
         }
         spillCandidates.clear();
         return new AppliedEntry(entry.entry(), entry.firstOffset(), entry.recordCount(), results.toByteArray());
-    }
-
-    SendBuffer getSendBuffer() {
-        return sendBuffer;
     }
 
     /** Reads a field in each cache line of every pair, and returns a meaningless sum. */
