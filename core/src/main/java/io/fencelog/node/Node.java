@@ -564,7 +564,7 @@ public final class Node {
             if (replica.isServing()
                     && replica.getMachine() instanceof MetadataMachine machine
                     && machine.getMetadata() == null) {
-                replica.propose(new Command.Administer(new MetadataChange.Found(getMetadata()).encode()));
+                replica.propose(new Command.Administer(new MetadataChange.InitializeCluster(getMetadata()).encode()));
             }
             forwarder.onLeaderChanged(replica.getShard(), leaderId);
             router.releaseHeldCalls(replica.getShard());

@@ -73,7 +73,7 @@ class IdentityScenarioTest extends Scenario {
 
     @Test
     void foundersRefuseDirectoryOfEarlierCluster() {
-        Simulation founding = foundBeside(getForeignNodes().createEarlierDirectory(3));
+        Simulation founding = createClusterWithDirectory(getForeignNodes().createEarlierDirectory(3));
 
         assertProblem(founding.cluster.getNode(1), "init was run again, or one directory is from another cluster");
         founding.waitUntil(
@@ -85,8 +85,8 @@ class IdentityScenarioTest extends Scenario {
     void foundersRefuseOtherFoundingSettings() {
         Simulation other = new Simulation(Profile.createFixed(1).withNodes(5, 1), new SplittableRandom(3));
 
-        Simulation founding =
-                foundBeside(other.cluster.getNode(3).disk.getFiles().copy(true));
+        Simulation founding = createClusterWithDirectory(
+                other.cluster.getNode(3).disk.getFiles().copy(true));
 
         assertProblem(founding.cluster.getNode(1), "replicas=1");
         assertProblem(founding.cluster.getNode(3).substitute, "replicas=5");
@@ -209,7 +209,7 @@ class IdentityScenarioTest extends Scenario {
     }
 
     /** Starts a new cluster in which node 3 runs on {@code directory} from the first moment. */
-    private static Simulation foundBeside(MemoryDisk directory) {
+    private static Simulation createClusterWithDirectory(MemoryDisk directory) {
         Simulation founding = new Simulation(Profile.createFixed(1), new SplittableRandom(2));
         SimulatedNode node = founding.cluster.getNode(3);
         node.crash(SimulatedNode.CrashMode.POWER_LOSS);

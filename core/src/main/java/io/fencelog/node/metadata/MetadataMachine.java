@@ -38,7 +38,7 @@ public final class MetadataMachine implements StateMachine {
     private @Nullable ClusterMetadata metadata;
     private byte[] encodedMetadata = new byte[0];
 
-    /** Returns the current metadata, or null before {@link MetadataChange.Found} is applied. */
+    /** Returns the current metadata, or null before {@link MetadataChange.InitializeCluster} is applied. */
     public @Nullable ClusterMetadata getMetadata() {
         return metadata;
     }
@@ -163,11 +163,11 @@ public final class MetadataMachine implements StateMachine {
     }
 
     private static ClusterMetadata getFoundingMetadata(MetadataChange change) {
-        if (!(change instanceof MetadataChange.Found found)) {
+        if (!(change instanceof MetadataChange.InitializeCluster initialization)) {
             throw new IllegalArgumentException("the cluster has no metadata; run fencelog init");
         }
-        Limits.checkRange("version", found.metadata().version(), 1, 1);
-        return found.metadata();
+        Limits.checkRange("version", initialization.metadata().version(), 1, 1);
+        return initialization.metadata();
     }
 
     private static void writeArray(DataOutput output, byte[] array) throws IOException {

@@ -12,7 +12,7 @@ import io.fencelog.protocol.admin.MetadataCalls;
 import io.fencelog.protocol.admin.MetadataChange;
 import io.fencelog.protocol.admin.MetadataChange.AddNode;
 import io.fencelog.protocol.admin.MetadataChange.DrainNode;
-import io.fencelog.protocol.admin.MetadataChange.Found;
+import io.fencelog.protocol.admin.MetadataChange.InitializeCluster;
 import io.fencelog.protocol.admin.MetadataChange.PreferLeader;
 import io.fencelog.protocol.admin.MetadataChange.RemoveNode;
 import io.fencelog.protocol.admin.MetadataChange.ReplaceNode;
@@ -41,9 +41,9 @@ class MetadataMachineTest {
     private MetadataMachine machine = new MetadataMachine();
 
     @BeforeEach
-    void foundCluster() {
+    void initializeCluster() {
         assertThat(machine.getMetadata()).isNull();
-        assertThat(applyChange(new Found(INITIAL))).isEqualTo(new MetadataResult(Status.APPLIED, 1, ""));
+        assertThat(applyChange(new InitializeCluster(INITIAL))).isEqualTo(new MetadataResult(Status.APPLIED, 1, ""));
     }
 
     @Test
@@ -57,7 +57,7 @@ class MetadataMachineTest {
             applyChange(new PreferLeader(3 + count, 0, 4));
         }
         assertThat(applyChange(first).status()).isEqualTo(Status.CONFLICT);
-        assertThat(applyChange(new Found(INITIAL)).status()).isEqualTo(Status.CONFLICT);
+        assertThat(applyChange(new InitializeCluster(INITIAL)).status()).isEqualTo(Status.CONFLICT);
         assertThat(machine.getMetadata().getSetting(Setting.RETENTION_BYTES)).isEqualTo(200);
         assertThat(machine.getMetadata().getPlacement(0)).startsWith(4).containsExactlyInAnyOrder(1, 2, 3, 4, 5);
     }
@@ -116,7 +116,7 @@ class MetadataMachineTest {
 
     @Test
     void refusesEveryTruncationOfAChange() {
-        for (MetadataChange change : List.of(new Found(INITIAL), new ReplaceNode(1, 1, NEW_NODE))) {
+        for (MetadataChange change : List.of(new InitializeCluster(INITIAL), new ReplaceNode(1, 1, NEW_NODE))) {
             byte[] bytes = change.encode();
             for (int length = 0; length < bytes.length; length++) {
                 assertThat(machine.applyChange(Arrays.copyOf(bytes, length)).status())

@@ -36,7 +36,7 @@ public sealed interface MetadataChange {
     }
 
     /** Sets the first metadata of a cluster. It has no effect afterwards. */
-    record Found(ClusterMetadata metadata) implements MetadataChange {
+    record InitializeCluster(ClusterMetadata metadata) implements MetadataChange {
         @Override
         public long expectedVersion() {
             return 0;

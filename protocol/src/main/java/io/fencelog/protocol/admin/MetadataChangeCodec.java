@@ -6,7 +6,7 @@ import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.protocol.Setting;
 import io.fencelog.protocol.admin.MetadataChange.AddNode;
 import io.fencelog.protocol.admin.MetadataChange.DrainNode;
-import io.fencelog.protocol.admin.MetadataChange.Found;
+import io.fencelog.protocol.admin.MetadataChange.InitializeCluster;
 import io.fencelog.protocol.admin.MetadataChange.PreferLeader;
 import io.fencelog.protocol.admin.MetadataChange.RemoveNode;
 import io.fencelog.protocol.admin.MetadataChange.ReplaceNode;
@@ -28,7 +28,7 @@ import java.util.TreeMap;
  * as {@link DataOutput} writes them. The log entry that carries it provides the format version and the checksum.
  */
 final class MetadataChangeCodec {
-    private static final int FOUND = 1;
+    private static final int INITIALIZE_CLUSTER = 1;
     private static final int ADD_NODE = 2;
     private static final int DRAIN_NODE = 3;
     private static final int REMOVE_NODE = 4;
@@ -76,9 +76,9 @@ final class MetadataChangeCodec {
     }
 
     private static void writeChange(DataOutput output, MetadataChange change) throws IOException {
-        if (change instanceof Found found) {
-            writeHeader(output, FOUND, change);
-            output.write(MetadataCodec.encode(found.metadata()));
+        if (change instanceof InitializeCluster initialization) {
+            writeHeader(output, INITIALIZE_CLUSTER, change);
+            output.write(MetadataCodec.encode(initialization.metadata()));
         } else if (change instanceof MetadataChange.StartGeneration start) {
             writeHeader(output, START_GENERATION, change);
             output.writeLong(start.generation());
@@ -125,7 +125,7 @@ final class MetadataChangeCodec {
         int type = input.readUnsignedByte();
         long expectedVersion = input.readLong();
         return switch (type) {
-            case FOUND -> new Found(MetadataCodec.decode(input.readAllBytes()));
+            case INITIALIZE_CLUSTER -> new InitializeCluster(MetadataCodec.decode(input.readAllBytes()));
             case START_GENERATION -> new MetadataChange.StartGeneration(input.readLong(), input.readInt());
             case REINSTATE -> new MetadataChange.Reinstate(MetadataCodec.decode(input.readAllBytes()));
             case ADD_NODE -> new AddNode(expectedVersion, readNode(input));
