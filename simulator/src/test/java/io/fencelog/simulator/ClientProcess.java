@@ -104,6 +104,11 @@ final class ClientProcess implements ClientNetwork, SimulatedClientSocket.Listen
         // Unlike TCP, the simulated network can lose the one Topology that brings the instance ID.
         instanceCheck.admitNode(ClusterIdentity.of(cluster.getMetadata()));
         boolean admitted = release == Release.PREVIOUS || instanceCheck.admitNode(identity);
+        if (admitted
+                && release == Release.CURRENT
+                && identity.conflictsWith(ClusterIdentity.of(cluster.getMetadata()))) {
+            throw new Violation("no-call-to-foreign-node", "a client admitted node=" + nodeId + " with " + identity);
+        }
         if (!admitted) {
             disconnect(nodeId);
             onDisconnected(nodeId);
