@@ -50,10 +50,10 @@ class Actor(ABC):
     def get_nodes(self) -> list[int]:
         return self.shared.cluster.nodes
 
-    def send_call(self, kind: CallKind, route: str, request: Json) -> Call:
+    def send_call(self, kind: CallKind, route: str, request: Json, node: int | None = None) -> Call:
         # Short timeouts leave requests in flight, and keep a paused node from blocking every thread.
         timeout = self.random.choices([0.001, 0.4, TIMEOUT_SECONDS], [4, 90, 6])[0]
-        call = self.client.send_call(kind, self.random.choice(self.get_nodes()), route, request, timeout)
+        call = self.client.send_call(kind, node or self.random.choice(self.get_nodes()), route, request, timeout)
         if call.status != 200:
             time.sleep(self.random.uniform(0, 0.02))
         return call

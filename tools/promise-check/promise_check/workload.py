@@ -16,6 +16,8 @@ from .history import Json, RequestId, get_paying_account
 from .keys import KEYED_WRITER_COUNT, KeyedDuplicator, KeyedWriter
 from .ledger import SHARD_COUNT, get_shard
 
+TRIM_ROUTE = "POST /v1/shards/{shard}/trim"
+
 
 class Writer(Actor):
     """Makes each payment once, as docs/http-api.md prescribes. A unique memo identifies the payment."""
@@ -135,9 +137,12 @@ class Consumer(Actor):
             checkpoint = {"shard": self._shard, "offset": offset // 2}
             if self.send_call("admin", "PUT /v1/shards/{shard}/consumers/promise-check", checkpoint).status == 200:
                 trim = {"shard": self._shard, "beforeOffset": self.random.randint(0, offset)}
-                reply = self.send_call("admin", "POST /v1/shards/{shard}/trim", trim).reply
-                if "condition" in reply:
-                    reply = self.send_call("admin", "POST /v1/shards/{shard}/trim?" + reply["condition"], trim).reply
+                call = self.send_call("admin", TRIM_ROUTE, trim)
+                if "condition" in call.reply:
+                    # During an upgrade, only the node that asked for the condition is known to accept it.
+                    node = call.node if self.shared.cluster.old_release_nodes else None
+                    call = self.send_call("admin", f"{TRIM_ROUTE}?{call.reply['condition']}", trim, node)
+                reply = call.reply
                 if reply.get("trimOffset", 0) > self._trim_offset:
                     self._trim_offset = reply["trimOffset"]
                     self.shared.cluster.count_archive_event("trims", self.shared.cluster.nodes)

@@ -37,8 +37,7 @@ final class KeysCommand {
                             names = "--abandon-before",
                             paramLabel = "COUNT",
                             defaultValue = "0",
-                            description =
-                                    "Also gives up those of one shard's first COUNT keys that no replica can repair.")
+                            description = "Also gives up those of one shard's first COUNT keys that its leader lacks.")
                     long abandonedCount,
             @Option(names = "--yes", description = "Confirms that the lost payments are reconciled.") boolean confirmed)
             throws IOException {

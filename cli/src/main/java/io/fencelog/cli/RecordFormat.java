@@ -8,6 +8,7 @@ import io.fencelog.api.RequestId;
 import io.fencelog.client.LogOperations;
 import io.fencelog.ledger.LedgerResult;
 import io.fencelog.ledger.LedgerStateMachine;
+import io.fencelog.protocol.KeyId;
 import io.fencelog.server.http.JsonIntegers;
 import io.fencelog.server.http.RecordJson;
 import java.io.ByteArrayOutputStream;
@@ -59,12 +60,21 @@ final class RecordFormat {
 
     /** Prints a never verdict or an unknown outcome, and returns its exit code. */
     static int printUncommitted(Output output, RequestId id, boolean never) {
-        String advice = never
+        String outcome = never ? "never" : "unknown";
+        output.printResult(createOutcomeFields(id, outcome), outcome + " " + id + ": " + describeNextStep(id, never));
+        return never ? ExitCodes.NEVER : ExitCodes.UNKNOWN;
+    }
+
+    static String describeNextStep(RequestId id, boolean never) {
+        if (KeyId.isKeyEpoch(id.epoch())) {
+            return never
+                    ? "a new attempt needs a new idempotency key"
+                    : "it may still commit; send it again with the same idempotency key, or cancel it with `fencelog resolve "
+                            + id + "`";
+        }
+        return never
                 ? "it is safe to send again"
                 : "it may still commit; run `fencelog resolve " + id + "` before sending again";
-        String outcome = never ? "never" : "unknown";
-        output.printResult(createOutcomeFields(id, outcome), outcome + " " + id + ": " + advice);
-        return never ? ExitCodes.NEVER : ExitCodes.UNKNOWN;
     }
 
     static Map<String, Object> createOutcomeFields(RequestId id, String outcome) {

@@ -1,7 +1,6 @@
 package io.fencelog.backup;
 
 import io.fencelog.api.Limits;
-import io.fencelog.protocol.BackupRequest;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.LittleEndian;
 import io.fencelog.protocol.codec.MetadataCodec;
@@ -22,12 +21,12 @@ import java.util.stream.LongStream;
  * @param timeMillis a time on the clock of the backup's machine; every record that was acknowledged before it is included
  */
 public record BackupManifest(long number, long timeMillis, ClusterMetadata metadata, List<ShardCut> cuts) {
-    private static final int CUT_BYTES = 9 * Long.BYTES;
+    private static final int CUT_BYTES = 8 * Long.BYTES;
 
     /**
      * The state of one shard after the entry at {@code index}, as a snapshot and the entries that follow it.
      *
-     * @param keys the stored idempotency keys, which include those of the snapshot
+     * @param keyCount the stored idempotency keys, which include those of the snapshot
      * @param filesChecksum covers the names, and with them the contents, of the files that a restore reads
      * @param archivedRecordCount the records of {@code generation} below {@code endOffset} that the directory holds
      */
@@ -37,11 +36,12 @@ public record BackupManifest(long number, long timeMillis, ClusterMetadata metad
             long trimOffset,
             long endOffset,
             long snapshotIndex,
-            BackupRequest.KeyRange keys,
+            long keyCount,
             long filesChecksum,
             long archivedRecordCount) {
         ShardCut withFiles(long checksum, long recordCount) {
-            return new ShardCut(generation, index, trimOffset, endOffset, snapshotIndex, keys, checksum, recordCount);
+            return new ShardCut(
+                    generation, index, trimOffset, endOffset, snapshotIndex, keyCount, checksum, recordCount);
         }
     }
 
@@ -66,7 +66,7 @@ public record BackupManifest(long number, long timeMillis, ClusterMetadata metad
                         input.getLong(),
                         input.getLong(),
                         input.getLong(),
-                        new BackupRequest.KeyRange(input.getLong(), input.getLong()),
+                        input.getLong(),
                         input.getLong(),
                         input.getLong()));
             }
@@ -88,8 +88,7 @@ public record BackupManifest(long number, long timeMillis, ClusterMetadata metad
                             cut.trimOffset(),
                             cut.endOffset(),
                             cut.snapshotIndex(),
-                            cut.keys().fromOrdinal(),
-                            cut.keys().endOrdinal(),
+                            cut.keyCount(),
                             cut.filesChecksum(),
                             cut.archivedRecordCount())
                     .forEach(output::putLong);

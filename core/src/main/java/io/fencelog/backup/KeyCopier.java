@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class KeyCopier {
     private final BackupContext context;
     private final ShardFiles files;
-    private BackupRequest.KeyRange range = new BackupRequest.KeyRange(0, 0);
+    private long keyCount;
     private @Nullable Transfer transfer;
 
     private record Transfer(BackupFileWriter writer, KeyCursor next) {}
@@ -27,13 +27,14 @@ final class KeyCopier {
     CompletableFuture<Void> copyKeys(long minIndex) {
         return context.source()
                 .fetchBytes(files.shard, new BackupRequest.DescribeKeys(files.generation, minIndex))
-                .thenAccept(bytes -> range = BackupLayouts.decode(BackupRequest.KeyRange.class, bytes))
+                .thenAccept(bytes -> keyCount = BackupLayouts.decode(BackupRequest.KeyCount.class, bytes)
+                        .keyCount())
                 .thenCompose(unused -> context.repeatStep(this::copyNextChunk));
     }
 
-    /** Returns the keys of the last {@link #copyKeys}. */
-    BackupRequest.KeyRange getRange() {
-        return range;
+    /** Returns the number of keys of the last {@link #copyKeys}. */
+    long getKeyCount() {
+        return keyCount;
     }
 
     private CompletableFuture<Boolean> copyNextChunk() {
@@ -47,11 +48,9 @@ final class KeyCopier {
     }
 
     private KeyCursor findMissingRange() {
-        long fromOrdinal = files.findMissingOrdinal(range.fromOrdinal());
+        long fromOrdinal = files.findMissingOrdinal(0);
         return new KeyCursor(
-                fromOrdinal,
-                Objects.requireNonNullElse(files.keys.higherKey(fromOrdinal), range.endOrdinal()),
-                KeyId.MIN);
+                fromOrdinal, Objects.requireNonNullElse(files.keys.higherKey(fromOrdinal), keyCount), KeyId.MIN);
     }
 
     /** A new leader may have other runs, and then starts a shorter range from its beginning. */

@@ -68,7 +68,7 @@ final class ShardBackup {
                 info.trimOffset(),
                 info.endOffset(),
                 files.snapshots.lastKey(),
-                keys.getRange(),
+                keys.getKeyCount(),
                 0,
                 0);
         BackupManifest.ShardCut cut =

@@ -84,7 +84,7 @@ final class ShardFiles {
     List<BackupFile> selectRestoredFiles(BackupManifest.ShardCut cut) {
         return Stream.of(
                         List.of(getSnapshot(cut.snapshotIndex())),
-                        selectKeyFiles(cut.keys().endOrdinal()),
+                        selectKeyFiles(cut.keyCount()),
                         selectRecordFiles(cut))
                 .flatMap(Collection::stream)
                 .toList();
@@ -108,8 +108,8 @@ final class ShardFiles {
         if (missingIndex <= cut.index()) {
             return "the file with the entry at index=" + missingIndex + " is missing";
         }
-        long missingOrdinal = findMissingOrdinal(cut.keys().fromOrdinal());
-        if (missingOrdinal < cut.keys().endOrdinal()) {
+        long missingOrdinal = findMissingOrdinal(0);
+        if (missingOrdinal < cut.keyCount()) {
             return "the file with the idempotency key at ordinal=" + missingOrdinal + " is missing";
         }
         return computeChecksum(cut) == cut.filesChecksum()

@@ -13,6 +13,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /** Decides which shards an operator's recovery affects, and from which replica each continues. */
@@ -26,6 +27,7 @@ public final class GenerationPlanner {
     private final Set<Integer> surveyedNodeIds;
     private final Map<Integer, List<Integer>> placement;
     private final SortedMap<Integer, List<Survivor>> survivorsByShard = new TreeMap<>();
+    private final List<Long> sortedNodeWallMillis;
     private long previousGeneration;
 
     /**
@@ -40,17 +42,24 @@ public final class GenerationPlanner {
     /**
      * The start of one generation.
      *
+     * @param waitMillis how long to wait before the start, so that a later plan has a higher generation
      * @param chosen the sole voter of each affected shard, in shard order
      * @param rejected the other replicas of those shards
      */
-    public record Plan(long generation, boolean wholeCopy, List<Survivor> chosen, List<Survivor> rejected) {}
+    public record Plan(
+            long generation, long waitMillis, boolean wholeCopy, List<Survivor> chosen, List<Survivor> rejected) {}
 
-    /** {@code metadataVersion} and {@code placement} come from the newest metadata among {@code surveyedNodeIds}. */
+    /**
+     * {@code metadataVersion} and {@code placement} come from the newest metadata among {@code surveyedNodeIds}, and
+     * {@code nodeWallMillis} has the clocks of the running nodes.
+     */
     public GenerationPlanner(
             Set<Integer> surveyedNodeIds,
             List<Survivor> survivors,
             long metadataVersion,
-            Map<Integer, List<Integer>> placement) {
+            Map<Integer, List<Integer>> placement,
+            List<Long> nodeWallMillis) {
+        sortedNodeWallMillis = nodeWallMillis.stream().sorted().toList();
         this.surveyedNodeIds = surveyedNodeIds;
         this.placement = placement;
         previousGeneration = Generation.of(metadataVersion);
@@ -64,7 +73,7 @@ public final class GenerationPlanner {
     }
 
     /** Throws {@link IllegalArgumentException} with the next step if {@code decision} could lose data needlessly. */
-    public Plan createPlan(Decision decision, long wallMillis) {
+    public Plan createPlan(Decision decision, long operatorWallMillis) {
         List<Survivor> chosen = new ArrayList<>();
         List<Survivor> rejected = new ArrayList<>();
         for (int shard : selectShards(decision)) {
@@ -74,13 +83,32 @@ public final class GenerationPlanner {
                     .filter(other -> other.nodeId() != best.nodeId())
                     .forEach(rejected::add);
         }
-        return new Plan(Generation.chooseNext(previousGeneration, wallMillis), decision.wholeCopy(), chosen, rejected);
+        long wallMillis = selectWallMillis(operatorWallMillis);
+        return new Plan(
+                Generation.chooseNext(previousGeneration, wallMillis),
+                Generation.getWaitMillis(wallMillis),
+                decision.wholeCopy(),
+                chosen,
+                rejected);
     }
 
     public SortedSet<Integer> findShardsWithoutTrustedMajority() {
         SortedSet<Integer> shards = new TreeSet<>(survivorsByShard.keySet());
         shards.removeIf(shard -> hasTrustedMajority(shard, nodeId -> false));
         return shards;
+    }
+
+    /**
+     * A generation that started before the loss would make lost idempotency keys count as new. So the median of the nodes'
+     * clocks corrects an operator's clock that is behind, unless they differ so much that the nodes refuse the generation.
+     */
+    private long selectWallMillis(long operatorWallMillis) {
+        if (sortedNodeWallMillis.isEmpty()) {
+            return operatorWallMillis;
+        }
+        long lagMillis = sortedNodeWallMillis.get(sortedNodeWallMillis.size() / 2) - operatorWallMillis;
+        long maxLagMillis = 2 * TimeUnit.SECONDS.toMillis(GenerationStarter.MAX_CLOCK_DIFFERENCE_SECONDS);
+        return operatorWallMillis + (lagMillis > 0 && lagMillis <= maxLagMillis ? lagMillis : 0);
     }
 
     private SortedSet<Integer> selectShards(Decision decision) {

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class GenerationStarter {
     /** How far the operator's clock, from which a generation derives, may differ from this node's. */
-    private static final long MAX_CLOCK_DIFFERENCE_SECONDS = 300;
+    static final long MAX_CLOCK_DIFFERENCE_SECONDS = 300;
 
     private final int localNodeId;
     private final MetadataStore metadataStore;

@@ -133,9 +133,8 @@ final class BackupDonor {
         if (replica.getAppliedIndex() < minIndex) {
             return createLag("the entry at index=" + minIndex);
         }
-        return new Reply.Value(BackupLayouts.encode(new BackupRequest.KeyRange(
-                replica.getState().getKeys().getAbandonedCount(),
-                replica.getState().getKeys().getCount())));
+        return new Reply.Value(BackupLayouts.encode(
+                new BackupRequest.KeyCount(replica.getState().getKeys().getCount())));
     }
 
     /** Keys in memory cannot be exported until the flush that the first attempt starts, so the call waits for another tick. */

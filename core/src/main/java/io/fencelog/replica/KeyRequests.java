@@ -59,6 +59,21 @@ final class KeyRequests {
                 lookup -> callback.accept(Objects.requireNonNullElseGet(findReply(id, lookup, null), Reply.Done::new)));
     }
 
+    /** Gives up only the keys that this leader lacks, so that every other key is still repaired and backed up. */
+    void reconcileKeys(Command.ReconcileKeys command, Consumer<Reply> callback) {
+        proposals.add(command, reply -> {
+            if (reply instanceof Reply.Failure) {
+                callback.accept(reply);
+                return;
+            }
+            Reply failure = new Reply.Failure(
+                    ErrorCode.UNAVAILABLE,
+                    "the leader has yet to give up its missing keys before abandonedCount=" + command.abandonedCount());
+            index.getTransfer()
+                    .abandonGaps(command.abandonedCount(), isComplete -> callback.accept(isComplete ? reply : failure));
+        });
+    }
+
     /** Discards the answers of the lookups in progress, because another leader may settle their keys. */
     void failAll(Reply.Failure failure) {
         stopFailure = failure;

@@ -89,6 +89,8 @@ final class LeaderService {
         } else if (request instanceof Command.Resolve resolve
                 && resolve.session().isKeyed()) {
             keys.resolve(resolve, callback);
+        } else if (request instanceof Command.ReconcileKeys reconciliation) {
+            keys.reconcileKeys(reconciliation, callback);
         } else if (request instanceof Request.LookUpKey lookup) {
             lookUpKey(KeyId.of(lookup.session(), lookup.sequence()), callback);
         } else if (request instanceof Command.Resolve resolve) {

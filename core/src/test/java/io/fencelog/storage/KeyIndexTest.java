@@ -140,7 +140,7 @@ class KeyIndexTest {
     void droppedKeysAreExpiredEvenIfTheHorizonIsForgotten() throws IOException {
         storeKeys(0, 3000);
         long diskBytes = getIndex().getUsage().diskBytes();
-        getIndex().setLimits(FIRST_MILLIS + 3000, 0);
+        getIndex().setHorizonMillis(FIRST_MILLIS + 3000);
         node.runMillis(10_000);
         node.stop();
         restart(3000);

@@ -16,7 +16,7 @@ public final class BackupLayouts {
             BackupRequest.Hold.class,
             BackupRequest.DescribeKeys.class,
             BackupRequest.FetchKeys.class,
-            BackupRequest.KeyRange.class);
+            BackupRequest.KeyCount.class);
 
     private static final List<CommandLayout> LAYOUTS =
             TYPES.stream().map(CommandLayout::new).toList();

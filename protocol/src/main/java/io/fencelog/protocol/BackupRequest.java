@@ -24,7 +24,7 @@ public sealed interface BackupRequest extends Request {
     /** Answered with a {@link Reply.Value} that holds whole pages of the file, or none if the lease has ended. */
     record FetchSnapshot(long leaseId, long position) implements BackupRequest {}
 
-    /** Answered with the {@link KeyRange} of the shard's state at {@code minIndex} or later. */
+    /** Answered with the {@link KeyCount} of the shard's state at {@code minIndex} or later. */
     record DescribeKeys(long generation, long minIndex) implements OfGeneration {}
 
     /** Answered with a {@link Reply.Value} that holds the chunk of the key index at {@code cursor}. */
@@ -44,6 +44,6 @@ public sealed interface BackupRequest extends Request {
     /** The contents of a {@link Reply.Value}. */
     record Hold(long holdId) {}
 
-    /** The contents of a {@link Reply.Value}: the ordinals of the idempotency keys that a replica must hold. */
-    record KeyRange(long fromOrdinal, long endOrdinal) {}
+    /** The contents of a {@link Reply.Value}: the number of idempotency keys that a replica must hold. */
+    record KeyCount(long keyCount) {}
 }

@@ -223,7 +223,7 @@ public sealed interface Command extends Request {
     /**
      * Makes absent idempotency keys count as new after the loss of history at {@code generation}; answered with {@link Reply.Done}.
      *
-     * @param abandonedCount the shard's first keys that count as absent too, where a replica lacks them
+     * @param abandonedCount those of the shard's first keys that the leader lacks count as absent too
      */
     record ReconcileKeys(long generation, long abandonedCount) implements Command {
         @Override

@@ -29,7 +29,9 @@ final class KeyScan {
         checkAllReplicas(
                 simulation,
                 simulation.cluster,
-                shard -> simulation.cluster.getHistory(shard).findKeyedIds());
+                shard -> simulation.cluster.getHistory(shard).findKeyedIds().stream()
+                        .filter(id -> !simulation.abandonedKeyIds.contains(id))
+                        .toList());
     }
 
     /** Compares the verdicts of {@code idsByShard} with those in the history of {@code expected}. */

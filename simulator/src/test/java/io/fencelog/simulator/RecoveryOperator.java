@@ -4,7 +4,6 @@ import io.fencelog.node.GenerationPlanner;
 import io.fencelog.node.Node;
 import io.fencelog.node.NodeStatus;
 import io.fencelog.protocol.ClusterMetadata;
-import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.Request;
 import io.fencelog.raft.Survivor;
@@ -24,7 +23,7 @@ import java.util.stream.Collectors;
 final class RecoveryOperator {
     private final Simulation simulation;
     private final SimulatedCluster cluster;
-    private final SimulatedClock clock;
+    final SimulatedClock clock;
 
     /** How the command reaches the replicas. */
     enum Access {
@@ -48,7 +47,7 @@ final class RecoveryOperator {
     GenerationPlanner.Plan startGeneration(Access access, GenerationPlanner.Decision decision) {
         List<SimulatedNode> nodes = getRunningNodes();
         GenerationPlanner.Plan plan = surveyNodes(access, nodes).createPlan(decision, clock.getWallMillis());
-        simulation.context.events().runFor(Generation.getWaitMillis(clock.getWallMillis()));
+        simulation.context.events().runFor(plan.waitMillis());
         if (access == Access.ONLINE) {
             plan.chosen().forEach(chosen -> sendRequest(plan, chosen));
             return plan;
@@ -106,10 +105,12 @@ final class RecoveryOperator {
 
     private GenerationPlanner surveyNodes(Access access, List<SimulatedNode> nodes) {
         List<Survivor> survivors = new ArrayList<>();
+        List<Long> nodeWallMillis = new ArrayList<>();
         List<ClusterMetadata> copies = new ArrayList<>();
         for (SimulatedNode node : nodes) {
             if (access == Access.ONLINE) {
                 NodeStatus status = node.getProcess().getNode().getStatus();
+                nodeWallMillis.add(node.clock.getWallMillis());
                 copies.add(status.metadata());
                 status.replicas().forEach(replica -> survivors.add(replica.toSurvivor(node.id)));
             } else {
@@ -123,7 +124,7 @@ final class RecoveryOperator {
 
         ClusterMetadata newest = Collections.max(copies, Comparator.comparingLong(ClusterMetadata::version));
         Set<Integer> nodeIds = nodes.stream().map(node -> node.id).collect(Collectors.toSet());
-        return new GenerationPlanner(nodeIds, survivors, newest.version(), newest.placement());
+        return new GenerationPlanner(nodeIds, survivors, newest.version(), newest.placement(), nodeWallMillis);
     }
 
     private void sendRequest(GenerationPlanner.Plan plan, Survivor chosen) {

@@ -1,7 +1,10 @@
 package io.fencelog.simulator;
 
+import io.fencelog.api.RequestId;
 import io.fencelog.client.core.ClientOptions;
 import io.fencelog.node.NodeStatus;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 
@@ -15,6 +18,10 @@ final class Simulation {
 
     final SimulationContext context;
     final SimulatedCluster cluster;
+
+    /** The keys that a test has destroyed on every replica and given up. */
+    final List<RequestId> abandonedKeyIds = new ArrayList<>();
+
     final Operator operator;
     private long maxResumeMillis;
 

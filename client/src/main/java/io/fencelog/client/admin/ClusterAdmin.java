@@ -116,7 +116,7 @@ public final class ClusterAdmin {
     /**
      * Makes a shard treat absent idempotency keys as new again, after its loss of history at {@code generation}.
      *
-     * @param abandonedCount normally 0; those of the shard's first keys that no replica can repair count as absent too
+     * @param abandonedCount normally 0; those of the shard's first keys that its leader lacks count as absent too
      */
     public CompletableFuture<@Nullable Void> reconcileKeys(int shard, long generation, long abandonedCount) {
         return log.call(shard, new Command.ReconcileKeys(generation, abandonedCount))

@@ -32,19 +32,12 @@ public final class KeyState {
     private long clockMillis;
     private long horizonMillis;
     private long reconciledGeneration;
-    private long abandonedCount;
-    private boolean hasUnindexedLimits = true;
 
     private record SettledKey(KeyId id, KeyLookup.Settled verdict) {}
 
     /** Returns the number of keys that were ever settled, which is the ordinal of the next one. */
     public long getCount() {
         return count;
-    }
-
-    /** Returns the ordinal below which an operator has given up the keys that no replica holds. */
-    public long getAbandonedCount() {
-        return abandonedCount;
     }
 
     /** See {@link Command.ExpireKeys}. */
@@ -62,10 +55,7 @@ public final class KeyState {
 
     /** Passes on what was applied since the last call. It precedes every reply and lookup that follows those entries. */
     public void updateIndex(KeyIndex index) {
-        if (hasUnindexedLimits) {
-            hasUnindexedLimits = false;
-            index.setLimits(horizonMillis, abandonedCount);
-        }
+        index.setHorizonMillis(horizonMillis);
         if (!unindexedKeys.isEmpty()) {
             unindexedKeys.forEach(key -> index.addKey(key.id, key.verdict));
             unindexedKeys.clear();
@@ -115,7 +105,6 @@ public final class KeyState {
     Reply expireKeys(Command.ExpireKeys expiry) {
         clockMillis = expiry.clockMillis();
         horizonMillis = Math.max(horizonMillis, expiry.clockMillis() - expiry.retentionMillis());
-        hasUnindexedLimits = true;
         return new Reply.Done();
     }
 
@@ -131,8 +120,6 @@ public final class KeyState {
                                     count));
         }
         reconciledGeneration = lostGeneration;
-        abandonedCount = Math.max(abandonedCount, reconciliation.abandonedCount());
-        hasUnindexedLimits = true;
         return new Reply.Done();
     }
 
@@ -150,10 +137,9 @@ public final class KeyState {
         clockMillis = input.readLong();
         horizonMillis = input.readLong();
         reconciledGeneration = input.readLong();
-        abandonedCount = input.readLong();
     }
 
     private long[] getFields() {
-        return new long[] {count, contentHash, clockMillis, horizonMillis, reconciledGeneration, abandonedCount};
+        return new long[] {count, contentHash, clockMillis, horizonMillis, reconciledGeneration};
     }
 }

@@ -31,7 +31,6 @@ public final class KeyIndex {
     private long keyCount;
     private long snapshotKeyCount;
     private long horizonMillis;
-    private long abandonedCount;
 
     /** Valid while {@link #gapsVersion} is that of the runs. */
     private List<KeyCursor> gaps = List.of();
@@ -91,11 +90,9 @@ public final class KeyIndex {
         gapsVersion = -1;
     }
 
-    /** Takes applied values: keys below the horizon may be dropped, and a gap below {@code newAbandonedCount} is ignored. */
-    public void setLimits(long newHorizonMillis, long newAbandonedCount) {
+    /** Takes an applied horizon, below which keys may be dropped. */
+    public void setHorizonMillis(long newHorizonMillis) {
         horizonMillis = newHorizonMillis;
-        abandonedCount = newAbandonedCount;
-        gapsVersion = -1;
     }
 
     /** Answers for the keys that were added before this call. {@code callback} runs at once unless a run must be read. */
@@ -203,7 +200,7 @@ public final class KeyIndex {
         runs.getRuns().forEach(run -> endsByStart.merge(run.fromOrdinal, run.endOrdinal, Math::max));
         tables.getTables().forEach(table -> endsByStart.merge(table.fromOrdinal, table.getEndOrdinal(), Math::max));
         List<KeyCursor> found = new ArrayList<>();
-        long ordinal = abandonedCount;
+        long ordinal = 0;
         for (Map.Entry<Long, Long> range : endsByStart.entrySet()) {
             if (range.getKey() > ordinal) {
                 found.add(new KeyCursor(ordinal, range.getKey(), KeyId.MIN));

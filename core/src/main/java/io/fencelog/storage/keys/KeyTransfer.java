@@ -90,6 +90,26 @@ public final class KeyTransfer {
         });
     }
 
+    /**
+     * Stores each missing range below {@code endOrdinal} as an empty run, which peers and backups copy like any other.
+     * {@code callback} receives whether no such range remains.
+     */
+    public void abandonGaps(long endOrdinal, Consumer<Boolean> callback) {
+        KeyCursor gap = index.getGaps().stream().findFirst().orElse(null);
+        if (gap == null || gap.fromOrdinal() >= endOrdinal) {
+            callback.accept(true);
+            return;
+        }
+        KeyCursor range = new KeyCursor(gap.fromOrdinal(), Math.min(gap.endOrdinal(), endOrdinal), KeyId.MIN);
+        importChunk(new KeyChunk(range, KeyId.MIN, true, 0, NO_CHUNK).encode(), isStored -> {
+            if (isStored) {
+                abandonGaps(endOrdinal, callback);
+            } else {
+                callback.accept(false);
+            }
+        });
+    }
+
     private @Nullable RunJob findJob(KeyCursor start) {
         if (start.after().equals(KeyId.MIN)) {
             cancelImport();

@@ -47,6 +47,10 @@ record Settlement(RequestId requestId, RecordVerdict verdict, boolean sessionClo
     private static CompletableFuture<Settlement> append(
             Gateway gateway, RequestId requestId, byte[] key, byte[] payload) {
         Limits.checkRecord(key.length, payload.length);
+        if (KeyId.isKeyEpoch(requestId.epoch())) {
+            throw new IllegalArgumentException("requestId=%s belongs to an idempotency key; send the header %s instead"
+                    .formatted(requestId, IdempotencyHeader.NAME));
+        }
         int shardCount = gateway.getShardCount();
         int keyShard = Sharding.getShard(key, shardCount);
         if (keyShard != requestId.shard()) {

@@ -164,7 +164,8 @@ final class StatusRoutes {
                 node.replicas().stream().filter(isMetadataShard).findFirst().orElse(null),
                 node.replicas().stream().filter(isMetadataShard.negate()).toList(),
                 node.diskFull(),
-                Version.CURRENT));
+                Version.CURRENT,
+                System.currentTimeMillis()));
     }
 
     private CompletableFuture<Response> scrapeMetrics() {

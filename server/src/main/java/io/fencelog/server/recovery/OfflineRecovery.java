@@ -51,7 +51,8 @@ public final class OfflineRecovery extends RecoveryProcedure {
         }
 
         ClusterMetadata newest = Collections.max(copies, Comparator.comparingLong(ClusterMetadata::version));
-        return new GenerationPlanner(directoryByNode.keySet(), survivors, newest.version(), newest.placement());
+        return new GenerationPlanner(
+                directoryByNode.keySet(), survivors, newest.version(), newest.placement(), List.of());
     }
 
     @Override

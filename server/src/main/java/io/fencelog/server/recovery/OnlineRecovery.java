@@ -50,7 +50,12 @@ public final class OnlineRecovery extends RecoveryProcedure {
         reports.forEach(
                 report -> report.streamReplicas().forEach(replica -> survivors.add(replica.toSurvivor(report.node()))));
         StatusReport newest = Collections.max(reports, Comparator.comparingLong(StatusReport::metadataVersion));
-        return new GenerationPlanner(getNodeIds(reports), survivors, newest.metadataVersion(), newest.placement());
+        List<Long> nodeWallMillis = reports.stream()
+                .map(StatusReport::wallMillis)
+                .filter(wallMillis -> wallMillis != 0)
+                .toList();
+        return new GenerationPlanner(
+                getNodeIds(reports), survivors, newest.metadataVersion(), newest.placement(), nodeWallMillis);
     }
 
     @Override

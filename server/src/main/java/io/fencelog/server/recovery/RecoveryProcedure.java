@@ -1,7 +1,6 @@
 package io.fencelog.server.recovery;
 
 import io.fencelog.node.GenerationPlanner;
-import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.TimeSource;
 import java.io.IOException;
 
@@ -14,7 +13,7 @@ public abstract sealed class RecoveryProcedure permits OnlineRecovery, OfflineRe
     }
 
     public final void executePlan(GenerationPlanner.Plan plan) throws IOException, InterruptedException {
-        Thread.sleep(Generation.getWaitMillis(TimeSource.SYSTEM.getWallMillis()));
+        Thread.sleep(plan.waitMillis());
         startGeneration(plan);
     }
 

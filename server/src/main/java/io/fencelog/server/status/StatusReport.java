@@ -30,6 +30,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param shards this node's replicas of data shards, in shard order
  * @param diskFull whether free space is below the reserve
  * @param version the release that the node runs; null before 0.4.0
+ * @param wallMillis the node's clock; 0 before 0.4.0
  */
 public record StatusReport(
         int node,
@@ -53,7 +54,8 @@ public record StatusReport(
         @Nullable ReplicaStatus metadataShard,
         List<ReplicaStatus> shards,
         boolean diskFull,
-        @Nullable String version) {
+        @Nullable String version,
+        long wallMillis) {
     public NodeObservation toObservation() {
         return new NodeObservation(
                 node,

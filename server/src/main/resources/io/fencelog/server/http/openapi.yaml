@@ -296,7 +296,7 @@ paths:
               required: [generation]
               properties:
                 generation: {$ref: '#/components/schemas/Generation'}
-                abandonedCount: {type: integer, format: int64, minimum: 0, default: 0, description: Gives up those of the shard's first keys that no replica can repair}
+                abandonedCount: {type: integer, format: int64, minimum: 0, default: 0, description: Gives up those of the shard's first keys that its leader lacks}
       responses:
         '200':
           description: Success
@@ -1217,6 +1217,7 @@ components:
         shards: {type: array, items: {$ref: '#/components/schemas/ReplicaStatus'}}
         diskFull: {type: boolean}
         version: {type: string, description: The release that the node runs}
+        wallMillis: {type: integer, format: int64, description: The time on the clock of the node}
     ReplicaStatus:
       type: object
       required: [shard, role, term, leader, commitIndex, appliedIndex, uncommittedRecords]

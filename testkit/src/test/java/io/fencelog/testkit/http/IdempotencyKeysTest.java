@@ -75,6 +75,12 @@ class IdempotencyKeysTest {
                 .contains("U+00E9");
     }
 
+    @Test
+    void refusesAWriteUnderTheRequestIdOfAKey() throws Exception {
+        assertThat(fetchRefusal("'requestId':'key:1:800000000000000001:1',"))
+                .contains("send the header Idempotency-Key");
+    }
+
     private static String fetchRefusal(String extraFields, String... keys) throws InterruptedException {
         return JsonClient.of(cluster, 1)
                 .withKeys(keys)

@@ -1,0 +1,45 @@
+package io.fencelog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencelog.api.ErrorCode;
+import io.fencelog.protocol.Command;
+import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.Request;
+import io.fencelog.storage.disk.MemoryDisk;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class KeyAbandonmentScenarioTest extends KeyScenario {
+    @Test
+    void intactKeysAreStillRepairedAfterOthersWereAbandoned() {
+        commitKeys(5, this::createKeyed).forEach(payment -> simulation.abandonedKeyIds.add(payment.getRequestId()));
+        ALL_NODE_IDS.forEach(this::saveSnapshot);
+        List<List<String>> lostRuns = ALL_NODE_IDS.stream().map(this::listRuns).toList();
+        List<KeyedPayment> intactPayments = commitKeys(1, this::createKeyed);
+        ALL_NODE_IDS.forEach(this::saveSnapshot);
+        crashNodes(ALL_NODE_IDS);
+        ALL_NODE_IDS.forEach(nodeId -> deleteFiles(nodeId, lostRuns.get(nodeId - 1)));
+        deleteFiles(5, listRuns(5));
+        startNodes(List.of(1, 2, 3, 4));
+        commitPayments(1);
+        assertThat(awaitAnswer(sendCall(1, createKeyed().createLookup()))).isEqualTo(ErrorCode.UNAVAILABLE);
+
+        assertThat(callWithRetries(new Command.ReconcileKeys(0, 6), SHARD)).isInstanceOf(Reply.Done.class);
+
+        commitKeys(1, this::createKeyed);
+        startNodes(List.of(5));
+        callWithRetries(new Request.TransferLeader(5), SHARD);
+        assertDuplicates(intactPayments);
+        simulation.pollUntil(
+                "keys-repaired",
+                () -> ALL_NODE_IDS.stream()
+                        .allMatch(nodeId -> getReplica(nodeId).hasAllKeys()));
+    }
+
+    private void deleteFiles(int nodeId, List<String> names) {
+        MemoryDisk files = cluster.getNode(nodeId).disk.getFiles();
+        files.retainFiles(
+                files.listFiles().stream().filter(name -> !names.contains(name)).toList());
+    }
+}

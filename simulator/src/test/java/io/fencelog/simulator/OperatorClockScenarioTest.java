@@ -1,0 +1,43 @@
+package io.fencelog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencelog.api.ErrorCode;
+import io.fencelog.node.GenerationPlanner;
+import io.fencelog.protocol.Reply;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OperatorClockScenarioTest {
+    private static final int SHARD = 0;
+
+    @ParameterizedTest
+    @ValueSource(longs = {20_000, 300_000})
+    void lostKeyIsNotNewWhenTheClockOfTheOperatorIsBehind(long lagMillis) {
+        Simulation simulation = new Simulation(Profile.createFixed(1), new SplittableRandom(1));
+        GenerationChecker checker = new GenerationChecker(simulation);
+        RecoveryOperator operator = new RecoveryOperator(simulation);
+        operator.awaitConvergence();
+        simulation.cluster.getNode(5).crash(SimulatedNode.CrashMode.KILL);
+        KeyedPayment lost =
+                KeyedPayment.createOrdered(simulation.context, Payment.createDeposit(simulation.context, SHARD, 0));
+        checker.sendKeyed(lost);
+        simulation.waitUntil("payment-commits", () -> checker.isAcknowledged(lost.getRequestId()));
+        Set<Integer> lostNodeIds = new TreeSet<>(Set.of(1, 2, 3, 4));
+        lostNodeIds.forEach(nodeId -> simulation.cluster.getNode(nodeId).crash(SimulatedNode.CrashMode.KILL));
+        simulation.cluster.getNode(5).start();
+
+        operator.clock.shiftWallClock(-lagMillis);
+        operator.startGeneration(
+                RecoveryOperator.Access.ONLINE, new GenerationPlanner.Decision(Set.of(SHARD), lostNodeIds, false));
+        simulation.pollUntil("shards-open", operator::areAllShardsOpen);
+
+        assertThat(checker.awaitReply(SHARD, lost.createAppend()))
+                .isInstanceOfSatisfying(
+                        Reply.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.HISTORY_LOST));
+    }
+}
