@@ -52,7 +52,8 @@ run on an overloaded machine, where a block presumably has few entries. Snapshot
 ## 8 and 4 cores
 
 Nodes and `bench` shared an otherwise idle machine, with 64 clients and 200,000 accounts. Cells are p50 / p99 in ms of single runs of 8 to 10 s, with the seconds
-of warm-up in parentheses. An asterisk marks a run with a profiler on one node.
+of warm-up in parentheses. An asterisk marks a run with a profiler on one node. 0.3.0 uses C2 on 8 cores and only C1 on 4, so the compiler rule
+does not explain the regression on 4 cores.
 
 | variant | 8 cores | 4 cores |
 | --- | --- | --- |
