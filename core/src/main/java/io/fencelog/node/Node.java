@@ -172,7 +172,8 @@ public final class Node {
                 replicas, peers, positions, enrollment, directory, forwarder, reconciler, metadataSync);
         maintenance = new ShardMaintenance(
                 nodeId, metadataStore, replicas, peers, divergence, environment.storage(), machineVersion);
-        snapshots = new SnapshotScheduler(metadataStore, replicas, clock, environment.random());
+        snapshots = new SnapshotScheduler(
+                metadataStore, replicas, clock, environment.random(), environment.loaderThreadCount());
         statusCollector = new StatusCollector(
                 nodeId,
                 tuning,

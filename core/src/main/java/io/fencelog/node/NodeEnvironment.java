@@ -13,6 +13,7 @@ import java.util.random.RandomGenerator;
 /**
  * Everything outside a node that the server provides and the simulator replaces.
  *
+ * @param loaderThreadCount how many replicas load in parallel at a start
  * @param random seeded differently on each boot
  * @param stateMachines creates the state machine of a data shard; called from any thread
  * @param metadataListener receives the node's metadata during construction and after each change
@@ -20,6 +21,7 @@ import java.util.random.RandomGenerator;
 public record NodeEnvironment(
         Storage storage,
         ApplyWorkers applyWorkers,
+        int loaderThreadCount,
         PeerNetwork network,
         PeerAdmission admission,
         TimeSource time,

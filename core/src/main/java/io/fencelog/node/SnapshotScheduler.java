@@ -13,6 +13,9 @@ final class SnapshotScheduler {
     private static final int MAX_REPLAYED_INTERVALS = 4;
     private static final double MAX_REPLAYED_TO_SNAPSHOT_RATIO = 0.6;
 
+    /** A node with fewer loader threads replays more slowly, so both limits shrink in proportion. */
+    private static final int FULL_LIMIT_THREAD_COUNT = 6;
+
     /** Lengthens the spacing after a large snapshot, so that snapshots take no more of the disk with fewer shards. */
     private static final long MAX_BYTES_PER_MILLI = 16 << 10;
 
@@ -20,22 +23,29 @@ final class SnapshotScheduler {
     private final ReplicaSet replicas;
     private final LoopClock clock;
     private final RandomGenerator random;
+    private final int loaderThreadCount;
     private long nextMillis;
 
-    SnapshotScheduler(MetadataStore metadataStore, ReplicaSet replicas, LoopClock clock, RandomGenerator random) {
+    SnapshotScheduler(
+            MetadataStore metadataStore,
+            ReplicaSet replicas,
+            LoopClock clock,
+            RandomGenerator random,
+            int loaderThreadCount) {
         this.metadataStore = metadataStore;
         this.replicas = replicas;
         this.clock = clock;
         this.random = random;
+        this.loaderThreadCount = loaderThreadCount;
     }
 
     void tick() {
         if (clock.getNowMillis() < nextMillis) {
             return;
         }
-        nextMillis = clock.getNowMillis() + random.nextLong(MAX_SPACING_MILLIS);
         List<Replica> allReplicas = replicas.getAll();
         if (allReplicas.stream().noneMatch(replica -> replica.getSnapshots().isSaving())) {
+            nextMillis = clock.getNowMillis() + random.nextLong(MAX_SPACING_MILLIS);
             long intervalBytes = computeIntervalBytes(allReplicas);
             allReplicas.stream()
                     .filter(replica -> isDue(replica, intervalBytes))
@@ -61,10 +71,15 @@ final class SnapshotScheduler {
                 snapshotBytes += replica.getSnapshots().getLatest().fileBytes();
             }
         }
-        return replayedBytes > MAX_REPLAYED_INTERVALS * intervalBytes
-                        && replayedBytes > MAX_REPLAYED_TO_SNAPSHOT_RATIO * snapshotBytes
+        return replayedBytes > computeMaxReplayedBytes(intervalBytes, snapshotBytes, loaderThreadCount)
                 ? 0
                 : intervalBytes;
+    }
+
+    static long computeMaxReplayedBytes(long intervalBytes, long snapshotBytes, int loaderThreadCount) {
+        double fullLimitBytes = Math.max(
+                (double) MAX_REPLAYED_INTERVALS * intervalBytes, MAX_REPLAYED_TO_SNAPSHOT_RATIO * snapshotBytes);
+        return (long) (fullLimitBytes * Math.min(loaderThreadCount, FULL_LIMIT_THREAD_COUNT) / FULL_LIMIT_THREAD_COUNT);
     }
 
     private static boolean isDue(Replica replica, long intervalBytes) {

@@ -147,7 +147,7 @@ public final class FencelogServer implements AutoCloseable {
                     "node {} has read its write-ahead log, and is loading replicaCount={}",
                     node.id(),
                     openedStorage.getShards().size());
-            runtime.startNode(openedStorage, stateMachines, metrics, recoveryExecutor);
+            runtime.startNode(openedStorage, stateMachines, metrics, recoveryExecutor, threadCount);
         } finally {
             recoveryExecutor.shutdown();
         }

@@ -121,7 +121,11 @@ final class NodeRuntime implements NodeService {
 
     /** Recovers the node and blocks until it runs. Meanwhile the loop only polls the peers: storage posts no callback before the first tick. */
     void startNode(
-            Storage storage, Supplier<StateMachine> stateMachines, ReplicaMetrics metrics, Executor recoveryExecutor)
+            Storage storage,
+            Supplier<StateMachine> stateMachines,
+            ReplicaMetrics metrics,
+            Executor recoveryExecutor,
+            int recoveryThreadCount)
             throws IOException {
         ClusterMetadata seedMetadata = config.createSeedMetadata();
         SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
@@ -132,6 +136,7 @@ final class NodeRuntime implements NodeService {
         NodeEnvironment environment = new NodeEnvironment(
                 storage,
                 applyPool,
+                recoveryThreadCount,
                 peers,
                 admission,
                 TimeSource.SYSTEM,

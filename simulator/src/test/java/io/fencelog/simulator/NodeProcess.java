@@ -67,6 +67,7 @@ final class NodeProcess {
         NodeEnvironment environment = new NodeEnvironment(
                 storage,
                 new SimulatedApplyWorkers(storage.getDirectoryId()),
+                /* loaderThreadCount= */ 8,
                 sockets,
                 admission,
                 machine.clock,

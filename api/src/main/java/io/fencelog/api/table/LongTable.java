@@ -32,6 +32,7 @@ public final class LongTable {
     private static final int ENTRY_COUNT = 2;
     private static final int FIRST_SLOT = 4;
     private static final int PAGE_LENGTH = FIRST_SLOT + 2 * SLOT_COUNT;
+    private static final long[] EMPTY_SLOTS = new long[2 * SLOT_COUNT];
 
     /**
      * Differs between processes, because keys chosen to share a hash prefix would double the directory until every
@@ -90,8 +91,10 @@ public final class LongTable {
             ByteBuffer.wrap(bytes).asLongBuffer().get(words);
             table.appendEntries(words, entryCount, overflow);
         }
+        int[] homeIndexes = new int[MAX_PAGE_ENTRIES];
+        int[] nextSlots = new int[SLOT_COUNT];
         for (long[] page : table.directory) {
-            table.rehashPage(page, words);
+            table.rehashPage(page, words, homeIndexes, nextSlots);
         }
         long[] overflowWords = overflow.build().toArray();
         for (int index = 0; index < overflowWords.length; index += 2) {
@@ -211,19 +214,52 @@ public final class LongTable {
         }
     }
 
-    /** Moves the appended entries of {@code page} to the slots where a lookup finds them. */
-    private void rehashPage(long[] page, long[] scratch) {
-        int length = 2 * (int) page[ENTRY_COUNT];
-        System.arraycopy(page, FIRST_SLOT, scratch, 0, length);
-        Arrays.fill(page, FIRST_SLOT, FIRST_SLOT + length, 0);
-        for (int index = 0; index < length; index += 2) {
-            long key = scratch[index];
-            int slot = findSlot(page, key, hashKey(key));
-            page[slot] = ~key;
-            page[slot + 1] = scratch[index + 1];
-            contentHash += Hashing.hashChange(key, 0, scratch[index + 1]);
+    /**
+     * Moves the appended entries of {@code page} to the slots where a lookup finds them. It is a counting sort by home
+     * slot, because probing would mispredict a branch for most entries.
+     */
+    private void rehashPage(long[] page, long[] scratch, int[] homeIndexes, int[] nextSlots) {
+        int entryCount = (int) page[ENTRY_COUNT];
+        System.arraycopy(page, FIRST_SLOT, scratch, 0, 2 * entryCount);
+        System.arraycopy(EMPTY_SLOTS, 0, page, FIRST_SLOT, 2 * entryCount);
+        Arrays.fill(nextSlots, 0);
+        for (int index = 0; index < entryCount; index++) {
+            long key = scratch[2 * index];
+            int homeIndex = (int) hashKey(key) & (SLOT_COUNT - 1);
+            homeIndexes[index] = homeIndex;
+            nextSlots[homeIndex]++;
+            contentHash += Hashing.hashChange(key, 0, scratch[2 * index + 1]);
         }
-        size += page[ENTRY_COUNT];
+        convertCountsToSlots(nextSlots);
+        int wrappedLength = 0;
+        for (int index = 0; index < entryCount; index++) {
+            int slot = nextSlots[homeIndexes[index]];
+            nextSlots[homeIndexes[index]] = slot + 2;
+            if (slot < PAGE_LENGTH) {
+                page[slot] = ~scratch[2 * index];
+                page[slot + 1] = scratch[2 * index + 1];
+            } else {
+                System.arraycopy(scratch, 2 * index, scratch, wrappedLength, 2);
+                wrappedLength += 2;
+            }
+        }
+        for (int index = 0; index < wrappedLength; index += 2) {
+            int slot = findSlot(page, scratch[index], hashKey(scratch[index]));
+            page[slot] = ~scratch[index];
+            page[slot + 1] = scratch[index + 1];
+        }
+        size += entryCount;
+    }
+
+    /** Replaces each home slot's number of entries with the slot of the first one, which may lie beyond the page. */
+    private static void convertCountsToSlots(int[] counts) {
+        int displacement = 0;
+        for (int homeIndex = 0; homeIndex < SLOT_COUNT; homeIndex++) {
+            int excessCount = displacement + counts[homeIndex] - 1;
+            counts[homeIndex] = FIRST_SLOT + 2 * (homeIndex + displacement);
+            // Math.max(0, excessCount) without a branch.
+            displacement = excessCount & ~(excessCount >> (Integer.SIZE - 1));
+        }
     }
 
     private static long hashKey(long key) {

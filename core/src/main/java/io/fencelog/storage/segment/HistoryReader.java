@@ -55,7 +55,8 @@ public final class HistoryReader {
             int chunkBytes,
             int chunkCount,
             Consumer<ShardStore.ExportedHistory> callback) {
-        scan(view -> view.exportBlocks(fromIndex, toIndex, fromOffset, chunkBytes, chunkCount), callback);
+        // The receiver paces exports. As scans, those of all shards would advance by one per loop iteration.
+        read(view -> view.exportBlocks(fromIndex, toIndex, fromOffset, chunkBytes, chunkCount), callback);
     }
 
     /** Verifies up to {@code ioBytes} more. {@code callback} receives true when a pass is complete. */
