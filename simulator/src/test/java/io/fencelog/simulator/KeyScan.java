@@ -61,6 +61,17 @@ final class KeyScan {
                 .lookUpKey(keyId, lookup -> checkLookup(id, keyId, lookup)));
     }
 
+    /** A restored cluster continues to expire keys, so its horizon passes that of the original. */
+    private long findHorizonMillis() {
+        return expected == simulation.cluster
+                ? expected.getLog(shard).getState().getKeys().getHorizonMillis()
+                : simulation.cluster.getNodes().stream()
+                        .flatMap(member -> member.findReplica(shard).stream())
+                        .mapToLong(replica -> replica.getState().getKeys().getHorizonMillis())
+                        .max()
+                        .orElse(0);
+    }
+
     private void checkLookup(RequestId id, KeyId keyId, KeyLookup lookup) {
         CommittedLog log = expected.getLog(shard);
         if (lookup == KeyLookup.Missing.UNKNOWN) {
@@ -69,7 +80,7 @@ final class KeyScan {
         }
         pendingCount--;
         if (!(lookup instanceof KeyLookup.Settled settled)) {
-            if (!keyId.isExpired(log.getState().getKeys().getHorizonMillis())) {
+            if (!keyId.isExpired(findHorizonMillis())) {
                 throw new Violation(
                         "keys-on-every-replica", "node=" + node.id + " answered " + lookup + " for requestId=" + id);
             }
