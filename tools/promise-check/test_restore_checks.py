@@ -59,6 +59,10 @@ class RestoreChecksTest(HistoryTestCase):
         self.add_call("resolve", create_deposit(4), {"outcome": "never"})
         self.assert_violation(restore_checks.check_restored_verdicts, "never")
 
+    def test_lost_request_that_had_no_verdict(self) -> None:
+        self.add_call("resolve", create_deposit(9), HISTORY_LOST, 410)
+        self.assert_valid()
+
     def test_missing_never_verdict(self) -> None:
         self.add_call("resolve", create_deposit(2), HISTORY_LOST, 410)
         self.assert_violation(restore_checks.check_restored_verdicts, "HISTORY_LOST")

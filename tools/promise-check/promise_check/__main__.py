@@ -56,7 +56,7 @@ def record_history(cluster: Cluster, arguments: argparse.Namespace) -> None:
         with run_workload(cluster, Random(f"load {arguments.seed}")):
             time.sleep(3)
             if arguments.control:
-                injector.roll_back_nodes(cluster.nodes, keep_identity=False)
+                injector.roll_back_nodes(cluster.nodes, keep_identity=True)
                 time.sleep(5)
             elif arguments.upgrade_from:
                 with run_old_relay(cluster):

@@ -53,6 +53,8 @@ def _is_valid_answer(original: Analysis, restored: Analysis, backup: Call, call:
         return call.outcome == "committed" and call.reply.get("offset") in (None, record["offset"])
     if call.outcome == "never":
         return original.find_record(call) is None
-    earlier_calls = original.keyed_calls[call.payment_key] if call.is_keyed else original.verdicts[call.request_id]
+    earlier_calls = (
+        original.keyed_calls[call.payment_key] if call.is_keyed else original.verdicts.get(call.request_id, [])
+    )
     was_settled = any(earlier.outcome and earlier.end < backup.start for earlier in earlier_calls)
     return call.reply.get("error") == "HISTORY_LOST" and not was_settled
