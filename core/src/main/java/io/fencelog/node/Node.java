@@ -350,7 +350,7 @@ public final class Node {
                         replicas.countIncompleteHistories());
         for (Replica replica : replicas.getAll()) {
             if (enrollment.isPending(replica.getShard())) {
-                replica.getRaft().probePeers();
+                replica.probePeers();
             } else {
                 replica.tick();
             }

@@ -139,6 +139,11 @@ public final class Replica {
         }
     }
 
+    /** See {@link Raft#probePeers}. */
+    public void probePeers() {
+        raft.probePeers();
+    }
+
     public void tick() {
         if (haltReason != null) {
             return;
