@@ -40,7 +40,8 @@ of 0.3.0 gets decompressed pages.
 | Without compression, which also omits part of the sequential prefetch | 2,579 (2,492 to 2,812) | |
 | Without `SendBuffer` | 2,565 (2,497 to 2,878) | |
 
-`SendBuffer` was expected to halve the cost of sending a credit, but its gain is within the noise.
+`SendBuffer` was expected to halve the cost of sending a credit, but its gain is within the noise, so it was removed.
+`experiments/send-buffer.patch` restores it.
 
 Single runs in separate processes on an idle machine disagreed about the sequential prefetch: 935 ns before it and 1,284 ns
 after with 64 clients, and 1,504 and 1,428 ns with 1,000. It stays because of the alternating rounds.

@@ -2,7 +2,7 @@
 
 The goals are 2,000,000 transfers/s with a p99 of at most 20 ms, for the cluster and for one shard, and 70% of the disk's limit with
 2 KiB records. **All three are missed.** With [archives](archives.md) the cluster saturates near 1,380,000/s instead of 1,000,000.
-No run here establishes a capacity by the 20 ms rule, which needs three runs of three at one rate.
+No run here establishes a capacity by that latency limit, which three runs of three must meet at one rate.
 
 ## With archives
 
@@ -183,7 +183,7 @@ complete**; [archives](archives.md) replaced it. It passes 45 of the 49 storage 
 ## The tail below saturation
 
 From 100,000/s on, most seconds contain a wait of 30 to 90 ms, and 600,000/s is no worse than 300,000/s. This tail, not
-throughput, fails the 20 ms rule. Its cause was not found then; see [the later trace](#the-tail-traced).
+throughput, exceeds the p99 limit of 20 ms. Its cause was not found then; see [the later trace](#the-tail-traced).
 
 | guess | test | result |
 | --- | --- | --- |
