@@ -225,7 +225,7 @@ Funding leaves every shard due for a snapshot, so for the next 90 s all five nod
 
 Most of the earlier 13 and 31 was probably the other work. What 120 million accounts add is the snapshots' use of the shared disk, about 2 ms. The collector is not
 the cause: each node had one cycle, and the longest safepoint on the idle machine took 0.9. Against 12 million accounts on a like machine
-([performance](../docs/performance.md#peak-workload)), 6.9 is 2.5 times the median, so the goal is **missed** while those snapshots are written. The pauses look promising, but one run is too little for a change that
+([performance](../docs/performance.md)), 6.9 is 2.5 times the median, so the goal is **missed** while those snapshots are written. The pauses look promising, but one run is too little for a change that
 also delays trims and lengthens replay.
 
 ## Idle
