@@ -84,7 +84,8 @@ final class EntryBlocks {
             IntFunction<ByteBuffer> allocator) {
         int blockBytes = Blocks.OVERHEAD_BYTES + PREFIX_BYTES;
         for (AppliedEntry applied : entries) {
-            blockBytes += getEncodedBytes(applied);
+            // A reference can be longer than the data that it replaces.
+            blockBytes += getEncodedBytes(applied) + (referencesByIndex.isEmpty() ? 0 : WalReference.BYTES);
         }
         ByteBuffer block = allocator.apply(blockBytes).position(Blocks.HEADER_BYTES);
         block.putInt(shard)
