@@ -42,3 +42,5 @@ The stored tail is still applied on the event loop, and verifying uncached snaps
 
 It stalled for 8.8 s on `3662be65`, and for 9.4 and 7.4 s on `3967a021`; `1cbd407` had passed. In the 9.4 s run, the first elections came 1.9 s after
 the majority returned, and 22 shards then waited behind a backlog of 290,000 transfers while the wiped node caught up. The cause is not established.
+A control run without both commits stalled for 5.9 s, so they were kept. On `4f2fb3d`, `wiped-disk` stalled for 5.7 s, `old-disk` for 8.0 s and
+`trimmed-verdicts` for 7.6 s.

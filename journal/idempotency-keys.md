@@ -44,6 +44,9 @@ With a twentieth of the memory, the other filters came from the page cache. The 
 
 **Capacity misses its goal** of half, or three quarters with ordered keys. All three overload runs also failed the checker, with 2,740, 1 and 11
 violations, whose kinds the script did not print; it does now. One keyed overload run on a busy machine had none.
+In 25 later overload runs on 8 cores, none gave a wrong answer. One history had 2,397 `LEDGER` violations without the checker's fix in `d447126`,
+and none with it, which probably explains the 2,740. Three of eight runs with keys, and one of ten without, had 1 to 16 `WRITE_AVAILABILITY`
+violations, with stalls of up to 12.1 s and no election. Their cause is unknown.
 
 In the closed loop, the event loop was saturated. Lookups took 21% of it, half of that in filter probes, and validation with SHA-256 6%.
 Most of the rest is per call, and a keyed call carries one record where an overloaded session batches many. Batching keyed calls is the untried next step.
