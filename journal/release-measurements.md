@@ -1,8 +1,26 @@
 # Release measurements
 
+## 0.4.0 against 0.3.0
+
+[docs/performance.md](../docs/performance.md) has the figures. 0.4.0 is `4f2fb3d`, and 0.3.0 is `b8e4a8c`. No run was discarded. Each started a new cluster,
+ran `bench --warmup 15 --duration 30`, and then this workload on the same nodes. Steal time was 0.2 to 0.8 s per workload, except for 2.9 s in the last one of 0.4.0.
+
+```json
+{"name": "fleet", "warmupSeconds": 4, "durationSeconds": 29, "clients": 1000, "readsPerWrite": 1, "subscribers": 2,
+ "clientRestartsPerSecond": 10, "routing": "random", "faults": [
+  {"atSecond": 7, "action": "kill", "target": "leader:0", "durationSeconds": 2},
+  {"atSecond": 21, "action": "pause", "target": "leader:1", "durationSeconds": 2}]}
+```
+
+The four longest waits are the maxima of seconds 7 to 8, 9 to 20, 21 to 22 and 23 to 28. A leader that returns later than that is not covered.
+The longer wait at a kill was not traced in these runs; [slow-nodes.md](slow-nodes.md#what-remains) divides an earlier one.
+
+The backup ran once, on a second machine, with backups from seconds 20, 40 and 60 that got SIGTERM after 11 s and 301, 448 and 445 MB. The host's
+interference was not recorded per second, and p99.9 had reached 91 ms before the first backup began.
+
 ## 0.3.0 against 0.2.0
 
-[docs/performance.md](../docs/performance.md) has the methods. 0.3.0 is `ac682f0`, and 0.2.0 is `3cd9960`. Capacity and other paths ran on one machine,
+`docs/performance.md` at `b8e4a8c` has the methods. 0.3.0 is `ac682f0`, and 0.2.0 is `3cd9960`. Capacity and other paths ran on one machine,
 the six pairs at peak on a second, and the rest on a third. No run was discarded. Steal time is from `/proc/stat`, summed over 32 processors, with the set-up included.
 The figures for busy polling and the disk's flush were not measured again.
 
