@@ -50,3 +50,8 @@ The machine had 32 cores and a load average of 55 to 80.
 | Seed 401, 60 s of faults, before the fixes | 82,221 calls, 10 backups, 2 restores; no safety violation. 7 write gaps above 5 s; the three printed ones (5.8 to 8.2 s) began at second 0, before any fault, while sessions on cold nodes timed out |
 | Seed 402, upgrade from 0.3.0, before the fixes | 157,718 calls; only the 5 refusals of `trimLimit` |
 | The same afterwards | 166,285 calls, 2 restores; all 22 checks passed |
+
+## Runs after the fixes
+
+Seed 403 passed every safety check, but had six gaps of 5.0 to 5.9 s without a write, at a load average of about 60.
+On `4f2fb3d`, seed 511 (171,335 calls, 2 restores) and seed 512 (an upgrade from 0.3.0, 100,516 calls, 1 restore) passed all 22 checks.
