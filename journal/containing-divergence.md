@@ -44,6 +44,24 @@ written. An unsupported version still halts, on purpose; a leader takes it from 
 Keeping more reports only moves the limit. Each replica keeps the votes of 32 unconfirmed checks, and evicts the one whose neighbors are
 closest relative to its distance from the newest. A voter that is 200 s late still meets a retained check.
 
+## Snapshots
+
+In seed 64741 a follower installed the snapshot of a diverged leader. Copies [add no vote](divergence-and-clocks.md), but with three
+replicas one copy made a tie, which halted the correct replica. In seed 75573 the diverged leader lost its role and installed a correct
+snapshot before any hash check, and later served its wrong stored results. The product was wrong both times.
+
+| Option | Result |
+| --- | --- |
+| Install once a majority has confirmed the donor | Not built. Two receivers and one diverged follower of five never have that majority |
+| Install once a second replica reports the donor's hash | Chosen. The donor logs a check when the transfer starts, so the wait is one report interval |
+| On a difference, fetch another replica's snapshot | Not built. With three replicas, nothing says which of the two is right |
+| On a difference, the leader sends its log from storage | Chosen. The receiver's state is then a third, independent vote |
+
+If the majority needs the receiver, or the disputed log is trimmed, the snapshot is installed unconfirmed, and the rules for copies apply.
+
+A leader holds all entries of its term, and applies the committed ones before it installs a snapshot. So the snapshot's table of terms
+also lists the hash of the results at each term's end, which the former leader can always compare. A follower may stop within a term, and cannot.
+
 ## What remains
 
 - Streams that ended with a loss of history are not compared, and a credit that 0.4.0 has already dropped is not found.

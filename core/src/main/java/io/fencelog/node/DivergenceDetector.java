@@ -6,13 +6,14 @@ import io.fencelog.protocol.Membership;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.StateDigest;
 import io.fencelog.protocol.TrafficClass;
+import io.fencelog.raft.LogBase;
 import io.fencelog.replica.PeerNetwork;
 import io.fencelog.replica.Replica;
+import io.fencelog.replica.StateVerifier;
 import io.fencelog.replica.state.HashCheck;
 import io.fencelog.storage.Storage;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
@@ -25,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * for the same entry have a majority in a {@link HashVoteCounter}.
  * So a minority of wrong replicas halts no correct one, whichever of them leads. Reports repeat, so a lost one needs no retry.
  */
-final class DivergenceDetector {
+final class DivergenceDetector implements StateVerifier {
     private static final Logger LOG = LoggerFactory.getLogger(DivergenceDetector.class);
 
     /** A fraction of the time between two hash checks, so that every check is reported and compared. */
@@ -44,7 +45,7 @@ final class DivergenceDetector {
 
     private final Map<Integer, PeerMessage.HashReport> latestReportsByPeer = new HashMap<>();
     private final Map<Integer, OpenHashChecks> checksByShard = new HashMap<>();
-    private final List<String> problems = new ArrayList<>();
+    private final Map<Integer, String> problemsByShard = new TreeMap<>();
 
     DivergenceDetector(int ownId, ReplicaSet replicas, PeerNetwork network, Storage storage) {
         this.ownId = ownId;
@@ -54,7 +55,27 @@ final class DivergenceDetector {
         unconfirmedCopies = new StoredShardSet(storage, COPIES_STORAGE_KEY);
     }
 
-    void markStateAsCopied(int shard) {
+    @Override
+    public Confirmation findConfirmation(int shard, int donorId, LogBase snapshotBase) {
+        if (shard == ClusterMetadata.METADATA_SHARD || snapshotBase.membership().getMajority() == 1) {
+            return Confirmation.DEPENDENT;
+        }
+        OpenHashChecks checks = checksByShard.get(shard);
+        return checks == null ? Confirmation.NONE : checks.findConfirmation(donorId, snapshotBase);
+    }
+
+    @Override
+    public boolean isDisputed(int shard) {
+        return problemsByShard.containsKey(shard);
+    }
+
+    @Override
+    public void markResultsAsWrong(int shard) {
+        outvoted.addShard(shard);
+    }
+
+    @Override
+    public void markStateAsCopied(int shard) {
         if (shard != ClusterMetadata.METADATA_SHARD) {
             unconfirmedCopies.setMember(shard, true);
         }
@@ -81,7 +102,7 @@ final class DivergenceDetector {
         if (!reportInterval.tryRestart(nowMillis)) {
             return;
         }
-        problems.clear();
+        problemsByShard.clear();
         checksByShard.keySet().removeIf(shard -> replicas.find(shard) == null);
         SortedMap<Integer, HashVote> votesByShard = new TreeMap<>();
         for (Replica replica : replicas.getAll()) {
@@ -106,8 +127,8 @@ final class DivergenceDetector {
     }
 
     /** Describes the differences that no majority has decided. */
-    List<String> getProblems() {
-        return problems;
+    Collection<String> getProblems() {
+        return problemsByShard.values();
     }
 
     private OpenHashChecks getChecks(Replica replica) {
@@ -136,8 +157,10 @@ final class DivergenceDetector {
             }
         }
         if (disputed != null && replica.getHaltReason() == null) {
-            problems.add("the replicas of shard=%d have different states, and no majority has confirmed this node's %s"
-                    .formatted(replica.getShard(), describeDigest(disputed)));
+            problemsByShard.put(
+                    replica.getShard(),
+                    "the replicas of shard=%d have different states, and no majority has confirmed this node's %s"
+                            .formatted(replica.getShard(), describeDigest(disputed)));
         }
     }
 

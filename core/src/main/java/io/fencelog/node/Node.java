@@ -31,6 +31,7 @@ import io.fencelog.replica.Replica;
 import io.fencelog.replica.ReplicaContext;
 import io.fencelog.replica.ReplicaHost;
 import io.fencelog.replica.StateGrowth;
+import io.fencelog.replica.StateVerifier;
 import io.fencelog.replica.TimestampSource;
 import io.fencelog.replica.Tuning;
 import io.fencelog.storage.Storage;
@@ -616,8 +617,8 @@ public final class Node {
         }
 
         @Override
-        public void markStateAsCopied(int shard) {
-            divergence.markStateAsCopied(shard);
+        public StateVerifier getStateVerifier() {
+            return divergence;
         }
 
         @Override

@@ -2,6 +2,8 @@ package io.fencelog.node;
 
 import io.fencelog.protocol.HashVote;
 import io.fencelog.protocol.StateDigest;
+import io.fencelog.raft.LogBase;
+import io.fencelog.replica.StateVerifier.Confirmation;
 import io.fencelog.replica.state.HashCheck;
 import java.util.Collection;
 import java.util.Comparator;
@@ -49,6 +51,24 @@ final class OpenHashChecks {
     /** Returns the votes of each check by node, newest check first. */
     Collection<Map<Integer, HashVote>> getVotes() {
         return votesByCheck.descendingMap().values();
+    }
+
+    /** A state hash covers all earlier results, so any check from {@code snapshotBase} on confirms the snapshot. */
+    Confirmation findConfirmation(int donorId, LogBase snapshotBase) {
+        Confirmation confirmation = Confirmation.NONE;
+        for (Map<Integer, HashVote> votesByNode : votesByCheck
+                .tailMap(new StateDigest(snapshotBase.index(), snapshotBase.term(), 0))
+                .values()) {
+            HashVote donorVote = votesByNode.get(donorId);
+            List<HashVote> equalVotes = votesByNode.values().stream()
+                    .filter(vote -> donorVote != null && vote.digest().equals(donorVote.digest()))
+                    .toList();
+            if (equalVotes.stream().filter(vote -> !vote.copied()).count() > 1) {
+                return Confirmation.INDEPENDENT;
+            }
+            confirmation = equalVotes.size() > 1 ? Confirmation.DEPENDENT : confirmation;
+        }
+        return confirmation;
     }
 
     void confirmThrough(StateDigest digest) {

@@ -49,6 +49,9 @@ final class Progress {
     private boolean commitNoticeDue;
     private boolean majorityAwaitsSnapshot;
 
+    /** The highest {@code sentIndex} whose successors were not in storage. */
+    private long unreadableIndex = -1;
+
     private enum State {
         /** {@code sentIndex} is a guess at the follower's log end, and no entries are sent. */
         PROBE,
@@ -172,11 +175,15 @@ final class Progress {
         DiskCatchUp evicted = diskCatchUp == null ? new DiskCatchUp(context) : diskCatchUp;
         diskCatchUp = evicted;
         trend = trend == null ? new CatchUpTrend() : trend;
-        if (sentIndex < evicted.getBaseIndex()) {
+        // A follower that applies the entries itself can decide a dispute. One that copies this leader's state cannot.
+        boolean isDisputed = context.owner().isStateDisputed();
+        if (isDisputed && sentIndex > unreadableIndex) {
+            state = state == State.SNAPSHOT ? State.PROBE : state;
+        } else if (sentIndex < evicted.getBaseIndex()) {
             state = State.SNAPSHOT;
             // A recovering follower cannot complete a majority, so it does not compete with those that can.
             if (replyRequired && (!majorityAwaitsSnapshot || lastReply == null || isActive())) {
-                send(evicted.createSnapshotRequest(majorityAwaitsSnapshot));
+                send(evicted.createSnapshotRequest(majorityAwaitsSnapshot || isDisputed));
             }
             return;
         }
@@ -198,6 +205,7 @@ final class Progress {
         if (stored.size() < 2) {
             // The entries were compacted or lie in a gap, so the follower needs a later snapshot.
             diskCatchUp = null;
+            unreadableIndex = sentIndex;
             return false;
         }
         EntryDigest previous = EntryDigest.of(stored.get(0));

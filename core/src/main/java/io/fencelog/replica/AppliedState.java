@@ -37,7 +37,7 @@ final class AppliedState {
             throws IOException {
         StateMachine machine = host.createMachine(shard);
         ShardState state = ShardState.restore(shard, host.getMetadata().shardCount(), machine, input);
-        state.getTerms().addEntry(base.index(), base.term());
+        state.recordLastEntry(base.index(), base.term());
         return new AppliedState(machine, state, store, log, base.index());
     }
 

@@ -566,7 +566,7 @@ public final class Replica {
         }
         applier.recallState();
         if (raft.installSnapshot(base, donorTerm, () -> {
-            context.host().markStateAsCopied(shard);
+            context.host().getStateVerifier().markStateAsCopied(shard);
             return store.installReceivedSnapshot();
         })) {
             LOG.info(

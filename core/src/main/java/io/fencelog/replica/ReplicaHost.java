@@ -49,8 +49,7 @@ public interface ReplicaHost {
     /** See {@link io.fencelog.storage.LostHistory#saveUnappliedEntries}. */
     void saveUnappliedEntries(int shard, List<LogEntry> entries, Consumer<Boolean> callback);
 
-    /** Stores that the state of {@code shard} derives from a peer's. Must precede the write that installs the snapshot. */
-    void markStateAsCopied(int shard);
+    StateVerifier getStateVerifier();
 
     /** Replaces {@code replica} and all of its stored data with an empty, untrusted replica. */
     void resetReplica(Replica replica);

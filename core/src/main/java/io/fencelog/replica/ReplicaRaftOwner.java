@@ -33,6 +33,11 @@ record ReplicaRaftOwner(Replica replica, ReplicaContext context, ShardStore stor
     }
 
     @Override
+    public boolean isStateDisputed() {
+        return context.host().getStateVerifier().isDisputed(replica.getShard());
+    }
+
+    @Override
     public boolean isHistoryComplete() {
         return replica.isHistoryComplete();
     }

@@ -1,6 +1,7 @@
 package io.fencelog.replica;
 
 import io.fencelog.protocol.CatchUpMessage;
+import io.fencelog.protocol.Command;
 import io.fencelog.protocol.TrafficClass;
 import io.fencelog.storage.ShardStore;
 import java.util.SortedMap;
@@ -135,6 +136,12 @@ final class SnapshotDonor {
                 replica.saveSnapshot();
             } else {
                 lease.pin = store.pinSnapshot();
+                // The receiver waits for the hashes of a check that covers the snapshot.
+                if (replica.isServing()
+                        && replica.getState().getHashCheck().getIndex()
+                                < replica.getSnapshots().getLatest().index()) {
+                    replica.propose(Command.CheckHash.WITHOUT_HASH);
+                }
             }
         }
         return lease;

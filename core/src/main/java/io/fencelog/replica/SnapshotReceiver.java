@@ -4,6 +4,7 @@ import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.Generation;
 import io.fencelog.raft.Fetcher;
 import io.fencelog.raft.LogBase;
+import io.fencelog.replica.StateVerifier.Confirmation;
 import io.fencelog.storage.ShardStore;
 import io.fencelog.storage.file.DiskWork;
 import io.fencelog.storage.keys.KeyIndex;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: when the install discards the log of a trusted replica, the committed entries of that log are fsynced
  * in its segments and its key index. So every record and key stays on the majority that acknowledged it.
+ *
+ * <p>Invariant: a snapshot is installed only once a second replica has confirmed the donor's state hash, unless it is urgent.
  */
 final class SnapshotReceiver {
     private static final long RESEND_MILLIS = 200;
@@ -40,6 +43,7 @@ final class SnapshotReceiver {
     private long position;
     private long donorTerm;
     private boolean urgent;
+    private boolean awaitingConfirmation;
     private @Nullable TailResolver tail;
     // Written by the loader's thread, and read on the event loop after the storage callback.
     private @Nullable AppliedState loadedState;
@@ -72,9 +76,9 @@ final class SnapshotReceiver {
         return step == Step.FINISHED;
     }
 
-    /** Returns whether {@code otherDonorId} is likely to finish sooner, because a chunk of this donor is overdue. */
+    /** Returns whether {@code otherDonorId} is likely to finish sooner, because a chunk or the confirmation of this donor is overdue. */
     boolean isReplaceableBy(int otherDonorId) {
-        return otherDonorId != donorId && fetcher.getWaitedMillis() >= 2 * RESEND_MILLIS;
+        return otherDonorId != donorId && (awaitingConfirmation || fetcher.getWaitedMillis() >= 2 * RESEND_MILLIS);
     }
 
     void tick() {
@@ -151,11 +155,30 @@ final class SnapshotReceiver {
         } else if (tryApplyTail()) {
             // After a loss of history, equal terms do not prove equal entries.
             if (getCommitIndex() == verifiedIndex || replica.getCatchUp().verifyDonor(donorId)) {
-                syncAndInstall();
+                verifyAndInstall();
             } else if (context.getNowMillis() - stepMillis >= DONOR_TIMEOUT_MILLIS
                     || !context.raft().peers().isAlive(donorId)) {
                 enterStep(Step.FINISHED);
             }
+        }
+    }
+
+    /** The install would end the only evidence that the results in this replica's segments are wrong. */
+    private void verifyAndInstall() {
+        StateVerifier verifier = context.host().getStateVerifier();
+        Confirmation confirmation = verifier.findConfirmation(replica.getShard(), donorId, loadedBase);
+        boolean hasOtherResults = !replica.isAwaitingGeneration()
+                && replica.getState()
+                        .getTerms()
+                        .hasOtherResultsThan(
+                                Objects.requireNonNull(loadedState).state.getTerms());
+        awaitingConfirmation = hasOtherResults || (confirmation == Confirmation.NONE && !urgent);
+        if (!awaitingConfirmation) {
+            syncAndInstall();
+        } else if (confirmation == Confirmation.INDEPENDENT) {
+            verifier.markResultsAsWrong(replica.getShard());
+        } else if (context.getNowMillis() - stepMillis >= DONOR_TIMEOUT_MILLIS) {
+            enterStep(Step.FINISHED);
         }
     }
 

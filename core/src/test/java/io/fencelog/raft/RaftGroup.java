@@ -175,6 +175,11 @@ final class RaftGroup {
         }
 
         @Override
+        public boolean isStateDisputed() {
+            return false;
+        }
+
+        @Override
         public boolean isHistoryComplete() {
             return true;
         }

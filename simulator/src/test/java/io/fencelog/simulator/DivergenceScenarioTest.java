@@ -2,6 +2,7 @@ package io.fencelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.node.GenerationPlanner;
 import io.fencelog.protocol.BackupRequest;
 import io.fencelog.protocol.CatchUpMessage;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replicas whose states differ. */
@@ -210,12 +212,50 @@ class DivergenceScenarioTest extends Scenario {
         recoverFromCorrectReplicas(List.of(1, 4, 5));
     }
 
+    @ParameterizedTest
+    @CsvSource({"3, 1", "5, 1", "5, 2"})
+    void laggingFollowersInstallNoSnapshotOfADivergedLeader(int nodeCount, int laggingCount) {
+        startCluster(Profile.createFixed(1).withNodes(nodeCount, nodeCount));
+        List<Integer> followerIds = ALL_NODE_IDS.subList(1, nodeCount);
+        ActiveFault partition = network.partitionNodes(ALL_NODE_IDS.subList(nodeCount - laggingCount, nodeCount));
+        ActiveFault silence = network.dropPackets(packet -> packet.message() instanceof PeerMessage.HashReport);
+        commitWrongResult();
+        commitPayments(300);
+        partition.heal();
+        events.runFor(1500);
+
+        silence.heal();
+        events.runFor(5000);
+
+        assertThat(getReplica(1).getHaltReason()).contains("differs from the majority's", "empty directory");
+        followerIds.forEach(
+                nodeId -> assertThat(getReplica(nodeId).getHaltReason()).isNull());
+        wipeNodes(List.of(1));
+    }
+
+    @Test
+    void formerLeaderWithWrongResultsHaltsInsteadOfInstallingASnapshot() {
+        ActiveFault silence = network.dropPackets(packet -> packet.message() instanceof PeerMessage.HashReport);
+        commitWrongResult();
+        ActiveFault partition = network.partitionNodes(List.of(1));
+        commitPayments(300);
+        events.runFor(2000);
+
+        silence.heal();
+        partition.heal();
+        events.runFor(5000);
+
+        assertThat(findHaltedNodeIds()).containsExactly(1);
+        assertThat(getReplica(1).getHaltReason()).contains("stored results");
+        wipeNodes(List.of(1));
+    }
+
     @Test
     void tieHaltsTheSmallerSideOnlyUntilARestart() {
         startCluster(Profile.createFixed(1).withNodes(3, 3));
-        ActiveFault silence = network.dropPackets(packet -> packet.message() instanceof PeerMessage.HashReport);
+        ActiveFault silence = installUnconfirmedSnapshots(List.of(3), List.of(2));
         DivergentMachine.injectError(getReplica(2), 1);
-        installSnapshots(List.of(3));
+        writeAndCompareHashes();
         silence.heal();
         writeAndCompareHashes();
 
@@ -243,11 +283,32 @@ class DivergenceScenarioTest extends Scenario {
 
     /** No hashes are compared until the result is healed. The error is injected again because no snapshot holds it. */
     private ActiveFault copyWrongStateOfLeader(List<Integer> recipientIds) {
-        ActiveFault silence = network.dropPackets(packet -> packet.message() instanceof PeerMessage.HashReport);
         DivergentMachine.injectError(getReplica(1), 1);
-        installSnapshots(recipientIds);
+        ActiveFault silence = installUnconfirmedSnapshots(recipientIds, List.of(2, 3));
         recipientIds.forEach(nodeId -> DivergentMachine.injectError(getReplica(nodeId), 1));
         writeAndCompareHashes();
+        return silence;
+    }
+
+    private void commitWrongResult() {
+        new WrongResults(simulation, SHARD).divergeLeader();
+        long[] accounts = LedgerModel.findAccounts(SHARD, 1);
+        engine.submitPayment(Payment.create(
+                simulation.context, new LedgerOperation.Transfer(accounts[0], accounts[1], (1L << 40) + 1), 0));
+        simulation.waitUntil("payment-commits", engine::isSettled);
+    }
+
+    /** Makes the majority depend on {@code recipientIds}. No hashes are compared until the result is healed. */
+    private ActiveFault installUnconfirmedSnapshots(List<Integer> recipientIds, List<Integer> otherFollowerIds) {
+        ActiveFault silence = network.dropPackets(packet -> packet.message() instanceof PeerMessage.HashReport);
+        long expectedCount = getCount(ReplicaMetrics.Event.SNAPSHOTS_INSTALLED) + recipientIds.size();
+        ActiveFault partition = network.partitionNodes(recipientIds);
+        commitPayments(300);
+        partition.heal();
+        partition = network.partitionNodes(otherFollowerIds);
+        simulation.waitUntil(
+                "snapshots-installed", () -> getCount(ReplicaMetrics.Event.SNAPSHOTS_INSTALLED) == expectedCount);
+        partition.heal();
         return silence;
     }
 

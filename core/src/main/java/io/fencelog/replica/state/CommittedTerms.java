@@ -8,8 +8,8 @@ import java.util.Collections;
 import org.agrona.collections.LongArrayList;
 
 /**
- * The last committed index of each term. It outlives the entries, so the receiver of a snapshot can tell which of its own
- * entries committed even if no peer stores them.
+ * The last committed index of each term, and the hash of all results through it. It outlives the entries, so the receiver
+ * of a snapshot can tell which of its own entries committed, and whether it stored the same results, even if no peer stores them.
  *
  * <p>Snapshots before format 3 lack this table, which then begins with the term of such a snapshot. Replicas may
  * therefore begin at different terms, and the table is no part of the state hash.
@@ -17,14 +17,17 @@ import org.agrona.collections.LongArrayList;
 public final class CommittedTerms {
     private final LongArrayList terms = new LongArrayList();
     private final LongArrayList lastIndexes = new LongArrayList();
+    private final LongArrayList resultsHashes = new LongArrayList();
 
     /** Adds a committed entry, which does not precede any that was added before. */
-    public void addEntry(long index, long term) {
+    void addEntry(long index, long term, long resultsHash) {
         if (!terms.isEmpty() && terms.getLong(terms.size() - 1) == term) {
             lastIndexes.setLong(terms.size() - 1, index);
+            resultsHashes.setLong(terms.size() - 1, resultsHash);
         } else {
             terms.addLong(term);
             lastIndexes.addLong(index);
+            resultsHashes.addLong(resultsHash);
         }
     }
 
@@ -39,12 +42,24 @@ public final class CommittedTerms {
         return entry.term() < terms.getLong(0) && entry.index() < lastIndexes.getLong(0);
     }
 
+    /** Returns whether both tables end a term at the same index, with different results. */
+    public boolean hasOtherResultsThan(CommittedTerms other) {
+        for (int row = terms.size() - 1; row >= 0; row--) {
+            int otherRow = Collections.binarySearch(other.terms, terms.getLong(row));
+            if (otherRow >= 0 && other.lastIndexes.getLong(otherRow) == lastIndexes.getLong(row)) {
+                return other.resultsHashes.getLong(otherRow) != resultsHashes.getLong(row);
+            }
+        }
+        return false;
+    }
+
     StateMachine.Snapshot snapshot() {
-        long[] fields = new long[1 + 2 * terms.size()];
+        long[] fields = new long[1 + 3 * terms.size()];
         fields[0] = terms.size();
         for (int row = 0; row < terms.size(); row++) {
-            fields[1 + 2 * row] = lastIndexes.getLong(row);
-            fields[2 + 2 * row] = terms.getLong(row);
+            fields[1 + 3 * row] = lastIndexes.getLong(row);
+            fields[2 + 3 * row] = terms.getLong(row);
+            fields[3 + 3 * row] = resultsHashes.getLong(row);
         }
         return StateMachine.Snapshot.ofLongs(fields);
     }
@@ -53,8 +68,9 @@ public final class CommittedTerms {
     public void restore(DataInput input) throws IOException {
         terms.clear();
         lastIndexes.clear();
+        resultsHashes.clear();
         for (long remaining = input.readLong(); remaining > 0; remaining--) {
-            addEntry(input.readLong(), input.readLong());
+            addEntry(input.readLong(), input.readLong(), input.readLong());
         }
     }
 }

@@ -180,7 +180,6 @@ public final class ShardState {
     public AppliedEntry apply(LogEntry entry, @Nullable List<@Nullable Reply> replies) {
         long firstOffset = endOffset;
         retention.beginEntry(entry.index());
-        terms.addEntry(entry.index(), entry.term());
         view.setOutbox(messages.getOutbox());
         CommandCursor commands = new CommandCursor(entry, decompressionBuffer);
         if (EntryCompression.isCompressed(entry)) {
@@ -207,6 +206,7 @@ public final class ShardState {
                 }
             }
         }
+        recordLastEntry(entry.index(), entry.term());
         machineBytes = machine.getHeapBytes();
         lastSentBytes = view.getEntrySentBytes();
         view.setOutbox(null);
@@ -310,6 +310,11 @@ public final class ShardState {
     /** Returns whether the shard's format has idempotency keys. */
     public boolean hasKeys() {
         return supports(CommandType.EXPIRE_KEYS);
+    }
+
+    /** Adds the last entry that this state covers to {@link #getTerms}. */
+    public void recordLastEntry(long index, long term) {
+        terms.addEntry(index, term, resultsHash);
     }
 
     public CommittedTerms getTerms() {

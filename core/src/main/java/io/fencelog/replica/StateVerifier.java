@@ -1,0 +1,25 @@
+package io.fencelog.replica;
+
+import io.fencelog.raft.LogBase;
+
+/** What the state hashes that nodes exchange show about the replicas of a shard. */
+public interface StateVerifier {
+    /** How other voters' hashes confirm a donor's, at a hash check that covers its snapshot. Ordered by strength. */
+    enum Confirmation {
+        NONE,
+        /** One of the states may derive from the other, or the shard needs no second replica to commit. */
+        DEPENDENT,
+        INDEPENDENT
+    }
+
+    Confirmation findConfirmation(int shard, int donorId, LogBase snapshotBase);
+
+    /** Returns whether a peer has reported another hash than this node's, and no majority has decided. */
+    boolean isDisputed(int shard);
+
+    /** Stores that the state of {@code shard} derives from a peer's. Must precede the write that installs the snapshot. */
+    void markStateAsCopied(int shard);
+
+    /** Halts this node's replica of {@code shard} in the next tick, and after every restart. */
+    void markResultsAsWrong(int shard);
+}
