@@ -64,3 +64,10 @@ A million transfers/s need several transports, which `bench` has.
 
 With 64 clients and the default executor, the rate first fell from 387 and 309 to 213 and 189. Waking the callback threads once per iteration,
 instead of once per future, raised it from 233 and 225 to 417 and 378.
+
+## Deadlines
+
+Letting an expired call take its turn was wrong: a payment could start after its deadline. The queue now only unlinks such a call, which
+takes no callback, so the calls behind it still fill the window. A session that made progress had the same fault, since its records expired
+only after a failure. Its successes also postponed `Unknown` by a request timeout each, and so did a late send of an earlier sequence.
+An append's deadline now counts from the application's call, not from when the I/O thread takes it.

@@ -9,6 +9,7 @@ import io.fencelog.client.core.Replies;
 import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
+import io.fencelog.protocol.TimeSource;
 import java.util.concurrent.CompletableFuture;
 
 /** The calls with an idempotency key. They are idempotent, so they need no session and are retried like reads. */
@@ -20,11 +21,13 @@ final class KeyedCalls {
         int bytes = append.getPayloadBytes();
         loop.getBudget().checkCapacity(bytes);
         loop.getBudget().charge(bytes);
+        long startMillis = TimeSource.SYSTEM.getMonotonicMillis();
         return PendingCall.startUnlimited(
                 loop,
                 (core, call) -> core.call(
                         id.shard(),
                         append,
+                        startMillis,
                         reply -> call.completeWith(() -> {
                             loop.getBudget().release(bytes);
                             return toOutcome(id, reply);

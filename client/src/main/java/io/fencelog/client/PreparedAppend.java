@@ -8,6 +8,7 @@ import io.fencelog.client.core.ClientCore;
 import io.fencelog.client.core.ClientEpoch;
 import io.fencelog.client.core.Replies;
 import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.TimeSource;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -67,10 +68,11 @@ public final class PreparedAppend extends PreparedRequest {
     /** Runs on the I/O thread. The budget is released on the executor, so that it bounds that queue too. */
     private final class Submission implements Consumer<ClientCore>, AppendListener {
         private final Executor callbackExecutor = loop.createCallbackExecutor();
+        private final long sendMillis = TimeSource.SYSTEM.getMonotonicMillis();
 
         @Override
         public void accept(ClientCore core) {
-            epoch.send(id, key, payload, this);
+            epoch.send(id, key, payload, sendMillis, this);
         }
 
         @Override

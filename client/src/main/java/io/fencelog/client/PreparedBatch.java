@@ -7,6 +7,7 @@ import io.fencelog.client.core.AppendListener;
 import io.fencelog.client.core.ClientEpoch;
 import io.fencelog.client.core.Replies;
 import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.TimeSource;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -73,6 +74,7 @@ public final class PreparedBatch<T> extends PreparedRequest {
     /** Belongs to the I/O thread once it is submitted. */
     private final class Submission {
         private final Executor callbackExecutor = loop.createCallbackExecutor();
+        private final long sendMillis = TimeSource.SYSTEM.getMonotonicMillis();
         private final List<RecordListener> listeners =
                 IntStream.range(0, ids.size()).mapToObj(RecordListener::new).toList();
         private int pendingCount = ids.size();
@@ -110,7 +112,7 @@ public final class PreparedBatch<T> extends PreparedRequest {
             }
 
             void sendRecord() {
-                epoch.send(id, record.key(), record.payload(), this);
+                epoch.send(id, record.key(), record.payload(), sendMillis, this);
             }
 
             @Override

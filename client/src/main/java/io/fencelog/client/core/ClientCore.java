@@ -93,7 +93,12 @@ public final class ClientCore {
 
     /** Retries an idempotent request. The reply is a failure only if that is not retriable or the deadline passed. */
     public void call(int shard, Request request, Consumer<Reply> callback) {
-        context.startCall(shard, request, context.getNowMillis(), callback);
+        call(shard, request, context.getNowMillis(), callback);
+    }
+
+    /** The deadline counts from {@code startMillis}, when another thread submitted the call. */
+    public void call(int shard, Request request, long startMillis, Consumer<Reply> callback) {
+        context.startCall(shard, request, startMillis, callback);
     }
 
     /** Settles a request of any client. */

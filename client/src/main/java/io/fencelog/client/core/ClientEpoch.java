@@ -65,9 +65,14 @@ public final class ClientEpoch {
 
     /** Sends a record that passed {@link io.fencelog.api.Limits#checkRecord}, at most once per {@code id}. */
     public void send(RequestId id, byte[] key, byte[] payload, AppendListener listener) {
+        send(id, key, payload, context.getNowMillis(), listener);
+    }
+
+    /** The deadline counts from {@code sendMillis}, when another thread submitted the record. */
+    public void send(RequestId id, byte[] key, byte[] payload, long sendMillis, AppendListener listener) {
         if (isWritable()) {
             unreportedCount++;
-            getWriter(id.shard()).send(new PendingRecord(id, key, payload, context.getNowMillis(), listener, null));
+            getWriter(id.shard()).send(new PendingRecord(id, key, payload, sendMillis, listener, null));
         } else {
             listener.onAbandoned();
         }

@@ -112,6 +112,10 @@ final class RecordWindow {
             return new PendingRecord(id, key, payload, sendMillis, listener, failure);
         }
 
+        PendingRecord withSendMillis(long newSendMillis) {
+            return new PendingRecord(id, key, payload, newSendMillis, listener, refusal);
+        }
+
         PendingRecord withListener(AppendListener newListener) {
             return new PendingRecord(id, key, payload, sendMillis, newListener, refusal);
         }

@@ -53,10 +53,7 @@ final class RetriedCall extends RoutedTask {
         if (finished || isAwaitingFirstAttempt()) {
             return;
         }
-        // An expired call may still take its turn. Otherwise nothing would be sent while calls expire faster than they
-        // are failed.
-        boolean canSend = nowMillis < deadlineMillis || (attemptCount == 0 && list != null);
-        NodeLink link = canSend && liveAttempt == null ? acquireLink(queue, nowMillis) : null;
+        NodeLink link = !isExpired(nowMillis) && liveAttempt == null ? acquireLink(queue, nowMillis) : null;
         if (link != null) {
             attemptCount++;
             liveAttempt = new CallAttempt(link, nowMillis);
@@ -65,6 +62,11 @@ final class RetriedCall extends RoutedTask {
         if (!isAwaitingFirstAttempt() && awaitTime(deadlineMillis, nowMillis)) {
             failAtDeadline(nowMillis);
         }
+    }
+
+    @Override
+    boolean isExpired(long nowMillis) {
+        return nowMillis >= deadlineMillis;
     }
 
     private boolean isAppend() {

@@ -50,6 +50,11 @@ abstract class RoutedTask extends Task {
         }
     }
 
+    /** Returns whether this task will send nothing more. Its timer then ends it. */
+    boolean isExpired(long nowMillis) {
+        return false;
+    }
+
     /** Ends the backoff, because the route has changed. */
     final void resume() {
         backoffEndMillis = 0;

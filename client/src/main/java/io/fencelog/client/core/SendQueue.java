@@ -89,7 +89,12 @@ final class SendQueue {
     /** Returns whether the first task has stopped waiting. */
     boolean runFirstTask(long nowMillis) {
         RoutedTask task = Objects.requireNonNull(waitingTasks.peekFirst());
-        task.run(nowMillis);
+        if (task.isExpired(nowMillis)) {
+            // Its callback runs in the timers' slice, so calls that expire faster than they are failed block no others.
+            TaskList.remove(task);
+        } else {
+            task.run(nowMillis);
+        }
         return waitingTasks.peekFirst() != task;
     }
 

@@ -53,7 +53,13 @@ final class SessionOutcomes {
             record.listener().onOutcome(new Never(record.id()));
             return;
         }
-        window.set(sequence, record);
+        // Records expire in sequence order, so this one must not postpone the deadline of a later one.
+        PendingRecord later = window.findPending(sequence + 1);
+        window.set(
+                sequence,
+                later == null || later.sendMillis() >= record.sendMillis()
+                        ? record
+                        : record.withSendMillis(later.sendMillis()));
         if (sequence <= unknownThrough) {
             reportUnknown(record, Objects.requireNonNull(unknownCause));
         }

@@ -44,11 +44,8 @@ final class SessionWriter extends RoutedTask {
     /** Sequences through this one are resolved and no longer sent. */
     private long fenceThrough;
 
-    /** Whether an attempt has failed or had to wait since the last successful reply. Records expire only then. */
+    /** Whether an attempt has failed or had to wait since the last successful reply. Otherwise a reply or a timeout runs this task. */
     private boolean stalled;
-
-    /** Only replies for the first unsettled sequence count: later appends may commit while its Resolve keeps failing. */
-    private long lastSuccessMillis;
 
     SessionWriter(ClientContext context, ClientEpoch epoch, int shard, long firstSequence) {
         super(context, shard);
@@ -80,9 +77,7 @@ final class SessionWriter extends RoutedTask {
             outcomes.reportFailure(window.getFirstSequence(), 1, stopFailure, false);
         }
         advanceFence(nowMillis);
-        if (stalled) {
-            reportUnknownRecords(nowMillis);
-        }
+        reportUnknownRecords(nowMillis);
         if (window.isEmpty()) {
             epoch.releaseWriter(this, window.getFirstSequence());
         } else {
@@ -107,9 +102,7 @@ final class SessionWriter extends RoutedTask {
             } else if (slot instanceof PendingRecord record
                     && record.refusal() == null
                     && !epoch.isFenced()
-                    && !(stalled
-                            && inFlight.isEmpty()
-                            && awaitTime(record.sendMillis() + options.getResolveAfterMillis(), nowMillis))) {
+                    && !isResolveDue(record, nowMillis)) {
                 return;
             } else {
                 fenceThrough++;
@@ -117,16 +110,27 @@ final class SessionWriter extends RoutedTask {
         }
     }
 
+    /** A Resolve could overtake the appends in flight, so it waits for their replies. */
+    private boolean isResolveDue(PendingRecord record, long nowMillis) {
+        long resolveMillis = record.sendMillis() + context.options().getResolveAfterMillis();
+        return inFlight.isEmpty()
+                && (stalled ? awaitTime(resolveMillis, nowMillis) : nowMillis >= getDeadlineMillis(record));
+    }
+
+    private long getDeadlineMillis(PendingRecord record) {
+        return record.sendMillis() + context.options().deadlineMillis();
+    }
+
     /** Reports a limited number per run, so that a long backlog does not exceed the scheduler's slice. */
     private void reportUnknownRecords(long nowMillis) {
-        ClientOptions options = context.options();
         for (int count = 0; count < RecordBatch.MAX_RECORDS; count++) {
             PendingRecord record = outcomes.findUnreported();
             if (record == null) {
                 return;
             }
-            long lastResolveMillis = Math.max(record.sendMillis() + options.deadlineMillis(), lastSuccessMillis);
-            if (!awaitTime(lastResolveMillis + options.requestTimeoutMillis(), nowMillis)) {
+            long deadlineMillis = getDeadlineMillis(record);
+            if ((!stalled && nowMillis < deadlineMillis)
+                    || !awaitTime(deadlineMillis + context.options().requestTimeoutMillis(), nowMillis)) {
                 return;
             }
             outcomes.reportUnknown(record, getLastCause(getQueue(record.id().sequence())));
@@ -144,7 +148,9 @@ final class SessionWriter extends RoutedTask {
             }
             boolean isFenced = nextSequence <= fenceThrough;
             long queuedCount = window.getEndSequence() - nextSequence;
-            if (!isFenced && (queuedCount * IN_FLIGHT_TO_BATCH_RATIO <= earlierRecords || !isSendable(nextSequence))) {
+            if (!isFenced
+                    && (queuedCount * IN_FLIGHT_TO_BATCH_RATIO <= earlierRecords
+                            || !isSendable(nextSequence, nowMillis))) {
                 return;
             }
             SendQueue queue = getQueue(nextSequence);
@@ -181,7 +187,7 @@ final class SessionWriter extends RoutedTask {
         int byteCount = 0;
         while (records.size() < RecordBatch.CUT_RECORD_COUNT
                 && window.get(nextSequence + records.size()) instanceof PendingRecord record
-                && record.refusal() == null
+                && isSendable(nextSequence + records.size(), nowMillis)
                 && (records.isEmpty() || byteCount + record.getEncodedBytes() <= maxBytes)) {
             records.add(record);
             byteCount += record.getEncodedBytes();
@@ -191,8 +197,10 @@ final class SessionWriter extends RoutedTask {
                 new Batch(queue, link, nowMillis, nextSequence, records.size(), byteCount));
     }
 
-    private boolean isSendable(long sequence) {
-        return window.get(sequence) instanceof PendingRecord record && record.refusal() == null;
+    private boolean isSendable(long sequence, long nowMillis) {
+        return window.get(sequence) instanceof PendingRecord record
+                && record.refusal() == null
+                && nowMillis < getDeadlineMillis(record);
     }
 
     /** Returns the link for the next batch, or null to wait. With batches in flight, the session waits for their replies. */
@@ -239,9 +247,7 @@ final class SessionWriter extends RoutedTask {
             recordSuccess();
             stalled = false;
         }
-        if (batch.firstSequence <= window.getFirstSequence()) {
-            lastSuccessMillis = context.getNowMillis();
-        }
+
         inFlightLimitBytes += batch.byteCount;
         schedule();
         if (reply instanceof Reply.Verdicts verdicts) {

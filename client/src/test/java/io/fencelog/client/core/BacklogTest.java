@@ -93,6 +93,18 @@ class BacklogTest {
     }
 
     @Test
+    void queuedCallIsNotSentWhenItsTurnComesAtTheDeadline() {
+        List.of(1, 2, 3).forEach(cluster.core::onDisconnected);
+        sendCalls(0, 3);
+
+        cluster.chargeMillis(ClientOptions.DEFAULT.deadlineMillis());
+        cluster.core.onConnected(1);
+
+        cluster.expectCalls();
+        assertThat(replies).hasSize(3).allMatch(reply -> ((Reply.Failure) reply).code() == ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
     void successAfterTheRequestTimeoutCounts() {
         SentCall first = sendCalls(0, 1).get(0);
         cluster.advanceTime(3000);
@@ -111,7 +123,9 @@ class BacklogTest {
             });
         }
         cluster.core.flush();
-        cluster.chargeMillis(ClientOptions.DEFAULT.deadlineMillis());
+        cluster.chargeMillis(1000);
+        sendCalls(0, WINDOW_CALLS);
+        cluster.chargeMillis(ClientOptions.DEFAULT.deadlineMillis() - 1000);
         cluster.core.onConnected(1);
         grantWindow();
         cluster.core.call(1, new Command.Append(new byte[0]), reply -> {});
@@ -120,9 +134,7 @@ class BacklogTest {
         assertThat(replies).hasSizeBetween(1, 4);
         assertThat(cluster.core.getSentRecordCount()).isOne();
         assertThat(cluster.takeCalls()).hasSize(WINDOW_CALLS + 1);
-        assertThat(replies)
-                .hasSize(1000 - WINDOW_CALLS)
-                .allMatch(reply -> ((Reply.Failure) reply).code() == ErrorCode.UNAVAILABLE);
+        assertThat(replies).hasSize(1000).allMatch(reply -> ((Reply.Failure) reply).code() == ErrorCode.UNAVAILABLE);
     }
 
     @Test

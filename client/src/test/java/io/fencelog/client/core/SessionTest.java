@@ -245,6 +245,39 @@ class SessionTest {
     }
 
     @Test
+    void resolvesRecordsThatAreUnsentAtTheirDeadlineWhileEarlierOnesCommit() {
+        SentCall lastAppend = commitBacklogUntilDeadline();
+        cluster.advanceTime(1000);
+        cluster.apply(lastAppend);
+
+        cluster.expectCall("Resolve 11..12");
+    }
+
+    @Test
+    void successOfAnEarlierRecordDoesNotDelayUnknown() {
+        SentCall lastAppend = commitBacklogUntilDeadline();
+        cluster.advanceTime(1900);
+        cluster.apply(lastAppend);
+
+        cluster.advanceTime(1095);
+        assertThat(events).endsWith("Committed 10");
+        cluster.advanceTime(5);
+        assertThat(events).endsWith("Committed 10", "Unknown 11", "Unknown 12");
+    }
+
+    @Test
+    void lateSendOfAnEarlierSequenceDoesNotDelayUnknown() {
+        List.of(1, 2, 3).forEach(cluster.core::onDisconnected);
+        RequestId overtaken = epoch.allocateRequestId(0);
+        appendRecords(1);
+        cluster.advanceTime(5000);
+        sendRecord(overtaken, new byte[0]);
+        cluster.advanceTime(7000);
+
+        assertThat(events).containsExactly("Unknown 1", "Unknown 2");
+    }
+
+    @Test
     void unknownNamesTheLastFailure() {
         appendRecords(1);
         cluster.advanceTime(12_000);
@@ -390,6 +423,20 @@ class SessionTest {
         epochs.get(0).read(1, new Request.Describe(), reply -> {});
         cluster.reply(cluster.expectCall("Open"), new Reply.Done());
         cluster.expectCall("Describe");
+    }
+
+    /** Queues 12 records and commits one per second. Returns the append of the tenth, sent 1 s before the deadline. */
+    private SentCall commitBacklogUntilDeadline() {
+        cluster.grantWindow(1, CallClass.APPEND, CallClass.SLOT_BYTES);
+        for (int index = 0; index < 12; index++) {
+            sendRecord(epoch.allocateRequestId(0), new byte[CallClass.SLOT_BYTES]);
+        }
+        for (int second = 0; second < 9; second++) {
+            SentCall append = cluster.takeCall();
+            cluster.advanceTime(1000);
+            cluster.apply(append);
+        }
+        return cluster.expectCall("Append 10..10");
     }
 
     private void createUnknownRequests(int count) {
