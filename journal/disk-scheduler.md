@@ -38,3 +38,11 @@ With the final reads, the throttle shortens the whole catch-up, history included
 whose bandwidth equals a saturating load, which the simulator does not model. It alternates free and limited phases, so it needs no estimate of the offered rate.
 
 A counter of seconds without gain took 18 s to report a hopeless follower, which gains in bursts. Comparing the lag over 5 s took 13 s from the node's start.
+
+## A backup that timed out
+
+Seeds 9142, 50138, 59538 and 84392 failed with a timeout of a backup's fetch. No data was missing. In each, one chunk of 5 to 8 KB was charged while the leader's node
+fetched a snapshot or keys, at 2/1026 or 2/1282 of `catchUpBytesPerSecond`: 220 to 560 bytes/s. That postponed all backups by 14 to 23 s, although the competing fetch soon ended.
+
+The guess had been that the weight starves backups. That was half of it: the share of one instant was frozen into a due time, for every kind of work. Each tick now converts the remaining wait to the
+current rate. Backups also have the limit to themselves, because they send while fetches receive; otherwise a long catch-up would still starve them.

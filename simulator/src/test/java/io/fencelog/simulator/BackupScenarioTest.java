@@ -22,6 +22,8 @@ import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Setting;
 import io.fencelog.storage.disk.MemoryDisk;
+import io.fencelog.storage.file.DiskScheduler;
+import io.fencelog.storage.file.DiskWork;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -111,6 +113,20 @@ class BackupScenarioTest extends MessageScenario {
                         BackupRequest.FetchHistory.class,
                         BackupRequest.FetchSnapshot.class,
                         BackupRequest.TakeCut.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {16 << 10, 16 << 20})
+    void completesWhileTheLeadersNodeFetchesState(int fetchedBytes) throws IOException {
+        commitPayments(5);
+        simulation.operator.setSetting(Setting.CATCH_UP_BYTES_PER_SECOND, 32 << 10);
+        events.runFor(500);
+        DiskScheduler scheduler =
+                cluster.findLeader(SHARD).orElseThrow().getProcess().storage.getScheduler();
+        assertThat(scheduler.tryAcquire(DiskWork.STATE_FETCH, fetchedBytes)).isTrue();
+
+        assertThat(takeBackup(false).getManifest().cuts().get(SHARD).endOffset())
+                .isEqualTo(cluster.getHistory(SHARD).getEndOffset());
     }
 
     @Test

@@ -45,7 +45,7 @@ final class NodeProcess {
     private final NodeSockets sockets;
     private final Map<SimulatedClientSocket, Queue<Consumer<Node>>> clientInputs = new LinkedHashMap<>();
     private final TimeSlice inputSlice;
-    private final Storage storage;
+    final Storage storage;
     private final Node node;
 
     /** Set while the process loads its replicas. */

@@ -12,8 +12,8 @@ import org.agrona.collections.MutableLong;
 
 /**
  * Divides the disk's time among commits and the kinds of {@link DiskWork} that are active, in proportion to their weights.
- * Each kind has a due time, which every step postpones by its cost divided by the kind's share. Event loop only, except
- * for {@link #createSnapshotThrottle}.
+ * Each kind has a due time, which every step postpones by its cost divided by the kind's share, and which moves when
+ * that share changes. Event loop only, except for {@link #createSnapshotThrottle}.
  */
 public final class DiskScheduler {
     /** The assumed speed of the disk, in units of {@code ioBytes}. On a slower one, slow fsyncs raise the commits' weight. */
@@ -42,6 +42,10 @@ public final class DiskScheduler {
     private static final class WorkQueue {
         final Queue<Step> steps = new ArrayDeque<>();
         volatile long dueNanos;
+
+        /** The rate from which {@link #dueNanos} was computed, or 0 if this kind has never been charged bytes. */
+        double bytesPerSecond;
+
         boolean isRunning;
 
         /** Keeps a step that completes inside {@link Step#start} from starting its successor recursively. */
@@ -58,7 +62,7 @@ public final class DiskScheduler {
         }
     }
 
-    /** Limits the total rate of all transfers. A new limit cancels the waits that the old one caused. */
+    /** Limits the total rate of fetches, and separately that of backups. A new limit cancels the waits that the old one caused. */
     public void setTransferLimit(long bytesPerSecond) {
         if (bytesPerSecond != transferBytesPerSecond) {
             transferBytesPerSecond = bytesPerSecond;
@@ -77,6 +81,9 @@ public final class DiskScheduler {
     public void tick() {
         commits.sampleRate();
         for (DiskWork kind : KINDS) {
+            if (getQueue(kind).bytesPerSecond > 0 && !isDue(kind)) {
+                chargeBytes(kind, 0);
+            }
             startDueSteps(kind);
         }
     }
@@ -134,14 +141,20 @@ public final class DiskScheduler {
         return getQueue(kind).dueNanos - time.getMonotonicNanos() <= 0;
     }
 
+    /** Also converts the remaining wait to the current rate, so that a kind does not wait for work that has ended. */
     private void chargeBytes(DiskWork kind, long bytes) {
+        WorkQueue queue = getQueue(kind);
+        long waitNanos = Math.max(0, queue.dueNanos - time.getMonotonicNanos());
+        double chargedBytes = bytes + waitNanos * queue.bytesPerSecond / 1e9;
+        queue.bytesPerSecond = computeBytesPerSecond(kind);
+        postponeWork(kind, chargedBytes * 1e9 / queue.bytesPerSecond - waitNanos);
+    }
+
+    private double computeBytesPerSecond(DiskWork kind) {
         double bytesPerSecond =
                 Math.max(computeShare(kind) * diskBytesPerSecond, MIN_RATE_TO_LOG_RATIO * commits.getBytesPerSecond());
-        if (kind.isTransfer) {
-            bytesPerSecond = Math.min(
-                    bytesPerSecond, (double) transferBytesPerSecond * kind.weight / sumActiveWeights(kind, true));
-        }
-        postponeWork(kind, bytes * 1e9 / bytesPerSecond);
+        double limitShare = kind.isFetch() ? (double) kind.weight / sumActiveWeights(kind, true) : 1;
+        return kind.isTransfer ? Math.min(bytesPerSecond, limitShare * transferBytesPerSecond) : bytesPerSecond;
     }
 
     private void postponeWork(DiskWork kind, double costNanos) {
@@ -155,12 +168,12 @@ public final class DiskScheduler {
         return kind.weight / (sumActiveWeights(kind, false) + commits.getWeight());
     }
 
-    private int sumActiveWeights(DiskWork chargedKind, boolean isTransfersOnly) {
+    private int sumActiveWeights(DiskWork chargedKind, boolean isFetchesOnly) {
         long nowNanos = time.getMonotonicNanos();
         int weightSum = 0;
         for (DiskWork kind : KINDS) {
             boolean isActive = kind == chargedKind || getQueue(kind).dueNanos - nowNanos > -BURST_NANOS;
-            weightSum += isActive && (kind.isTransfer || !isTransfersOnly) ? kind.weight : 0;
+            weightSum += isActive && (kind.isFetch() || !isFetchesOnly) ? kind.weight : 0;
         }
         return weightSum;
     }

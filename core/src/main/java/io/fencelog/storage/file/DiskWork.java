@@ -24,4 +24,9 @@ public enum DiskWork {
         this.weight = weight;
         this.isTransfer = isTransfer;
     }
+
+    /** Returns whether this is an inbound transfer. */
+    boolean isFetch() {
+        return isTransfer && this != BACKUP;
+    }
 }

@@ -94,8 +94,27 @@ class DiskSchedulerTest {
         assertThat(scheduler.tryAcquire(DiskWork.STATE_FETCH, IO_BYTES)).isFalse();
 
         scheduler.setTransferLimit(1 << 20);
-
         assertThat(scheduler.tryAcquire(DiskWork.STATE_FETCH, IO_BYTES)).isTrue();
+    }
+
+    @Test
+    void waitShrinksWhenCompetingWorkEnds() {
+        scheduler.tryAcquire(DiskWork.STATE_FETCH, IO_BYTES);
+        scheduler.tryAcquire(DiskWork.BACKUP, 32 << 20);
+        time.nowMillis += 20;
+        scheduler.tick();
+        assertThat(scheduler.isDue(DiskWork.BACKUP)).isFalse();
+
+        time.nowMillis += 32;
+        assertThat(scheduler.isDue(DiskWork.BACKUP)).isTrue();
+    }
+
+    @Test
+    void fetchesDoNotUseUpTheTransferLimitOfBackups() {
+        scheduler.setTransferLimit(1 << 20);
+        List<Double> rates = measureMebibytesPerSecond(DiskWork.STATE_FETCH, DiskWork.BACKUP);
+
+        assertThat(rates).allSatisfy(rate -> assertThat(rate).isCloseTo(1, withinPercentage(6)));
     }
 
     @Test
