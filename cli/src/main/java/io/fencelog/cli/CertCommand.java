@@ -62,7 +62,7 @@ final class CertCommand {
                             paramLabel = "NAME",
                             required = true,
                             description =
-                                    "The identity. A client's has no dot, and owns the client IDs NAME and NAME.*.")
+                                    "The identity. A client's or consumer's has no dot, and owns the client IDs and consumer names NAME and NAME.*.")
                     String name,
             @Option(
                             names = "--host",
@@ -87,7 +87,7 @@ final class CertCommand {
     @Command(
             name = "revoke",
             description =
-                    "Adds a certificate to the revocation list in ca.pem. Copy that file to every node afterwards.",
+                    "Adds a certificate to the revocation list in tls.crl. Copy that file to every node afterwards, beside its tls.ca.",
             footer = "Example: fencelog cert revoke --name engine")
     void revokeCertificate(
             @Mixin AuthorityOption authority,
@@ -97,10 +97,16 @@ final class CertCommand {
         CertificateAuthority issuer = new CertificateAuthority(authority.directory);
         BigInteger serialNumber = certificate.getSerialNumber(issuer);
         issuer.revokeCertificate(serialNumber);
-        Path caFile = issuer.getOwnFiles().ca();
+        TlsFiles files = issuer.getOwnFiles();
         output.printResult(
-                Map.of("ca", caFile.toString(), "serial", "%X".formatted(serialNumber)),
-                "Revoked serial=%X. Copy %s to every node.".formatted(serialNumber, caFile));
+                Map.of(
+                        "ca",
+                        files.ca().toString(),
+                        "crl",
+                        files.crl().toString(),
+                        "serial",
+                        "%X".formatted(serialNumber)),
+                "Revoked serial=%X. Copy %s to every node, beside its tls.ca.".formatted(serialNumber, files.crl()));
     }
 
     private static Duration toValidity(int dayCount) {

@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fencelog.protocol.transport.TlsContexts;
 import io.fencelog.protocol.transport.TlsFiles;
 import io.fencelog.server.security.CertificateAuthority;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509CRL;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -42,6 +45,23 @@ class CertCommandTest {
 
         TlsFiles files = new CertificateAuthority(directory).getFiles("node-1");
         assertThatThrownBy(() -> TlsContexts.loadForServer(files, "127.0.0.1")).hasMessageContaining("is revoked");
+    }
+
+    @Test
+    void writesRevocationsThatTheJdkReads() throws Exception {
+        runCert("create-ca");
+        runCert("revoke --serial 0A");
+        runCert("revoke --serial 0B");
+
+        CertificateFactory factory = CertificateFactory.getInstance("X.509");
+        assertThat(factory.generateCertificates(
+                        new ByteArrayInputStream(Files.readAllBytes(directory.resolve("ca.pem")))))
+                .hasSize(1);
+        X509CRL list = (X509CRL)
+                factory.generateCRL(new ByteArrayInputStream(Files.readAllBytes(directory.resolve("tls.crl"))));
+        assertThat(list.getRevokedCertificates()).hasSize(2);
+        String crlNumberOid = "2.5.29.20";
+        assertThat(list.getExtensionValue(crlNumberOid)).endsWith(2);
     }
 
     @Test

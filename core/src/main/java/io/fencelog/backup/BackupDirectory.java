@@ -1,6 +1,7 @@
 package io.fencelog.backup;
 
 import io.fencelog.protocol.ClusterMetadata;
+import io.fencelog.protocol.Command;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.file.DamagedFileException;
 import java.io.IOException;
@@ -16,7 +17,7 @@ import java.util.stream.Collectors;
 /** The backups of one cluster instance, as they were when the directory was opened. Reading needs no lock, because complete files never change. */
 public final class BackupDirectory {
     /** Starts the name of the consumer checkpoint of each directory. */
-    static final String CONSUMER_PREFIX = "fencelog-backup.";
+    static final String CONSUMER_PREFIX = Command.SetCheckpoint.BACKUP_PREFIX;
 
     private final Disk disk;
     private final BackupFile instanceFile;

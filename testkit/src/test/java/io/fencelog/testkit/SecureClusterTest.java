@@ -117,7 +117,7 @@ class SecureClusterTest {
     }
 
     @Test
-    void letsOnlyAnAdministratorTakeABackup(@TempDir Path backupDirectory) throws IOException {
+    void letsAConsumerButNoClientTakeABackup(@TempDir Path backupDirectory) throws IOException {
         try (FencelogTransport client = createBuilder("fencelog-backup", CallerRole.CLIENT, cluster.getServers())
                         .connectTransport();
                 OnlineBackup backup =
@@ -128,10 +128,10 @@ class SecureClusterTest {
             assertForbidden(
                     () -> client.call(0, new BackupRequest.HoldMessages(1)).join());
         }
-        try (FencelogTransport admin = createBuilder("archiver", CallerRole.ADMIN, cluster.getServers())
+        try (FencelogTransport consumer = createBuilder("archiver", CallerRole.CONSUMER, cluster.getServers())
                         .connectTransport();
-                OnlineBackup backup =
-                        new OnlineBackup(admin.getMetadata(), admin::call, backupDirectory, BackupOptions.DEFAULT)) {
+                OnlineBackup backup = new OnlineBackup(
+                        consumer.getMetadata(), consumer::call, backupDirectory, BackupOptions.DEFAULT)) {
             assertThat(backup.awaitManifest().number()).isEqualTo(1);
         }
         assertThat(cluster.getConfig().nodes())

@@ -36,13 +36,13 @@ public final class TlsContexts {
 
     private final TlsFiles files;
     private final @Nullable String ownHost;
-    private volatile Generation current;
+    private volatile LoadedContexts current;
     private volatile @Nullable String reloadFailure;
 
     private TlsContexts(TlsFiles files, @Nullable String ownHost) throws IOException {
         this.files = files;
         this.ownHost = ownHost;
-        current = createGeneration(readFiles(files));
+        current = loadContexts(readFiles(files));
     }
 
     public static TlsContexts load(TlsFiles files) throws IOException {
@@ -68,7 +68,7 @@ public final class TlsContexts {
             PemContents contents = readFiles(files);
             boolean changed = !contents.equals(current.contents());
             if (changed) {
-                Generation next = createGeneration(contents);
+                LoadedContexts next = loadContexts(contents);
                 next.authorities().cacheChainsOf(current.authorities());
                 current = next;
             }
@@ -109,9 +109,10 @@ public final class TlsContexts {
         return ((JdkSslContext) current.client()).context().getSocketFactory();
     }
 
-    private Generation createGeneration(PemContents pem) throws IOException {
+    private LoadedContexts loadContexts(PemContents pem) throws IOException {
         try {
-            TrustedAuthorities authorities = new TrustedAuthorities(new PemFile(pem.ca()));
+            TrustedAuthorities authorities =
+                    new TrustedAuthorities(new PemFile(pem.ca()), pem.crl() == null ? null : new PemFile(pem.crl()));
             List<X509Certificate> chain = new PemFile(pem.certificate()).parseCertificates();
             PrivateKey key = new PemFile(pem.key()).parsePrivateKey(chain.get(0).getPublicKey());
             // Netty cannot make BoringSSL accept Ed25519 and P-521 keys; see journal/tls.md.
@@ -133,7 +134,7 @@ public final class TlsContexts {
                 verifyHandshake(client, server, ownHost);
                 expiry = authorities.verifyChain(List.copyOf(chain));
             }
-            return new Generation(pem, authorities, client, server, expiry);
+            return new LoadedContexts(pem, authorities, client, server, expiry);
         } catch (IllegalArgumentException | GeneralSecurityException | IOException e) {
             throw new IOException("cannot load " + files + ": " + e.getMessage(), e);
         }
@@ -166,7 +167,10 @@ public final class TlsContexts {
 
     private static PemContents readFiles(TlsFiles files) throws IOException {
         return new PemContents(
-                readFile("ca", files.ca()), readFile("certificate", files.certificate()), readFile("key", files.key()));
+                readFile("ca", files.ca()),
+                readFile("certificate", files.certificate()),
+                readFile("key", files.key()),
+                files.isCrlOptional() && Files.notExists(files.crl()) ? null : readFile("crl", files.crl()));
     }
 
     private static String readFile(String field, Path file) throws IOException {
@@ -180,9 +184,13 @@ public final class TlsContexts {
         }
     }
 
-    private record PemContents(String ca, String certificate, String key) {}
+    private record PemContents(
+            String ca,
+            String certificate,
+            String key,
+            @Nullable String crl) {}
 
-    private record Generation(
+    private record LoadedContexts(
             PemContents contents,
             TrustedAuthorities authorities,
             SslContext client,

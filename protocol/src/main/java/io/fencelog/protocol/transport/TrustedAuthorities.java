@@ -5,6 +5,7 @@ import java.net.Socket;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CRL;
+import java.security.cert.CRLException;
 import java.security.cert.CertPathBuilder;
 import java.security.cert.CertStore;
 import java.security.cert.Certificate;
@@ -16,6 +17,7 @@ import java.security.cert.TrustAnchor;
 import java.security.cert.X509CertSelector;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -27,20 +29,21 @@ import java.util.stream.Stream;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedTrustManager;
+import org.jspecify.annotations.Nullable;
 
-/** The certificates and revocation lists of one version of the CA file. Thread-safe. */
+/** The certificates and revocation lists of one version of the CA and CRL files. Thread-safe. */
 final class TrustedAuthorities extends X509ExtendedTrustManager {
     private static final int MAX_CACHED_CHAINS = 16_384;
 
     private final Set<TrustAnchor> anchors = new HashSet<>();
-    /** Trusted like the rest of the file, whatever their signatures and dates. */
-    private final List<CRL> revocationLists;
+    /** Trusted like the CA file, whatever their signatures and dates. */
+    private final List<CRL> revocationLists = new ArrayList<>();
 
     private final X509ExtendedTrustManager delegate;
     /** Filled by handshakes and reloads, so that an event loop rarely verifies a signature. */
     private final Map<List<Certificate>, PKIXCertPathBuilderResult> pathsByChain = new ConcurrentHashMap<>();
 
-    TrustedAuthorities(PemFile file) throws GeneralSecurityException, IOException {
+    TrustedAuthorities(PemFile file, @Nullable PemFile crlFile) throws GeneralSecurityException, IOException {
         KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
         store.load(null, null);
         for (X509Certificate certificate : file.parseCertificates()) {
@@ -50,7 +53,10 @@ final class TrustedAuthorities extends X509ExtendedTrustManager {
         TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
         factory.init(store);
         delegate = (X509ExtendedTrustManager) factory.getTrustManagers()[0];
-        revocationLists = file.parseRevocationLists();
+        if (crlFile != null && !revocationLists.addAll(crlFile.parseRevocationLists())) {
+            throw new CRLException("tls.crl has no PEM block X509 CRL");
+        }
+        revocationLists.addAll(file.parseRevocationLists());
     }
 
     /**

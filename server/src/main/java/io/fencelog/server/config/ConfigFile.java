@@ -42,7 +42,7 @@ public final class ConfigFile {
     private static final List<String> NODE_KEYS = List.of(
             "id", "host", "clientPort", "httpPort", "peerPort", "probePort", "listen", "zone", "dataDirectory", "tls");
     private static final List<String> LISTEN_KEYS = List.of("host", "clientPort", "httpPort", "peerPort");
-    private static final List<String> TLS_KEYS = List.of("ca", "certificate", "key");
+    private static final List<String> TLS_KEYS = List.of("ca", "certificate", "key", "crl");
     private static final Endpoints DEFAULT_ENDPOINTS = new Endpoints("127.0.0.1", 7410, 7411, 7412);
 
     private final Path directory;
@@ -123,8 +123,12 @@ public final class ConfigFile {
     }
 
     private Optional<TlsFiles> readTls(YamlSection parent) {
-        return parent.findSection("tls", TLS_KEYS)
-                .map(tls -> new TlsFiles(readPath(tls, "ca"), readPath(tls, "certificate"), readPath(tls, "key")));
+        return parent.findSection("tls", TLS_KEYS).map(tls -> {
+            TlsFiles files = new TlsFiles(readPath(tls, "ca"), readPath(tls, "certificate"), readPath(tls, "key"));
+            return tls.hasKey("crl")
+                    ? new TlsFiles(files.ca(), files.certificate(), files.key(), readPath(tls, "crl"))
+                    : files;
+        });
     }
 
     private Path readPath(YamlSection section, String key) {
@@ -192,7 +196,9 @@ public final class ConfigFile {
                             "certificate",
                             formatPath(tls.certificate()),
                             "key",
-                            formatPath(tls.key()))));
+                            formatPath(tls.key()),
+                            "crl",
+                            formatPath(tls.crl()))));
         }
         return section;
     }

@@ -24,21 +24,19 @@ public final class AccessPolicy {
         if (caller.role() == CallerRole.NODE || caller.role() == CallerRole.ADMIN || isRead(request)) {
             return null;
         }
+        if (caller.role() == CallerRole.CONSUMER && isPartOfBackup(request)) {
+            return null;
+        }
         String ownedName = findOwnedName(request);
-        if (ownedName == null || caller.role() == CallerRole.READER) {
+        CallerRole leastRole = request instanceof BackupRequest || request instanceof Command.SetCheckpoint
+                ? CallerRole.CONSUMER
+                : ownedName == null ? CallerRole.ADMIN : CallerRole.CLIENT;
+        if (ownedName == null || (caller.role() != CallerRole.CLIENT && caller.role() != leastRole)) {
             return "%s requires role=%s; identity=%s has role=%s"
-                    .formatted(
-                            getName(request),
-                            ownedName == null ? CallerRole.ADMIN : CallerRole.CLIENT,
-                            caller.identity(),
-                            caller.role());
+                    .formatted(getName(request), leastRole, caller.identity(), caller.role());
         }
         // An idempotency key has no owner, since a caller may retry through an engine with another identity.
-        if (!caller.ownsName(ownedName) && !request.settlesKey()) {
-            return "identity=%1$s may use the client IDs and consumer names %1$s and %1$s.*, not %2$s"
-                    .formatted(caller.identity(), ownedName);
-        }
-        return null;
+        return caller.ownsName(ownedName) || request.settlesKey() ? null : caller.describeForeignName(ownedName);
     }
 
     /**
@@ -93,7 +91,16 @@ public final class AccessPolicy {
                 || request instanceof Request.Describe
                 || request instanceof Request.MessageRequest
                 || request instanceof Request.GetMembership
-                || request instanceof Request.GetEpoch;
+                || request instanceof Request.GetEpoch
+                // It waits for the message, and fences nothing.
+                || (request instanceof Command.Resolve resolve
+                        && resolve.session().isMessageStream());
+    }
+
+    private static boolean isPartOfBackup(Request request) {
+        return request instanceof BackupRequest
+                || (request instanceof Command.SetCheckpoint checkpoint
+                        && checkpoint.consumer().startsWith(Command.SetCheckpoint.BACKUP_PREFIX));
     }
 
     /** Returns the client ID or consumer name on whose behalf the request acts. */

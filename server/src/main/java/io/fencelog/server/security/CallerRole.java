@@ -12,6 +12,8 @@ public enum CallerRole {
     ADMIN,
     /** May read, and write under the client IDs and consumer names of its own identity. */
     CLIENT,
+    /** May read, take backups, and keep checkpoints under the consumer names of its own identity. */
+    CONSUMER,
     /** May read only. */
     READER;
 

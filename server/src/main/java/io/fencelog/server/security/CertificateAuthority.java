@@ -23,10 +23,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.CRLNumber;
 import org.bouncycastle.asn1.x509.CRLReason;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
@@ -35,6 +38,7 @@ import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
+import org.bouncycastle.asn1.x509.TBSCertList;
 import org.bouncycastle.cert.X509CRLHolder;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v2CRLBuilder;
@@ -48,7 +52,7 @@ import org.bouncycastle.operator.ContentSigner;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
-/** A directory of PEM files: {@code ca.pem}, {@code ca.key}, and the ECDSA P-256 certificates that they sign. */
+/** A directory of PEM files: {@code ca.pem}, {@code ca.key}, {@code tls.crl}, and the ECDSA P-256 certificates that they sign. */
 public final class CertificateAuthority {
     private static final String CA_NAME = "ca";
     private static final Duration CLOCK_SKEW_ALLOWANCE = Duration.ofHours(1);
@@ -102,7 +106,8 @@ public final class CertificateAuthority {
         if (holder.identity().equalsIgnoreCase(CA_NAME)) {
             throw new IllegalArgumentException("name=" + holder.identity() + " is reserved for the CA's own files");
         }
-        if (holder.role() == CallerRole.CLIENT && !holder.ownsName(holder.identity())) {
+        if ((holder.role() == CallerRole.CLIENT || holder.role() == CallerRole.CONSUMER)
+                && !holder.ownsName(holder.identity())) {
             throw new IllegalArgumentException(holder.describeForeignName(holder.identity()));
         }
         boolean isNode = holder.role() == CallerRole.NODE;
@@ -142,29 +147,39 @@ public final class CertificateAuthority {
         return readCertificate(identity).getSerialNumber();
     }
 
-    /** Adds a certificate to the revocation list in {@code ca.pem}. Other CAs in that file, and their lists, remain. */
+    /**
+     * Adds a certificate to this CA's list in {@code tls.crl}. The new list includes the entries of this CA's lists in
+     * {@code ca.pem}, which it supersedes. The lists of other CAs remain.
+     */
     public void revokeCertificate(BigInteger serialNumber) throws IOException {
         X509CertificateHolder caCertificate = readCertificate(CA_NAME);
         Date now = Date.from(Instant.now());
         Extension keyIdentifier = createKeyIdentifier(caCertificate);
-        X509v2CRLBuilder builder = new X509v2CRLBuilder(caCertificate.getSubject(), now)
-                .setNextUpdate(caCertificate.getNotAfter())
-                .addExtension(keyIdentifier);
-        List<Object> contents = new ArrayList<>();
-        for (Object block : readBlocks(getOwnFiles().ca())) {
+        Path listFile = getOwnFiles().crl();
+        List<Object> contents = Files.exists(listFile) ? readBlocks(listFile) : new ArrayList<>();
+        List<Object> candidates = readBlocks(getOwnFiles().ca());
+        candidates.addAll(contents);
+        Map<BigInteger, Date> datesBySerialNumber = new TreeMap<>(Map.of(serialNumber, now));
+        for (Object block : candidates) {
             if (block instanceof X509CRLHolder list
                     && keyIdentifier.equals(list.getExtension(Extension.authorityKeyIdentifier))) {
-                if (list.getRevokedCertificate(serialNumber) != null) {
-                    return;
+                contents.remove(list);
+                for (TBSCertList.CRLEntry entry : list.toASN1Structure().getRevokedCertificates()) {
+                    datesBySerialNumber.put(
+                            entry.getUserCertificate().getValue(),
+                            entry.getRevocationDate().getDate());
                 }
-                builder.addCRL(list);
-            } else {
-                contents.add(block);
             }
         }
-        contents.add(
-                builder.addCRLEntry(serialNumber, now, CRLReason.unspecified).build(createSigner(readOwnKey())));
-        writePem(getOwnFiles().ca(), contents, "rw-r--r--");
+        // Entries are never removed, so their count rises with each version, as the CRL number must.
+        X509v2CRLBuilder builder = new X509v2CRLBuilder(caCertificate.getSubject(), now)
+                .setNextUpdate(caCertificate.getNotAfter())
+                .addExtension(keyIdentifier)
+                .addExtension(
+                        Extension.cRLNumber, false, new CRLNumber(BigInteger.valueOf(datesBySerialNumber.size())));
+        datesBySerialNumber.forEach((number, date) -> builder.addCRLEntry(number, date, CRLReason.unspecified));
+        contents.add(builder.build(createSigner(readOwnKey())));
+        writePem(listFile, contents, "rw-r--r--");
     }
 
     private X509CertificateHolder readCertificate(String identity) throws IOException {

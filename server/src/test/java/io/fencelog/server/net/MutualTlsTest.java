@@ -173,9 +173,33 @@ class MutualTlsTest {
     @Test
     void refusesTruncatedRevocationList() throws IOException {
         authority.revokeCertificate(BigInteger.TEN);
-        String contents = Files.readString(nodeFiles.ca());
-        Files.writeString(nodeFiles.ca(), contents.substring(0, contents.length() - 50));
+        String contents = Files.readString(nodeFiles.crl());
+        Files.writeString(nodeFiles.crl(), contents.substring(0, contents.length() - 50));
         assertThatThrownBy(nodeTls::reloadIfChanged).hasMessageContaining("X509 CRL is incomplete");
+        Files.writeString(nodeFiles.crl(), "");
+        assertThatThrownBy(nodeTls::reloadIfChanged).hasMessageContaining("tls.crl has no PEM block");
+    }
+
+    @Test
+    void refusesMissingRevocationListThatWasConfigured() {
+        TlsFiles files =
+                new TlsFiles(nodeFiles.ca(), nodeFiles.certificate(), nodeFiles.key(), directory.resolve("other.crl"));
+
+        assertThatThrownBy(() -> TlsContexts.load(files)).hasMessageContaining("cannot read PEM file tls.crl=");
+    }
+
+    @Test
+    void appliesAndKeepsRevocationsInTheCaFile() throws IOException {
+        String certificates = Files.readString(nodeFiles.ca());
+        authority.revokeCertificate(authority.readSerialNumber("node-1"));
+        Files.writeString(nodeFiles.ca(), certificates + Files.readString(nodeFiles.crl()));
+        Files.delete(nodeFiles.crl());
+        assertThatThrownBy(() -> TlsContexts.loadForServer(nodeFiles, HOST)).hasMessageContaining("is revoked");
+
+        authority.revokeCertificate(BigInteger.TEN);
+        Files.writeString(nodeFiles.ca(), certificates);
+
+        assertThatThrownBy(() -> TlsContexts.loadForServer(nodeFiles, HOST)).hasMessageContaining("is revoked");
     }
 
     private void assertAccessEnds(TlsFiles files, ThrowingCallable change) throws IOException {

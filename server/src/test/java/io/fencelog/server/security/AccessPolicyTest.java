@@ -3,7 +3,10 @@ package io.fencelog.server.security;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fencelog.api.RequestId;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.SessionId;
@@ -12,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AccessPolicyTest {
@@ -38,7 +42,7 @@ class AccessPolicyTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"READER, false", "CLIENT, false", "ADMIN, true", "NODE, true"})
+    @CsvSource({"READER, false", "CONSUMER, false", "CLIENT, false", "ADMIN, true", "NODE, true"})
     void reservesAdministrationAndAllowsReads(CallerRole role, boolean administrator) {
         assertThat(List.<Request>of(
                         new Command.Trim(1), new Command.Administer(new byte[1]), new Request.TransferLeader(1)))
@@ -46,6 +50,31 @@ class AccessPolicyTest {
         assertThat(List.<Request>of(
                         new Request.Read(0, 1, 1, 0, 0), new Request.Query(new byte[1]), new Request.Describe()))
                 .allMatch(request -> isAllowed(role, request));
+    }
+
+    @Test
+    void letsAConsumerChangeOnlyItsCheckpoints() {
+        SessionId session = new SessionId("engine", 1);
+        byte[] key = {1};
+
+        assertThat(isAllowed(CallerRole.CONSUMER, new Command.SetCheckpoint("engine.audit", 1)))
+                .isTrue();
+        assertThat(List.<Request>of(
+                        new Command.SetCheckpoint("other", 1),
+                        new Command.GrantEpoch("engine", 0, "nonce"),
+                        new Command.Resolve(session, 1, 1),
+                        new Command.Append(RecordBatch.encode(session, 1, List.of(new TestRecord(key, key)))),
+                        KeyedBatch.createAppend(KeyId.of(key, "deposit-1"), key, key, "deposit-1")))
+                .noneMatch(request -> isAllowed(CallerRole.CONSUMER, request));
+    }
+
+    @ParameterizedTest
+    @EnumSource(CallerRole.class)
+    void letsEveryRoleWaitForAMessage(CallerRole role) {
+        RequestId message = RequestId.parse("shard:7:900000000000000003:15");
+
+        assertThat(isAllowed(role, new Command.Resolve(SessionId.of(message), 15, 1)))
+                .isTrue();
     }
 
     @Test
