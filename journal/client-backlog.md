@@ -71,3 +71,4 @@ Letting an expired call take its turn was wrong: a payment could start after its
 takes no callback, so the calls behind it still fill the window. A session that made progress had the same fault, since its records expired
 only after a failure. Its successes also postponed `Unknown` by a request timeout each, and so did a late send of an earlier sequence.
 An append's deadline now counts from the application's call, not from when the I/O thread takes it.
+At first each unlinked call used a turn of its shard, and `keys-overload` on 8 cores stalled four shards for up to 7.5 s. A turn now skips 4,096.

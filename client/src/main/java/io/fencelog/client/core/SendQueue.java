@@ -15,6 +15,8 @@ final class SendQueue {
 
     static final int PROBE_INTERVAL_MILLIS = 50;
 
+    private static final int MAX_EXPIRED_PER_TURN = 4096;
+
     private static final Reply.Failure NO_ROUTE = new Reply.Failure(ErrorCode.UNAVAILABLE, "no node answered");
     private static final Reply.Failure WINDOW_FULL = new Reply.Failure(
             ErrorCode.OVERLOADED, "earlier calls of this client fill the window that the node grants");
@@ -86,16 +88,20 @@ final class SendQueue {
         backoffTasks.add(task, false);
     }
 
-    /** Returns whether the first task has stopped waiting. */
+    /**
+     * Runs the first task that has not expired, and returns false if it still waits. Expired tasks are only unlinked: their
+     * callbacks run in the timers' slice, so calls that expire faster than they are failed block no others.
+     */
     boolean runFirstTask(long nowMillis) {
-        RoutedTask task = Objects.requireNonNull(waitingTasks.peekFirst());
-        if (task.isExpired(nowMillis)) {
-            // Its callback runs in the timers' slice, so calls that expire faster than they are failed block no others.
+        for (int count = 0; count < MAX_EXPIRED_PER_TURN && !isEmpty(); count++) {
+            RoutedTask task = Objects.requireNonNull(waitingTasks.peekFirst());
+            if (!task.isExpired(nowMillis)) {
+                task.run(nowMillis);
+                return waitingTasks.peekFirst() != task;
+            }
             TaskList.remove(task);
-        } else {
-            task.run(nowMillis);
         }
-        return waitingTasks.peekFirst() != task;
+        return true;
     }
 
     void onAttemptSent(long nowMillis) {

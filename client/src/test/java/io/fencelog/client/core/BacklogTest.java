@@ -138,6 +138,21 @@ class BacklogTest {
     }
 
     @Test
+    void expiredCallsDoNotUseTheTurnsOfTheirShard() {
+        List.of(1, 2, 3).forEach(cluster.core::onDisconnected);
+        sendCalls(0, 100);
+        cluster.chargeMillis(1000);
+        sendCalls(0, 100);
+        sendCalls(1, 100);
+
+        cluster.chargeMillis(ClientOptions.DEFAULT.deadlineMillis() - 1000);
+        cluster.core.onConnected(1);
+        grantWindow();
+
+        assertThat(cluster.takeCalls()).filteredOn(call -> call.shard() == 0).hasSize(WINDOW_CALLS / 2);
+    }
+
+    @Test
     void slowVerdictCallbacksDelayNoOtherReplyAndRepayTheirOverrun() {
         for (int sequence = 1; sequence <= 10; sequence++) {
             Request resolve = new Command.Resolve(new SessionId("crashed", 1), sequence, 1);
