@@ -70,11 +70,18 @@ public final class RecordBatch {
         output.put((byte) clientId.length).put(clientId);
     }
 
-    /** Throws {@link IllegalArgumentException} unless {@code batch} has this layout and its records are within limits. */
-    public static void checkLayout(byte[] batch) {
+    /** Returns a cursor, or throws {@link IllegalArgumentException} unless {@code batch} has a whole header and client ID. */
+    public static RecordBatch wrapCheckedHeader(byte[] batch) {
         Limits.checkRange("batch length", batch.length, HEADER_BYTES, MAX_BYTES);
         RecordBatch cursor = new RecordBatch().wrap(batch, 0);
         Limits.checkRange("clientId length", cursor.getClientIdLength(), 1, Limits.MAX_NAME_LENGTH);
+        Limits.checkRange("batch length", batch.length, cursor.nextIndex, MAX_BYTES);
+        return cursor;
+    }
+
+    /** Throws {@link IllegalArgumentException} unless {@code batch} has this layout and its records are within limits. */
+    public static void checkLayout(byte[] batch) {
+        RecordBatch cursor = wrapCheckedHeader(batch);
         Limits.checkRange("recordCount", cursor.getRecordCount(), 1, MAX_RECORDS);
         while (cursor.remainingCount > 0) {
             Limits.checkRange("batch length", batch.length, (long) cursor.nextIndex + RECORD_HEADER_BYTES, MAX_BYTES);

@@ -106,8 +106,7 @@ public final class AccessPolicy {
     /** Returns the client ID or consumer name on whose behalf the request acts. */
     private static @Nullable String findOwnedName(Request request) {
         if (request instanceof Command.Append append) {
-            RecordBatch.checkLayout(append.batch());
-            return new RecordBatch().wrap(append.batch(), 0).decodeSession().clientId();
+            return RecordBatch.wrapCheckedHeader(append.batch()).decodeSession().clientId();
         } else if (request instanceof Command.Resolve resolve) {
             return resolve.session().clientId();
         } else if (request instanceof Command.GrantEpoch grant) {
