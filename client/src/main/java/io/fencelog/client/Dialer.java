@@ -1,5 +1,6 @@
 package io.fencelog.client;
 
+import io.fencelog.client.core.ClientCore;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.TrafficClass;
@@ -22,9 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens connections. Name lookups and the reading of certificates block, so they run off the I/O thread. */
 final class Dialer {
-    /** Ends an attempt after the third SYN, so that the next one can use a new address. */
-    private static final int CONNECT_TIMEOUT_MILLIS = 3300;
-
     private final EventLoop eventLoop;
     private final @Nullable TlsContexts tls;
     private final MessageCodec codec = new MessageCodec();
@@ -46,7 +44,7 @@ final class Dialer {
     /** Starts connecting. Every later failure reaches {@link MessageChannel.Listener#onClosed}. */
     MessageChannel dial(ServerAddress address, String clusterId, MessageChannel.Listener listener) {
         Channel channel = new NioSocketChannel();
-        channel.config().setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
+        channel.config().setConnectTimeoutMillis(ClientCore.CONNECT_TIMEOUT_MILLIS);
         eventLoop.register(channel);
         Message.Hello hello = new Message.Hello(clusterId, NodeInfo.NO_NODE, TrafficClass.CONTROL);
         MessageChannel messages = MessageChannel.dial(channel, hello, codec, listener);

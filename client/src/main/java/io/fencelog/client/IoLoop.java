@@ -30,8 +30,6 @@ import org.jspecify.annotations.Nullable;
  * submitted tasks and writes once per node, so frames grow with the load and nothing lingers.
  */
 final class IoLoop {
-    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(ClientCore.TICK_MILLIS);
-
     private final TransportConfig config;
     private final @Nullable Executor configuredExecutor;
     private final AppendBudget budget;
@@ -212,7 +210,7 @@ final class IoLoop {
             if (unfinished || !tasks.isEmpty() || stopped) {
                 eventLoop.runNow();
             } else if (!spinPolicy.pollForWork(() -> eventLoop.runNow() > 0)) {
-                eventLoop.run(TICK_NANOS);
+                eventLoop.run(TimeUnit.MILLISECONDS.toNanos(ClientCore.TICK_MILLIS));
             }
             long endNanos = TimeSource.SYSTEM.getMonotonicNanos();
             maxIterationNanos.accumulateAndGet(endNanos - startNanos, Math::max);

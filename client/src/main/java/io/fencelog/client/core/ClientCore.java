@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class ClientCore {
     public static final int TICK_MILLIS = 5;
 
+    /** Ends a connection attempt, so that the next one can use a new address. */
+    public static final int CONNECT_TIMEOUT_MILLIS = 3000;
+
     /** How long one kind of work runs before the next, and at last the sockets, get the thread. */
     public static final long SLICE_NANOS = 500_000;
 

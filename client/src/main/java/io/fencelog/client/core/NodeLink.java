@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The connection to one node: its state, its windows and its unanswered attempts. */
 final class NodeLink {
-    private static final int CONNECT_TIMEOUT_MILLIS = 3000;
     private static final int MIN_RECONNECT_DELAY_MILLIS = 10;
     private static final int MAX_RECONNECT_DELAY_MILLIS = 250;
 
@@ -146,7 +145,7 @@ final class NodeLink {
     void connectIfDue(long nowMillis) {
         if (state == State.DISCONNECTED && nowMillis >= stateDeadlineMillis && address != null) {
             state = State.CONNECTING;
-            stateDeadlineMillis = nowMillis + CONNECT_TIMEOUT_MILLIS;
+            stateDeadlineMillis = nowMillis + ClientCore.CONNECT_TIMEOUT_MILLIS;
             network.connect(address);
         }
     }

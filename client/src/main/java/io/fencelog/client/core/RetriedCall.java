@@ -96,7 +96,7 @@ final class RetriedCall extends RoutedTask {
         if (!finished) {
             finished = true;
             retireAttempt();
-            TaskList.remove(this);
+            leaveList();
             context.scheduler().setTimer(this, NO_TIMER);
             callback.accept(reply);
         }

@@ -16,15 +16,7 @@ abstract class RoutedTask extends Task {
     final ClientContext context;
     final Route route;
 
-    // These three belong to TaskList.
-    @Nullable
-    TaskList list;
-
-    @Nullable
-    RoutedTask previous;
-
-    @Nullable
-    RoutedTask next;
+    private TaskList<RoutedTask>.@Nullable Entry listEntry;
 
     private int failureCount;
     private Reply.@Nullable Failure lastFailure;
@@ -46,7 +38,22 @@ abstract class RoutedTask extends Task {
         blocked = false;
         super.run(nowMillis);
         if (!blocked) {
-            TaskList.remove(this);
+            leaveList();
+        }
+    }
+
+    /** Moves this task to {@code list}, unless it is there already. A task is in at most one list of a {@link SendQueue}. */
+    final void joinList(TaskList<RoutedTask> list, boolean atFront) {
+        if (listEntry == null || listEntry.getList() != list) {
+            leaveList();
+            listEntry = list.add(this, atFront);
+        }
+    }
+
+    final void leaveList() {
+        if (listEntry != null) {
+            listEntry.remove();
+            listEntry = null;
         }
     }
 
@@ -75,7 +82,7 @@ abstract class RoutedTask extends Task {
             queue.addBackoffTask(this);
             return null;
         }
-        if (list != null && !queue.isFailing()) {
+        if (listEntry != null && !queue.isFailing()) {
             avoidedLink = null; // The shard has answered while this task waited.
         }
         boolean hasTurn = queue.isNext(this) && !queue.isAwaitingProbe(nowMillis);
@@ -88,7 +95,7 @@ abstract class RoutedTask extends Task {
             return null;
         }
         blocked = false;
-        TaskList.remove(this);
+        leaveList();
         return link;
     }
 

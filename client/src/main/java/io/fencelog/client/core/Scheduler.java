@@ -4,7 +4,8 @@ import io.fencelog.protocol.CallClass;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.TimeSource;
 import java.util.ArrayDeque;
-import java.util.TreeSet;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.LongPredicate;
 
 /**
@@ -21,9 +22,8 @@ final class Scheduler {
     private final ArrayDeque<Delivery> verdictDeliveries = new ArrayDeque<>();
 
     private final ArrayDeque<Task> readyTasks = new ArrayDeque<>();
-    private final TreeSet<Task> timers = new TreeSet<>((left, right) -> left.timerMillis == right.timerMillis
-            ? Long.compare(left.timerOrder, right.timerOrder)
-            : Long.compare(left.timerMillis, right.timerMillis));
+    /** By due time. No list is empty. */
+    private final TreeMap<Long, TaskList<Task>> timers = new TreeMap<>();
 
     /** The queues with waiting tasks, in round-robin order. */
     private final ArrayDeque<SendQueue> sendQueues = new ArrayDeque<>();
@@ -39,8 +39,6 @@ final class Scheduler {
         new Step(this::fireTimer, MAX_OVERRUN_NANOS),
         new Step(this::runReadyTask, 0)
     };
-
-    private long timerCount;
 
     private record Delivery(Attempt attempt, Reply reply) {}
 
@@ -74,14 +72,16 @@ final class Scheduler {
 
     /** Replaces the timer of {@code task}. Equal times fire in the order in which they were set. */
     void setTimer(Task task, long dueMillis) {
-        if (task.timerMillis != Task.NO_TIMER) {
-            timers.remove(task);
+        if (task.timerEntry != null) {
+            task.timerEntry.remove();
+            if (task.timerEntry.getList().peekFirst() == null) {
+                timers.remove(task.timerMillis);
+            }
         }
         task.timerMillis = dueMillis;
-        task.timerOrder = timerCount++;
-        if (dueMillis != Task.NO_TIMER) {
-            timers.add(task);
-        }
+        task.timerEntry = dueMillis == Task.NO_TIMER
+                ? null
+                : timers.computeIfAbsent(dueMillis, unused -> new TaskList<>()).add(task, false);
     }
 
     void runAtFlush(Runnable action) {
@@ -139,9 +139,9 @@ final class Scheduler {
     }
 
     private boolean fireTimer(long nowMillis) {
-        boolean due = !timers.isEmpty() && timers.first().timerMillis <= nowMillis;
+        boolean due = !timers.isEmpty() && timers.firstKey() <= nowMillis;
         if (due) {
-            timers.first().run(nowMillis);
+            Objects.requireNonNull(timers.firstEntry().getValue().peekFirst()).run(nowMillis);
         }
         return due;
     }

@@ -13,8 +13,6 @@ final class SendQueue {
     /** The consecutive failures after which only probes are sent. */
     static final int FAILURE_BUDGET = 32;
 
-    static final int PROBE_INTERVAL_MILLIS = 50;
-
     private static final int MAX_EXPIRED_PER_TURN = 4096;
 
     private static final Reply.Failure NO_ROUTE = new Reply.Failure(ErrorCode.UNAVAILABLE, "no node answered");
@@ -29,8 +27,8 @@ final class SendQueue {
 
     private final Scheduler scheduler;
     private final int windowDivisor;
-    private final TaskList waitingTasks = new TaskList();
-    private final TaskList backoffTasks = new TaskList();
+    private final TaskList<RoutedTask> waitingTasks = new TaskList<>();
+    private final TaskList<RoutedTask> backoffTasks = new TaskList<>();
     private int liveAttemptCount;
     private int failureCount;
     private long nextProbeMillis;
@@ -80,12 +78,12 @@ final class SendQueue {
 
     /** A retry precedes newer calls, except among probes, where it would keep them from being tried. */
     void addWaitingTask(RoutedTask task, boolean isRetry) {
-        waitingTasks.add(task, isRetry && failureCount < FAILURE_BUDGET);
+        task.joinList(waitingTasks, isRetry && failureCount < FAILURE_BUDGET);
         scheduler.addSendQueue(this);
     }
 
     void addBackoffTask(RoutedTask task) {
-        backoffTasks.add(task, false);
+        task.joinList(backoffTasks, false);
     }
 
     /**
@@ -99,14 +97,14 @@ final class SendQueue {
                 task.run(nowMillis);
                 return waitingTasks.peekFirst() != task;
             }
-            TaskList.remove(task);
+            task.leaveList();
         }
         return true;
     }
 
     void onAttemptSent(long nowMillis) {
         liveAttemptCount++;
-        nextProbeMillis = failureCount < FAILURE_BUDGET ? 0 : nowMillis + PROBE_INTERVAL_MILLIS;
+        nextProbeMillis = failureCount < FAILURE_BUDGET ? 0 : nowMillis + SilenceDetector.PING_INTERVAL_MILLIS;
     }
 
     void onAttemptRetired() {
@@ -127,7 +125,10 @@ final class SendQueue {
     void resumeTasks(boolean hasNewLeader) {
         failureCount = hasNewLeader ? 0 : failureCount;
         nextProbeMillis = 0;
-        backoffTasks.resumeTasks();
+        for (RoutedTask task = backoffTasks.peekFirst(); task != null; task = backoffTasks.peekFirst()) {
+            task.leaveList();
+            task.resume();
+        }
     }
 
     private boolean appliesToOtherCalls(ErrorCode code) {

@@ -1,5 +1,7 @@
 package io.fencelog.client.core;
 
+import org.jspecify.annotations.Nullable;
+
 /** Work that a {@link Scheduler} runs on request and when its timer is due. A task that makes progress has no timer. */
 abstract class Task {
     static final long NO_TIMER = Long.MAX_VALUE;
@@ -7,10 +9,10 @@ abstract class Task {
     /** Whether this task is in the scheduler's ready queue. */
     boolean scheduled;
 
-    /** The key of this task among the scheduler's timers, with {@link #timerOrder}. */
+    // These two belong to Scheduler.setTimer.
     long timerMillis = NO_TIMER;
 
-    long timerOrder;
+    TaskList<Task>.@Nullable Entry timerEntry;
 
     private final Scheduler scheduler;
     private long awaitedMillis;

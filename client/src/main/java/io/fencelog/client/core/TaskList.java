@@ -2,54 +2,39 @@ package io.fencelog.client.core;
 
 import org.jspecify.annotations.Nullable;
 
-/** A list that is linked through its tasks, so that one leaves it in constant time. A task is in at most one list. */
-final class TaskList {
-    private @Nullable RoutedTask first;
-    private @Nullable RoutedTask last;
+/** A circular linked list, which a task leaves in constant time. */
+final class TaskList<T extends Task> {
+    private final Entry sentinel = new Entry(null);
 
     @Nullable
-    RoutedTask peekFirst() {
-        return first;
+    T peekFirst() {
+        return sentinel.next.task;
     }
 
-    /** Moves {@code task} to the front or the back, unless it is in this list already. */
-    void add(RoutedTask task, boolean atFront) {
-        if (task.list != this) {
-            remove(task);
-            RoutedTask next = atFront ? first : null;
-            link(atFront ? null : last, task);
-            link(task, next);
-            task.list = this;
+    Entry add(T task, boolean atFront) {
+        Entry entry = new Entry(task);
+        entry.previous = atFront ? sentinel : sentinel.previous;
+        entry.next = entry.previous.next;
+        entry.previous.next = entry;
+        entry.next.previous = entry;
+        return entry;
+    }
+
+    final class Entry {
+        private final @Nullable T task;
+        private Entry previous = this;
+        private Entry next = this;
+
+        private Entry(@Nullable T task) {
+            this.task = task;
         }
-    }
 
-    /** Removes {@code task} from its list, if it is in one. */
-    static void remove(RoutedTask task) {
-        if (task.list != null) {
-            task.list.link(task.previous, task.next);
-            task.list = null;
-            task.previous = null;
-            task.next = null;
+        TaskList<T> getList() {
+            return TaskList.this;
         }
-    }
 
-    /** Empties this list, and runs its tasks without their backoff. */
-    void resumeTasks() {
-        for (RoutedTask task = first; task != null; task = first) {
-            remove(task);
-            task.resume();
-        }
-    }
-
-    private void link(@Nullable RoutedTask previous, @Nullable RoutedTask next) {
-        if (previous == null) {
-            first = next;
-        } else {
+        void remove() {
             previous.next = next;
-        }
-        if (next == null) {
-            last = previous;
-        } else {
             next.previous = previous;
         }
     }
