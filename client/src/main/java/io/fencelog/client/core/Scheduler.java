@@ -130,10 +130,10 @@ final class Scheduler {
         if (queue == null) {
             return false;
         }
-        if (queue.isEmpty()) {
+        if (!queue.needsTurn()) {
             queue.scheduled = false;
         } else {
-            (queue.runFirstTask(nowMillis) ? sendQueues : blockedQueues).add(queue);
+            (queue.runTurn(nowMillis) ? sendQueues : blockedQueues).add(queue);
         }
         return true;
     }

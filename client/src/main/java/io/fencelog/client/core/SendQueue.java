@@ -29,6 +29,7 @@ final class SendQueue {
     private final int windowDivisor;
     private final TaskList<RoutedTask> waitingTasks = new TaskList<>();
     private final TaskList<RoutedTask> backoffTasks = new TaskList<>();
+    private final TaskList<RoutedTask> expiredTasks = new TaskList<>();
     private int liveAttemptCount;
     private int failureCount;
     private long nextProbeMillis;
@@ -86,18 +87,31 @@ final class SendQueue {
         task.joinList(backoffTasks, false);
     }
 
+    boolean needsTurn() {
+        return !isEmpty() || expiredTasks.peekFirst() != null;
+    }
+
     /**
-     * Runs the first task that has not expired, and returns false if it still waits. Expired tasks are only unlinked: their
-     * callbacks run in the timers' slice, so calls that expire faster than they are failed block no others.
+     * Runs one waiting task and ends one expired task, and returns whether either left this queue. So calls that expire faster
+     * than their callbacks run delay neither newer calls nor the failures of other shards.
      */
-    boolean runFirstTask(long nowMillis) {
+    boolean runTurn(long nowMillis) {
+        boolean hasProgress = runFirstTask(nowMillis);
+        RoutedTask expired = expiredTasks.peekFirst();
+        if (expired != null) {
+            expired.run(nowMillis);
+        }
+        return hasProgress || expired != null;
+    }
+
+    private boolean runFirstTask(long nowMillis) {
         for (int count = 0; count < MAX_EXPIRED_PER_TURN && !isEmpty(); count++) {
             RoutedTask task = Objects.requireNonNull(waitingTasks.peekFirst());
             if (!task.isExpired(nowMillis)) {
                 task.run(nowMillis);
                 return waitingTasks.peekFirst() != task;
             }
-            task.leaveList();
+            task.joinList(expiredTasks, false);
         }
         return true;
     }

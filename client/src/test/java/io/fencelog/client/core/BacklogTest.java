@@ -153,6 +153,22 @@ class BacklogTest {
     }
 
     @Test
+    void expiredCallDoesNotWaitForTheExpiredCallsOfOtherShards() {
+        List.of(1, 2, 3).forEach(cluster.core::onDisconnected);
+        for (int index = 0; index < 1000; index++) {
+            cluster.core.call(0, new Request.Describe(), reply -> cluster.chargeMillis(10));
+        }
+        sendCalls(1, 1);
+        cluster.chargeMillis(ClientOptions.DEFAULT.deadlineMillis());
+
+        while (replies.isEmpty()) {
+            cluster.core.flushSlices();
+        }
+
+        assertThat(cluster.getMonotonicMillis()).isLessThan(ClientOptions.DEFAULT.deadlineMillis() + 100);
+    }
+
+    @Test
     void slowVerdictCallbacksDelayNoOtherReplyAndRepayTheirOverrun() {
         for (int sequence = 1; sequence <= 10; sequence++) {
             Request resolve = new Command.Resolve(new SessionId("crashed", 1), sequence, 1);
