@@ -27,6 +27,22 @@ Not counting voters with `DiskTrust.LOST` would miss the restored copies, and th
 uncommitted entry until its leader has committed one without it. Its acknowledgements never counted, so no commit waits. Refusing such entries for good would
 send most entries twice during a long catch-up.
 
-## What remains
+## Figure 8
 
-An entry of an earlier term can be on a majority and still be replaced (Raft's figure 8). Nothing in a copy from that moment tells it from an acknowledged entry.
+An entry of an earlier term can be on a majority and still be replaced (Raft's figure 8). A directed test copied all nodes at that moment, and the copy committed a request
+that the original then answered as never.
+
+| Option | Result |
+| --- | --- |
+| Drop an entry if a survivor's log has a later term without it | Misses the conflicting leader if that node is lost, was copied earlier, or stores its fence after the copy |
+| Count only voters whose current term is the entry's | A failed election before the crash would drop acknowledged writes |
+| Send earlier terms' entries only with the fence | Two voters with the fence and one without still form a majority that can be overruled |
+| **Store which entries arrived after their term** | Chosen. A majority that stored an entry in its own term is Raft's commit rule, so it is both necessary and sufficient |
+
+The hard state gets one `LateSuffix` per such term, written before its first entry. A healthy cluster writes none.
+
+Two variants are undecidable, because an acknowledged and a replaceable entry leave the same bytes:
+
+- Releases before 0.5.0 wrote no marks. Their entries count as stored in their own term, which keeps every acknowledged write.
+- A voter that acknowledged an entry, lost its disk and fetched the entry again in a later term looks like one that never acknowledged it. If the majority needs that
+  voter, and no survivor knows of the commit, the request gets `HISTORY_LOST`.

@@ -3,26 +3,22 @@ package io.fencelog.node;
 import io.fencelog.raft.LogRun;
 import io.fencelog.raft.Survivor;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
 
 /**
  * Decides how much of the best log a generation keeps: through the last entry that a survivor knows to be committed, or that
- * a majority of its voters store. A lost majority may have answered any later entry as never.
+ * a majority of its voters stored in its own term (Raft section 5.4.2). Any later entry may have been answered as never.
  */
 final class KeptPrefix {
     private KeptPrefix() {}
 
     /** {@code survivors} are all surveyed replicas of one shard, {@code best} included. */
     static long findKeptIndex(Survivor best, List<Survivor> survivors) {
-        Map<Integer, Long> matchIndexByNode =
-                survivors.stream().collect(Collectors.toMap(Survivor::nodeId, other -> findMatchIndex(best, other)));
         long keptIndex = 0;
         for (Survivor survivor : survivors) {
             long index = survivor.commitIndex();
             // A leader counts the voters of its latest membership, so each membership can commit the entries before it.
             for (LogRun run : survivor.log().runs()) {
-                index = Math.max(index, Math.min(run.lastIndex(), findMajorityIndex(run.voters(), matchIndexByNode)));
+                index = Math.max(index, Math.min(run.lastIndex(), findMajorityIndex(run, survivors)));
             }
             keptIndex = Math.max(keptIndex, Math.min(index, findMatchIndex(best, survivor)));
         }
@@ -45,9 +41,20 @@ final class KeptPrefix {
         return matchIndex;
     }
 
-    private static long findMajorityIndex(List<Integer> voters, Map<Integer, Long> matchIndexByNode) {
-        long[] indexes = voters.stream()
-                .mapToLong(nodeId -> matchIndexByNode.getOrDefault(nodeId, 0L))
+    /** Returns the last index that {@code nodeId} can have acknowledged to the leader of {@code term}, or 0. */
+    private static long findAcknowledgedIndex(int nodeId, long term, List<Survivor> survivors) {
+        return survivors.stream()
+                .filter(survivor -> survivor.nodeId() == nodeId)
+                .flatMap(survivor -> survivor.log().runs().stream())
+                .filter(run -> run.term() == term && !run.late())
+                .mapToLong(LogRun::lastIndex)
+                .max()
+                .orElse(0);
+    }
+
+    private static long findMajorityIndex(LogRun run, List<Survivor> survivors) {
+        long[] indexes = run.voters().stream()
+                .mapToLong(nodeId -> findAcknowledgedIndex(nodeId, run.term(), survivors))
                 .sorted()
                 .toArray();
         return indexes.length == 0 ? 0 : indexes[(indexes.length - 1) / 2];

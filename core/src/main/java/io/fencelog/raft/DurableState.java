@@ -1,5 +1,6 @@
 package io.fencelog.raft;
 
+import io.fencelog.protocol.EntrySlice;
 import io.fencelog.protocol.RaftMessage;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -26,6 +27,10 @@ final class DurableState {
         hardState = stored;
     }
 
+    HardState getHardState() {
+        return hardState;
+    }
+
     long getTerm() {
         return hardState.term();
     }
@@ -39,11 +44,21 @@ final class DurableState {
     }
 
     void saveVote(long term, int votedFor) {
-        saveHardState(new HardState(term, votedFor, getTrust()));
+        saveHardState(hardState.withVote(term, votedFor));
     }
 
     void saveTrust(DiskTrust trust) {
-        saveHardState(new HardState(getTerm(), getVotedFor(), trust));
+        saveHardState(hardState.withTrust(trust));
+    }
+
+    /** Precedes the write of a peer's {@code entry}, so that no crash keeps a late entry without its mark. */
+    void markIfLate(EntrySlice entry, RaftLog log) {
+        if (entry.term() < getTerm()
+                && !log.contains(entry)
+                && entry.index() < hardState.findFirstLateIndex(entry.term())) {
+            saveHardState(hardState.withLateSuffix(
+                    new HardState.LateSuffix(entry.term(), entry.index()), log.getTerm(log.getCommitIndex())));
+        }
     }
 
     /** Defers all later messages until {@code writeId} is durable. */

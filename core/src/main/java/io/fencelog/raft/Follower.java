@@ -59,10 +59,7 @@ final class Follower implements Role {
             context.conflicts().add(leaderId, context.getTerm());
         } else if (verifyPrefix(append.previousIndex(), append.previousTerm(), append.previousChecksum())) {
             List<EntrySlice> entries = selectEntries(append);
-            long truncatedCount = log.merge(entries);
-            if (truncatedCount > 0) {
-                context.owner().onTruncated(truncatedCount);
-            }
+            context.mergeEntries(entries);
             verifiedIndex = Math.max(verifiedIndex, append.previousIndex() + entries.size());
             log.commitThrough(Math.min(append.commitIndex(), verifiedIndex));
         }

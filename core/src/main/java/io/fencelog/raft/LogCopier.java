@@ -104,9 +104,7 @@ final class LogCopier {
             fetcher.restartTimeout(0);
         } else if (log.contains(chunk.previousIndex(), chunk.previousTerm(), chunk.previousChecksum())) {
             fetcher.finishFetch();
-            context.owner()
-                    .onTruncated(log.merge(
-                            chunk.entries().stream().map(EntrySlice::of).toList()));
+            context.mergeEntries(chunk.entries().stream().map(EntrySlice::of).toList());
             long copiedIndex = chunk.previousIndex() + chunk.entries().size();
             if (copiedIndex < fetch.lastIndex()) {
                 fetchAfter(donorId, copiedIndex, fetch.lastIndex(), fetch.lastTerm());

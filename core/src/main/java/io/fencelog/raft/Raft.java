@@ -38,7 +38,7 @@ public final class Raft {
         this.log = log;
         // Only a damaged disk holds entries of a later term than its hard state.
         long term = Math.max(stored.term(), log.getLastTerm());
-        state = new DurableState(store, node.peers(), new HardState(term, stored.votedFor(), stored.trust()));
+        state = new DurableState(store, node.peers(), stored.withVote(term, stored.votedFor()));
         context = new ShardContext(shard, bootId, node, owner, log, state, new LogConflicts(log));
         roles = new RoleTransitions(context);
         recovery = roles.getRecovery();
@@ -213,7 +213,7 @@ public final class Raft {
     }
 
     public LogStatus getLogStatus() {
-        return log.getStatus(getDiskTrust());
+        return log.getStatus(state.getHardState());
     }
 
     public long getTerm() {

@@ -137,7 +137,7 @@ public final class RaftLog {
         return checksum != EntryDigest.NO_CHECKSUM && index > getBaseIndex();
     }
 
-    private boolean contains(EntrySlice entry) {
+    boolean contains(EntrySlice entry) {
         return contains(entry.index(), entry.term())
                 && (entry.index() <= getBaseIndex()
                         || entries.getSlice(entry.index()).hasSameData(entry));
@@ -219,14 +219,17 @@ public final class RaftLog {
         return getEntries(previousIndex, getLastIndex(), Long.MAX_VALUE);
     }
 
-    public LogStatus getStatus(DiskTrust trust) {
+    public LogStatus getStatus(HardState state) {
         List<LogRun> runs = new ArrayList<>();
         for (long index = commitIndex; index <= getLastIndex(); index++) {
             long endIndex = Objects.requireNonNullElse(memberships.higherKey(index), getLastIndex() + 1);
-            index = findLastIndexWithTermAtMost(endIndex - 1, getTerm(index));
-            runs.add(new LogRun(getTerm(index), index, getMembershipAt(index).voters()));
+            long firstLateIndex = state.findFirstLateIndex(getTerm(index));
+            boolean late = index >= firstLateIndex;
+            index = findLastIndexWithTermAtMost(
+                    (late ? endIndex : Math.min(endIndex, firstLateIndex)) - 1, getTerm(index));
+            runs.add(new LogRun(getTerm(index), index, getMembershipAt(index).voters(), late));
         }
-        return new LogStatus(trust.isTrusted(), getLastTerm(), getLastIndex(), runs);
+        return new LogStatus(state.trust().isTrusted(), getLastTerm(), getLastIndex(), runs);
     }
 
     /** Returns a copy. */

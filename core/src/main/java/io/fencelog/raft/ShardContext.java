@@ -1,6 +1,8 @@
 package io.fencelog.raft;
 
+import io.fencelog.protocol.EntrySlice;
 import io.fencelog.protocol.RaftMessage;
+import java.util.List;
 
 /**
  * What the roles and the recovery of one replica share.
@@ -29,6 +31,17 @@ record ShardContext(
 
     long getTerm() {
         return state.getTerm();
+    }
+
+    /** Stores a peer's {@code entries}, as {@link RaftLog#merge} describes. */
+    void mergeEntries(List<EntrySlice> entries) {
+        for (EntrySlice entry : entries) {
+            state.markIfLate(entry, log);
+        }
+        long truncatedCount = log.merge(entries);
+        if (truncatedCount > 0) {
+            owner.onTruncated(truncatedCount);
+        }
     }
 
     /**

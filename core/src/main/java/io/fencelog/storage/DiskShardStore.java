@@ -110,7 +110,8 @@ final class DiskShardStore implements ShardStore {
         }
         LOGGER.warn("shard={} keeps its log only through index={}", replica.shard(), appliedIndex);
         HardState stored = manifest.hardState();
-        HardState lost = new HardState(Math.max(stored.term(), lastTerm.get()), stored.votedFor(), DiskTrust.LOST);
+        HardState lost = stored.withVote(Math.max(stored.term(), lastTerm.get()), stored.votedFor())
+                .withTrust(DiskTrust.LOST);
         manifestAfterLoss = manifest.withHardState(lost).withSnapshot(manifest.snapshotFileId(), appliedIndex);
         return new RecoveredLog(lost, List.of());
     }

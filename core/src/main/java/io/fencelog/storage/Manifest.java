@@ -6,6 +6,7 @@ import io.fencelog.raft.HardState;
 import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.segment.SyncPoint;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -15,7 +16,8 @@ import java.util.List;
  *
  * <pre>
  * int64 incarnation, int64 term, int32 votedFor, int8 trust, int64 snapshotFileId, int64 syncedIndex,
- * per open segment (appended, imported): int64 fileId, int64 length; int64 unverifiedIndex   (little-endian)
+ * per open segment (appended, imported): int64 fileId, int64 length; int64 unverifiedIndex,
+ * per late suffix: int64 term, int64 firstIndex   (little-endian)
  * </pre>
  *
  * @param snapshotFileId 0 if there is no snapshot
@@ -24,11 +26,14 @@ import java.util.List;
 record Manifest(long incarnation, HardState hardState, long snapshotFileId, SyncPoint syncPoint, long unverifiedIndex) {
     private static final int FORMAT_2_BYTES = 69;
     private static final int BYTES = FORMAT_2_BYTES + Long.BYTES;
+    private static final int LATE_SUFFIX_BYTES = 2 * Long.BYTES;
     private static final List<DiskTrust> TRUST_CODES = List.of(DiskTrust.INTACT, DiskTrust.COPIED, DiskTrust.LOST);
 
     static Manifest decode(byte[] bytes) throws DamagedFileException {
-        if (bytes.length != BYTES && bytes.length != FORMAT_2_BYTES) {
-            throw new DamagedFileException("manifest length=" + bytes.length + "; expected " + BYTES);
+        if (bytes.length != FORMAT_2_BYTES
+                && (bytes.length < BYTES || (bytes.length - BYTES) % LATE_SUFFIX_BYTES != 0)) {
+            throw new DamagedFileException("manifest length=" + bytes.length + "; expected " + BYTES
+                    + " plus a multiple of " + LATE_SUFFIX_BYTES);
         }
         ByteBuffer input = LittleEndian.wrap(bytes);
         long incarnation = input.getLong();
@@ -38,9 +43,13 @@ record Manifest(long incarnation, HardState hardState, long snapshotFileId, Sync
         if (trust < 0 || trust >= TRUST_CODES.size()) {
             throw new DamagedFileException("a manifest has unknown trust=" + trust);
         }
+        List<HardState.LateSuffix> lateSuffixes = new ArrayList<>();
+        for (int offset = BYTES; offset < bytes.length; offset += LATE_SUFFIX_BYTES) {
+            lateSuffixes.add(new HardState.LateSuffix(input.getLong(offset), input.getLong(offset + Long.BYTES)));
+        }
         return new Manifest(
                 incarnation,
-                new HardState(term, votedFor, TRUST_CODES.get(trust)),
+                new HardState(term, votedFor, TRUST_CODES.get(trust), lateSuffixes),
                 input.getLong(),
                 new SyncPoint(
                         input.getLong(),
@@ -50,7 +59,8 @@ record Manifest(long incarnation, HardState hardState, long snapshotFileId, Sync
     }
 
     byte[] encode() {
-        byte[] bytes = new byte[BYTES];
+        byte[] bytes =
+                new byte[BYTES + LATE_SUFFIX_BYTES * hardState.lateSuffixes().size()];
         ByteBuffer output = LittleEndian.wrap(bytes).putLong(incarnation);
         output.putLong(hardState.term()).putInt(hardState.votedFor());
         output.put((byte) TRUST_CODES.indexOf(hardState.trust()));
@@ -60,6 +70,7 @@ record Manifest(long incarnation, HardState hardState, long snapshotFileId, Sync
         output.putLong(syncPoint.imported().fileId())
                 .putLong(syncPoint.imported().length());
         output.putLong(unverifiedIndex);
+        hardState.lateSuffixes().forEach(suffix -> output.putLong(suffix.term()).putLong(suffix.firstIndex()));
         return bytes;
     }
 
@@ -69,9 +80,7 @@ record Manifest(long incarnation, HardState hardState, long snapshotFileId, Sync
 
     /** Returns this manifest with the worse of its trust and {@code limit}. */
     Manifest withTrustAtMost(DiskTrust limit) {
-        return limit.compareTo(hardState.trust()) > 0
-                ? withHardState(new HardState(hardState.term(), hardState.votedFor(), limit))
-                : this;
+        return limit.compareTo(hardState.trust()) > 0 ? withHardState(hardState.withTrust(limit)) : this;
     }
 
     Manifest withSyncPoint(SyncPoint point) {

@@ -68,7 +68,7 @@ public final class UnsafeRecovery implements AutoCloseable {
                     shard.getKey(),
                     Math.max(log.stored.term(), log.entries.getLastTerm()),
                     log.entries.getCommitIndex(),
-                    log.entries.getStatus(log.stored.trust()),
+                    log.entries.getStatus(log.stored),
                     log.entries.getMembership().voters(),
                     log.isOpening(nodeId)));
         }
@@ -90,7 +90,8 @@ public final class UnsafeRecovery implements AutoCloseable {
 
         SalvagedLog log = loadLog(chosen.shard(), store);
         long term = Generation.getBase(generation);
-        store.saveHardState(new HardState(term, NodeInfo.NO_NODE, DiskTrust.LOST));
+        HardState state = log.stored.withVote(term, NodeInfo.NO_NODE);
+        store.saveHardState(state.withTrust(DiskTrust.LOST));
         if (chosen.nodeId() == nodeId) {
 
             saveLostEntries(chosen.shard(), log.entries.getEntriesAfter(keptIndex));
@@ -99,7 +100,7 @@ public final class UnsafeRecovery implements AutoCloseable {
             Membership membership = Membership.ofSoleVoter(
                     previous.metadataVersion(), nodeId, wholeCopy ? previous.voters() : List.of());
             store.appendEntry(new LogEntry(keptIndex + 1, term, LogEntry.Kind.MEMBERSHIP, membership.encode()));
-            store.saveHardState(new HardState(term, NodeInfo.NO_NODE, DiskTrust.INTACT));
+            store.saveHardState(state.withTrust(DiskTrust.INTACT));
         }
     }
 

@@ -15,40 +15,58 @@ class KeptPrefixTest {
     @Test
     void keepsWhatAShorterLogKnowsToBeCommitted() {
         assertThat(findKeptIndex(
-                        createSurvivor(1, 5, new LogRun(2, 20, FOUR_VOTERS)),
-                        createSurvivor(2, 9, new LogRun(2, 12, FOUR_VOTERS))))
+                        createSurvivor(1, 5, new LogRun(2, 20, FOUR_VOTERS, false)),
+                        createSurvivor(2, 9, new LogRun(2, 12, FOUR_VOTERS, false))))
                 .isEqualTo(9);
     }
 
     @Test
     void countsAVoterOnlyThroughItsLastMatchingEntry() {
         assertThat(findKeptIndex(
-                        createSurvivor(1, 5, new LogRun(2, 10, THREE_VOTERS), new LogRun(4, 20, THREE_VOTERS)),
-                        createSurvivor(2, 5, new LogRun(2, 8, THREE_VOTERS), new LogRun(3, 30, THREE_VOTERS))))
+                        createSurvivor(
+                                1, 5, new LogRun(2, 10, THREE_VOTERS, false), new LogRun(4, 20, THREE_VOTERS, false)),
+                        createSurvivor(
+                                2, 5, new LogRun(2, 8, THREE_VOTERS, false), new LogRun(3, 30, THREE_VOTERS, false))))
                 .isEqualTo(8);
     }
 
     @Test
     void keepsWhatTheVotersBeforeAPromotionCommitted() {
         assertThat(findKeptIndex(
-                        createSurvivor(1, 5, new LogRun(2, 10, THREE_VOTERS), new LogRun(2, 20, FOUR_VOTERS)),
-                        createSurvivor(2, 5, new LogRun(2, 10, THREE_VOTERS), new LogRun(2, 15, FOUR_VOTERS))))
+                        createSurvivor(
+                                1, 5, new LogRun(2, 10, THREE_VOTERS, false), new LogRun(2, 20, FOUR_VOTERS, false)),
+                        createSurvivor(
+                                2, 5, new LogRun(2, 10, THREE_VOTERS, false), new LogRun(2, 15, FOUR_VOTERS, false))))
                 .isEqualTo(10);
     }
 
     @Test
     void keepsWhatTheVotersOfAReplacedRemovalCommitted() {
         assertThat(findKeptIndex(
-                        createSurvivor(2, 5, new LogRun(2, 10, FOUR_VOTERS), new LogRun(3, 11, FOUR_VOTERS)),
-                        createSurvivor(1, 5, new LogRun(2, 10, FOUR_VOTERS), new LogRun(2, 11, THREE_VOTERS))))
+                        createSurvivor(
+                                2, 5, new LogRun(2, 10, FOUR_VOTERS, false), new LogRun(3, 11, FOUR_VOTERS, false)),
+                        createSurvivor(
+                                1, 5, new LogRun(2, 10, FOUR_VOTERS, false), new LogRun(2, 11, THREE_VOTERS, false))))
                 .isEqualTo(10);
+    }
+
+    @Test
+    void lateEntriesCountOnlyBeforeAFenceOnAMajority() {
+        LogRun fence = new LogRun(4, 11, THREE_VOTERS, false);
+        LogRun lateEntries = new LogRun(2, 10, THREE_VOTERS, true);
+        Survivor leader = createSurvivor(1, 5, new LogRun(2, 10, THREE_VOTERS, false), fence);
+
+        assertThat(findKeptIndex(leader, createSurvivor(2, 5, new LogRun(2, 7, THREE_VOTERS, false), lateEntries)))
+                .isEqualTo(7);
+        assertThat(findKeptIndex(leader, createSurvivor(2, 5, lateEntries, fence)))
+                .isEqualTo(11);
     }
 
     @Test
     void learnerCompletesNoMajority() {
         assertThat(findKeptIndex(
-                        createSurvivor(1, 5, new LogRun(2, 20, THREE_VOTERS)),
-                        createSurvivor(4, 5, new LogRun(2, 20, THREE_VOTERS))))
+                        createSurvivor(1, 5, new LogRun(2, 20, THREE_VOTERS, false)),
+                        createSurvivor(4, 5, new LogRun(2, 20, THREE_VOTERS, false))))
                 .isEqualTo(5);
     }
 

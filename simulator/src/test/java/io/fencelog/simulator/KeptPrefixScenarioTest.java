@@ -15,6 +15,7 @@ import io.fencelog.storage.disk.MemoryDisk;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.agrona.collections.MutableInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -100,6 +101,49 @@ class KeptPrefixScenarioTest extends KeyScenario {
                 .isEqualTo(ErrorCode.HISTORY_LOST);
     }
 
+    /** Figure 8 of the Raft paper. The leader of the middle term may store its fence only after the copy. */
+    @ParameterizedTest
+    @CsvSource({"ONLINE, true", "OFFLINE, true", "ONLINE, false", "OFFLINE, false"})
+    void copyDoesNotCommitWhatAMajorityStoredOnlyInALaterTerm(Access access, boolean copiesConflictingFence) {
+        ActiveFault ownTermEntries =
+                network.dropPackets(packet -> packet.message() instanceof RaftMessage.AppendEntries append
+                        && append.shard() == SHARD
+                        && append.entries().stream().anyMatch(entry -> entry.term() == append.term()));
+        long recordIndex = getLog(1).getLastIndex() + 1;
+        for (int sequence = 1; sequence <= 20; sequence++) {
+            long lastIndex = getLog(1).getLastIndex();
+            sendAppend(1, sequence);
+            simulation.waitUntil("entry-appended", () -> getLog(1).getLastIndex() > lastIndex);
+        }
+        events.runFor(50);
+        crashNodes(List.of(1));
+        MemoryDisk copyWithoutFence = cluster.getNode(5).disk.getFiles().copy(false);
+        waitForDurableFence(5);
+        crashNodes(List.of(5));
+        startNodes(List.of(1));
+        waitForDurableFence(1);
+        simulation.waitUntil(
+                "majority-holds-record",
+                () -> Stream.of(2, 3, 4).allMatch(nodeId -> getLog(nodeId).getDurableIndex() >= recordIndex));
+        crashNodes(List.of(1));
+        List<MemoryDisk> copies = cluster.getNodes().stream()
+                .map(node -> node.id == 5 && !copiesConflictingFence
+                        ? copyWithoutFence
+                        : node.disk.getFiles().copy(false))
+                .toList();
+        startNodes(List.of(5));
+        ownTermEntries.heal();
+        waitForDurableFence(5);
+        assertThat(resolveSequences(1)).containsExactly(RecordVerdict.Status.NEVER);
+
+        crashNodes(List.of(2, 3, 4, 5));
+        cluster.permitHistoryLoss();
+        cluster.getNodes().forEach(node -> node.replaceDirectory(copies.get(node.id - 1)));
+        startNodes(ALL_NODE_IDS);
+
+        assertThat(recoverAndResolve(access, Set.of())).isEqualTo(ErrorCode.HISTORY_LOST);
+    }
+
     /** The replica cannot tell this leader from a deposed one, whose tail must not reach a majority. */
     @Test
     void untrustedReplicaStoresAnEntryOnlyAfterItCommits() {
@@ -136,6 +180,16 @@ class KeptPrefixScenarioTest extends KeyScenario {
         assertThat(recoverAndResolve(access, Set.of(1, 3, 4, 5))).isEqualTo(ErrorCode.HISTORY_LOST);
         assertThat(((Reply.Failure) awaitReply(sendCall(2, createOrdered().createAppend()))).message())
                 .contains("keys reconcile");
+    }
+
+    private void waitForDurableFence(int leaderId) {
+        ActiveFault election = restrictCandidates(List.of(leaderId));
+        simulation.waitUntil(
+                "fence-durable",
+                () -> getReplica(leaderId).isLeading()
+                        && getLog(leaderId).getDurableIndex()
+                                == getLog(leaderId).getLastIndex());
+        election.heal();
     }
 
     private Object recoverAndResolve(Access access, Set<Integer> lostNodeIds) {
