@@ -28,3 +28,6 @@ Deliveries follow the client records of an entry. With one threshold, a steady f
   to extend: a position without one stops the pair. The hash is a bijection, so the destination unwinds it from the end of the batch.
 - Two readers assumed that a batch's applied records are a suffix of it. The lookup of verdicts then returned the offset of another record, which
   the first test of a Resolve between two parts of a batch found.
+- An attempt counted every record above the shard's end offset before its first entry as its own. Concurrent attempts of a deferred batch interleave,
+  so both reported the same records as applied. The fault was blamed on idempotency keys, whose reservation excludes it, and on deferral, but a partly
+  new batch and its repetition in one entry had it too. An attempt now reads from the entry's results which of its records were not skipped.

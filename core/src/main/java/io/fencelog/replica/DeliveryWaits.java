@@ -15,6 +15,7 @@ import io.fencelog.storage.ReserveLevel;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Queue;
 import java.util.function.Consumer;
 
@@ -102,7 +103,7 @@ final class DeliveryWaits {
                     resolve.firstSequence(),
                     resolve.count(),
                     null,
-                    Long.MAX_VALUE,
+                    new BitSet(),
                     wait.needsPosition() ? createReceiptCallback(wait) : wait.callback());
         } else if (context.getNowMillis() < wait.deadlineMillis()) {
             waits.add(wait);

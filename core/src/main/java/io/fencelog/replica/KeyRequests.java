@@ -207,7 +207,7 @@ final class KeyRequests {
         }
 
         @Override
-        public void complete(@Nullable Reply reply, long firstOffset) {
+        public void complete(@Nullable Reply reply) {
             if (stopFailure == null) {
                 finish(Objects.requireNonNull(reply));
             }
@@ -220,7 +220,7 @@ final class KeyRequests {
             Reply reply = findReply(search, lookup, command, isReplay);
             reply = reply == null ? findRefusal() : reply;
             if (reply == null) {
-                proposals.add(command, this);
+                proposals.addAttempt(command, this);
                 replica.requestFlush();
             } else if (lookup instanceof KeyLookup.Settled) {
                 // With one lookup each, retries could arrive faster than a slow disk answers them.

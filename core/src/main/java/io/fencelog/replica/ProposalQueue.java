@@ -9,6 +9,7 @@ import io.fencelog.protocol.EntryCompression;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.Results;
 import io.fencelog.raft.Leader;
 import io.fencelog.raft.RaftLog;
 import io.fencelog.replica.messages.MessageCommands;
@@ -59,24 +60,17 @@ final class ProposalQueue {
     private long nextProposalMillis = Long.MIN_VALUE;
     private long clockRetryMillis = Long.MIN_VALUE;
 
-    /** Receives the reply of a command, or null if its verdicts have to be looked up. */
-    @FunctionalInterface
     interface Completion {
-        /** {@code firstOffset} is the shard's end offset before the command. */
-        void complete(@Nullable Reply reply, long firstOffset);
+        /** Reports that this Append, and no other attempt, has applied the record at {@code recordIndex} of its batch. */
+        default void onRecordApplied(int recordIndex) {}
+
+        /** Receives the reply of the command, or null if its verdicts have to be looked up. */
+        void complete(@Nullable Reply reply);
     }
 
     /** {@code bytes} is the heap that the command is expected to need: for its body or, if they are larger, its results. */
     private record Proposal(
             EncodedCommand command, int recordCount, int bytes, long arrivalNanos, Completion completion) {}
-
-    /** Keeps the first offset of an Append that takes several entries, so that its first records are no duplicates. */
-    private record DeferredCompletion(Completion original, long firstOffset) implements Completion {
-        @Override
-        public void complete(@Nullable Reply reply, long laterOffset) {
-            original.complete(reply, firstOffset);
-        }
-    }
 
     /** The size of the message commands in the entry at {@code index}. */
     private record MessageShare(long index, int bytes) {}
@@ -101,10 +95,10 @@ final class ProposalQueue {
     }
 
     /** Queues {@code command}, or completes it at once with {@link #findDiskRefusal}. */
-    void add(Command command, Completion completion) {
+    void addAttempt(Command command, Completion completion) {
         Reply.Failure refusal = findDiskRefusal(command);
         if (refusal != null) {
-            completion.complete(refusal, 0);
+            completion.complete(refusal);
             return;
         }
         EncodedCommand encoded = new EncodedCommand(command);
@@ -122,7 +116,7 @@ final class ProposalQueue {
 
     /** Adds a command whose application always produces a reply. */
     void add(Command command, Consumer<Reply> callback) {
-        add(command, (reply, firstOffset) -> callback.accept(Objects.requireNonNull(reply)));
+        addAttempt(command, reply -> callback.accept(Objects.requireNonNull(reply)));
     }
 
     MessageCommands getMessageCommands() {
@@ -214,14 +208,26 @@ final class ProposalQueue {
         context.metrics()
                 .recordCommitLatency(
                         context.time().getMonotonicNanos() - proposed.element().arrivalNanos());
-        long offset = entry.firstOffset();
+        int resultIndex = 0;
         for (Reply reply : replies) {
             Proposal proposal = proposed.remove();
-            finish(proposal, reply, offset);
-            if (reply instanceof Reply.Applied applied) {
-                offset = applied.firstOffset() + proposal.recordCount();
-            }
+            resultIndex = reply instanceof Reply.Applied applied
+                    ? resultIndex + applied.results().length
+                    : reportAppliedRecords(proposal, entry.results(), resultIndex);
+            finish(proposal, reply);
         }
+    }
+
+    /** Returns the index after the results of {@code proposal}, which start at {@code firstResultIndex}. */
+    private static int reportAppliedRecords(Proposal proposal, byte[] results, int firstResultIndex) {
+        int resultIndex = firstResultIndex;
+        for (int recordIndex = 0; recordIndex < proposal.recordCount(); recordIndex++) {
+            if (!Results.isSkipped(results, resultIndex)) {
+                proposal.completion().onRecordApplied(recordIndex);
+            }
+            resultIndex = Results.getEndIndex(results, resultIndex);
+        }
+        return resultIndex;
     }
 
     void failAll(Reply.Failure failure) {
@@ -230,7 +236,7 @@ final class ProposalQueue {
         queued.clear();
         queuedBytes = 0;
         while (!proposed.isEmpty()) {
-            finish(proposed.remove(), failure, 0);
+            finish(proposed.remove(), failure);
         }
     }
 
@@ -248,21 +254,16 @@ final class ProposalQueue {
                         || queuedBytes >= context.tuning().chunkBytes());
     }
 
-    private void finish(Proposal proposal, @Nullable Reply reply, long firstOffset) {
+    private void finish(Proposal proposal, @Nullable Reply reply) {
         context.admission().addUncommittedBytes(-proposal.bytes());
         Command deferred = ShardState.DEFERRED.equals(reply)
                 ? new Command.Append(proposal.command().body())
                 : null;
         // DISK_FULL would tell the client that this attempt has committed nothing.
         if (deferred != null && findDiskRefusal(deferred) == null) {
-            Completion completion = proposal.completion();
-            add(
-                    deferred,
-                    completion instanceof DeferredCompletion
-                            ? completion
-                            : new DeferredCompletion(completion, firstOffset));
+            addAttempt(deferred, proposal.completion());
         } else {
-            proposal.completion().complete(reply, firstOffset);
+            proposal.completion().complete(reply);
         }
     }
 

@@ -8,6 +8,7 @@ import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.SessionId;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -119,6 +120,7 @@ final class SessionRequests {
         private final long firstSequence;
         private final long lastSequence;
         private final Consumer<Reply> callback;
+        private final BitSet appliedRecords = new BitSet(0);
         private DestinationChecks.@Nullable Refusal destinationRefusal;
 
         Attempt(Command command, SessionId session, long firstSequence, int count, Consumer<Reply> callback) {
@@ -137,7 +139,7 @@ final class SessionRequests {
             if (settledThrough == UNOPENED) {
                 openThenRun(session, callback, this::start);
             } else if (settledThrough >= lastSequence) {
-                replyWithVerdicts(Long.MAX_VALUE);
+                replyWithVerdicts();
             } else {
                 Reply.Failure refusal = applied.state.getRecoveryStage().findRefusal(replica.getShard());
                 if (refusal == null) {
@@ -145,7 +147,7 @@ final class SessionRequests {
                 }
                 if (refusal == null) {
                     proposedThrough.merge(session, lastSequence, Math::max);
-                    proposals.add(command, this);
+                    proposals.addAttempt(command, this);
                 } else {
                     callback.accept(refusal);
                 }
@@ -153,7 +155,12 @@ final class SessionRequests {
         }
 
         @Override
-        public void complete(@Nullable Reply reply, long firstOffset) {
+        public void onRecordApplied(int recordIndex) {
+            appliedRecords.set(recordIndex);
+        }
+
+        @Override
+        public void complete(@Nullable Reply reply) {
             proposedThrough.remove(session, lastSequence);
             if (reply != null) {
                 callback.accept(reply);
@@ -161,7 +168,7 @@ final class SessionRequests {
             }
             long settledThrough = applied.state.getSettledThrough(session);
             if (settledThrough >= lastSequence) {
-                replyWithVerdicts(command instanceof Command.Append ? firstOffset : Long.MAX_VALUE);
+                replyWithVerdicts();
             } else {
                 callback.accept(createOutOfOrder(settledThrough));
             }
@@ -194,10 +201,10 @@ final class SessionRequests {
                             + (acceptedThrough + 1));
         }
 
-        private void replyWithVerdicts(long appliedFromOffset) {
+        private void replyWithVerdicts() {
             byte[] batch = command instanceof Command.Append append ? append.batch() : null;
             int count = countThrough(lastSequence);
-            applied.reader.findVerdicts(session, firstSequence, count, batch, appliedFromOffset, reply -> {
+            applied.reader.findVerdicts(session, firstSequence, count, batch, appliedRecords, reply -> {
                 if (reply instanceof Reply.Verdicts verdicts) {
                     for (RecordVerdict verdict : verdicts.verdicts()) {
                         if (verdict.status() == RecordVerdict.Status.NEVER) {

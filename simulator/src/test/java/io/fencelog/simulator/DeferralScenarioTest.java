@@ -34,6 +34,42 @@ class DeferralScenarioTest extends KeyScenario {
         assertThat(reply.verdicts()).map(RecordVerdict::status).containsOnly(Status.APPLIED);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void eachRecordIsAppliedForOneOfTwoConcurrentAttempts(boolean isPartlyApplied) {
+        Request batch = createBatch();
+        long startOffset = getEndOffset();
+        CompletableFuture<Reply> first = sendCall(1, batch);
+        if (isPartlyApplied) {
+            simulation.waitUntil("entry-applied", () -> getEndOffset() > startOffset);
+        }
+        CompletableFuture<Reply> second = sendCall(1, batch);
+
+        List<RecordVerdict> firstVerdicts = ((Reply.Verdicts) awaitReply(first)).verdicts();
+        List<RecordVerdict> secondVerdicts = ((Reply.Verdicts) awaitReply(second)).verdicts();
+
+        for (int index = 0; index < RECORD_COUNT; index++) {
+            assertThat(List.of(firstVerdicts.get(index), secondVerdicts.get(index)))
+                    .map(RecordVerdict::status)
+                    .containsExactlyInAnyOrder(Status.APPLIED, Status.DUPLICATE);
+        }
+    }
+
+    @Test
+    void deferredKeyIsAppliedForOneOfTwoConcurrentAttempts() {
+        ActiveFault pause = cluster.getNode(1).getProcess().pause();
+        List<List<CompletableFuture<Reply>>> attemptsByKey = createPayments().stream()
+                .map(payment -> KeyedPayment.draw(simulation.context, payment).createAppend())
+                .map(append -> List.of(sendCall(1, append), sendCall(1, append)))
+                .toList();
+        events.runFor(5);
+        pause.heal();
+
+        attemptsByKey.forEach(attempts -> assertThat(attempts)
+                .map(this::awaitAnswer)
+                .containsExactlyInAnyOrder(Status.APPLIED, Status.DUPLICATE));
+    }
+
     @Test
     void retryCompletesTheBatchOfACrashedLeader() {
         Request batch = createBatch();
@@ -92,6 +128,24 @@ class DeferralScenarioTest extends KeyScenario {
         restartCluster();
         assertDuplicates(payments);
         assertThat(countKeys()).isEqualTo(RECORD_COUNT);
+    }
+
+    /** No record is deferred here: the second attempt applies the record that the first lacks. */
+    @Test
+    void attemptAfterAPartlyNewBatchInTheSameEntryIsADuplicate() {
+        List<Payment> payments =
+                Stream.generate(() -> createPayment(SHARD)).limit(2).toList();
+        callWithRetries(new Command.Append(RecordBatch.encode(SESSION, 1, payments.subList(0, 1))), SHARD);
+        Request batch = new Command.Append(RecordBatch.encode(SESSION, 1, payments));
+        ActiveFault pause = cluster.getNode(1).getProcess().pause();
+        List<CompletableFuture<Reply>> attempts = List.of(sendCall(1, batch), sendCall(1, batch));
+        events.runFor(5);
+        pause.heal();
+
+        assertThat(attempts)
+                .map(attempt ->
+                        ((Reply.Verdicts) awaitReply(attempt)).verdicts().get(1).status())
+                .containsExactlyInAnyOrder(Status.APPLIED, Status.DUPLICATE);
     }
 
     /** A client concludes from {@code DISK_FULL} that its attempt has committed nothing. */

@@ -11,6 +11,7 @@ import io.fencelog.protocol.SessionId;
 import io.fencelog.storage.ShardStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -101,17 +102,17 @@ public final class RecordReader {
      * committed record may lie in a gap of the history.
      *
      * @param attempt the batch whose keys and payloads must equal the committed ones, or null for a Resolve
-     * @param appliedFromOffset records at or above it are {@code APPLIED}, and earlier ones {@code DUPLICATE}
+     * @param appliedRecords the indexes of the records that {@code attempt} itself applied; the others are duplicates
      */
     public void findVerdicts(
             SessionId session,
             long firstSequence,
             int count,
             byte @Nullable [] attempt,
-            long appliedFromOffset,
+            BitSet appliedRecords,
             Consumer<Reply> callback) {
         VerdictCollector collector =
-                new VerdictCollector(state, session, firstSequence, count, attempt, appliedFromOffset);
+                new VerdictCollector(state, session, firstSequence, count, attempt, appliedRecords);
         while (!collector.isComplete()) {
             RecordRun run = recent.findRun(session, collector.getFirstMissingSequence());
             if (run == null || !collector.collectRun(run)) {

@@ -26,7 +26,7 @@ final class VerdictCollector {
     private final ShardState state;
     private final long firstSequence;
     private final @Nullable RecordBatch attempt;
-    private final long appliedFromOffset;
+    private final BitSet appliedRecords;
     private final boolean sessionClosed;
     private final long neverThrough;
     private final RecordVerdict[] verdicts;
@@ -46,7 +46,7 @@ final class VerdictCollector {
             long firstSequence,
             int count,
             byte @Nullable [] attempt,
-            long appliedFromOffset) {
+            BitSet appliedRecords) {
         long settledThrough = state.getSettledThrough(session);
         if (firstSequence + count - 1 > settledThrough) {
             throw new InvariantViolationError("findVerdicts: sequence=" + (firstSequence + count - 1) + " of " + session
@@ -55,7 +55,7 @@ final class VerdictCollector {
         this.state = state;
         this.firstSequence = firstSequence;
         this.attempt = attempt == null ? null : new RecordBatch().wrap(attempt, 0);
-        this.appliedFromOffset = appliedFromOffset;
+        this.appliedRecords = appliedRecords;
         sessionClosed = settledThrough == SessionTable.CLOSED;
         missing = state.findCommitted(session, firstSequence, count);
         neverThrough =
@@ -107,13 +107,14 @@ final class VerdictCollector {
 
     private RecordVerdict createVerdict(RecordRun run, int position, byte[] result) {
         long offset = run.firstOffset() + position;
-        if (offset < state.getTrimOffset() && offset < appliedFromOffset) {
+        boolean isApplied = appliedRecords.get((int) (run.firstSequence() + position - firstSequence));
+        if (offset < state.getTrimOffset() && !isApplied) {
             return TRIMMED;
         }
         if (attempt != null && !matchesAttempt(attempt, run, run.firstSequence() + position)) {
             return MISMATCH;
         }
-        return new RecordVerdict(offset >= appliedFromOffset ? Status.APPLIED : Status.DUPLICATE, offset, result);
+        return new RecordVerdict(isApplied ? Status.APPLIED : Status.DUPLICATE, offset, result);
     }
 
     private boolean matchesAttempt(RecordBatch sent, RecordRun run, long sequence) {

@@ -12,6 +12,7 @@ import io.fencelog.protocol.SessionId;
 import io.fencelog.storage.ShardStore;
 import io.fencelog.storage.segment.SequenceRows;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -45,7 +46,8 @@ class RecordReaderTest {
                         new TestShard.TextRecord("j", "c"),
                         new TestShard.TextRecord("k", "d")));
 
-        Reply reply = shard.awaitReply(callback -> shard.reader.findVerdicts(SESSION, 1, 4, attempt, 3, callback));
+        Reply reply = shard.awaitReply(callback ->
+                shard.reader.findVerdicts(SESSION, 1, 4, attempt, BitSet.valueOf(new long[] {0b1000}), callback));
 
         assertThat(TestShard.formatVerdicts(reply))
                 .containsExactly("PAYLOAD_MISMATCH", "PAYLOAD_MISMATCH", "PAYLOAD_MISMATCH", "APPLIED 3 d");
@@ -73,7 +75,7 @@ class RecordReaderTest {
         discardRecords();
 
         Reply reply = shard.awaitReply(callback -> {
-            shard.reader.findVerdicts(SESSION, 2, 1, null, Long.MAX_VALUE, callback);
+            shard.reader.findVerdicts(SESSION, 2, 1, null, new BitSet(), callback);
             shard.gaps.add(GAP);
         });
 
@@ -138,7 +140,7 @@ class RecordReaderTest {
         long expectedOffset = 4;
         for (SessionId session : sessions) {
             Reply.Verdicts reply = (Reply.Verdicts) shard.awaitReply(
-                    callback -> shard.reader.findVerdicts(session, 1, 1, null, Long.MAX_VALUE, callback));
+                    callback -> shard.reader.findVerdicts(session, 1, 1, null, new BitSet(), callback));
             assertThat(reply.verdicts().get(0).offset()).as("%s", session).isEqualTo(expectedOffset++);
         }
     }
@@ -163,7 +165,7 @@ class RecordReaderTest {
 
         for (long sequence = 1; sequence <= 7000; sequence++) {
             List<Reply> replies = new ArrayList<>();
-            shard.reader.findVerdicts(SESSION, sequence, 1, null, Long.MAX_VALUE, replies::add);
+            shard.reader.findVerdicts(SESSION, sequence, 1, null, new BitSet(), replies::add);
             shard.reader.read(sequence - 1, 1, 1000, replies::add);
             if (sequence <= 3002) {
                 assertThat(replies).isEmpty();
@@ -188,7 +190,7 @@ class RecordReaderTest {
         List<Reply> replies = new ArrayList<>();
 
         for (long sequence = 1; sequence <= lastSequence; sequence++) {
-            shard.reader.findVerdicts(SESSION, sequence, 1, null, Long.MAX_VALUE, replies::add);
+            shard.reader.findVerdicts(SESSION, sequence, 1, null, new BitSet(), replies::add);
         }
 
         assertThat(replies).extracting(reply -> ((Reply.Failure) reply).code()).containsExactly(ErrorCode.OVERLOADED);
@@ -217,8 +219,8 @@ class RecordReaderTest {
         }
         List<Reply> replies = new ArrayList<>();
 
-        follower.reader.findVerdicts(session, 4, 2, null, Long.MAX_VALUE, replies::add);
-        follower.reader.findVerdicts(session, 8, 1, null, Long.MAX_VALUE, replies::add);
+        follower.reader.findVerdicts(session, 4, 2, null, new BitSet(), replies::add);
+        follower.reader.findVerdicts(session, 8, 1, null, new BitSet(), replies::add);
         follower.completeReads();
 
         assertThat(replies.stream().map(TestShard::formatVerdicts))

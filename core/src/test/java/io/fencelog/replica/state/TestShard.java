@@ -19,6 +19,7 @@ import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -123,7 +124,7 @@ final class TestShard {
 
     List<String> getVerdicts(SessionId session, long firstSequence, int count) {
         return formatVerdicts(awaitReply(
-                callback -> reader.findVerdicts(session, firstSequence, count, null, Long.MAX_VALUE, callback)));
+                callback -> reader.findVerdicts(session, firstSequence, count, null, new BitSet(), callback)));
     }
 
     Reply awaitReply(Consumer<Consumer<Reply>> call) {
