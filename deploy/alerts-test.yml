@@ -50,10 +50,10 @@ tests:
             exp_annotations:
               summary: n1 does not hear from a running peer
               runbook: docs/monitoring.md#fencelogpeerunreachable
-  - name: FencelogShardLeaderless does not fire
+  - name: FencelogShardLeaderless does not fire if only the leader is not scraped
     interval: 1m
     input_series:
-      - series: 'fencelog_replica_is_leader{job="fencelog",instance="n1",shard="3"}'
+      - series: 'fencelog_replica_has_leader{job="fencelog",instance="n2",shard="3"}'
         values: 1x30
       - series: 'fencelog_replica_is_leader{job="fencelog",instance="n2",shard="3"}'
         values: 0x30
@@ -64,9 +64,9 @@ tests:
   - name: FencelogShardLeaderless fires
     interval: 1m
     input_series:
-      - series: 'fencelog_replica_is_leader{job="fencelog",instance="n1",shard="3"}'
+      - series: 'fencelog_replica_has_leader{job="fencelog",instance="n1",shard="3"}'
         values: 0x30
-      - series: 'fencelog_replica_is_leader{job="fencelog",instance="n2",shard="3"}'
+      - series: 'fencelog_replica_has_leader{job="fencelog",instance="n2",shard="3"}'
         values: 0x30
     alert_rule_test:
       - eval_time: 20m
@@ -385,6 +385,25 @@ tests:
       - eval_time: 20m
         alertname: FencelogConsumerLagging
         exp_alerts: []
+  - name: A daily backup fires no alert, and a missed one fires FencelogBackupOverdue
+    interval: 1m
+    input_series:
+      - series: 'fencelog_consumer_lag_records{job="fencelog",instance="n1",shard="3",consumer="fencelog-backup.1f"}'
+        values: 100+37500x1439 100+37500x1700
+    alert_rule_test:
+      - eval_time: 20h
+        alertname: FencelogConsumerLagging
+        exp_alerts: []
+      - eval_time: 49h
+        alertname: FencelogBackupOverdue
+        exp_alerts: []
+      - eval_time: 51h
+        alertname: FencelogBackupOverdue
+        exp_alerts:
+          - exp_labels: {severity: warning, job: fencelog, consumer: fencelog-backup.1f}
+            exp_annotations:
+              summary: The last backup of fencelog-backup.1f is over 26 hours old
+              runbook: docs/monitoring.md#fencelogbackupoverdue
   - name: FencelogConsumerLagging fires
     interval: 1m
     input_series:

@@ -17,7 +17,7 @@ groups:
           summary: '{{ $labels.instance }} does not hear from a running peer'
           runbook: docs/monitoring.md#fencelogpeerunreachable
       - alert: FencelogShardLeaderless
-        expr: max by (job, shard) (fencelog_replica_is_leader) == 0
+        expr: max by (job, shard) (fencelog_replica_has_leader) == 0
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -102,12 +102,25 @@ groups:
           summary: 'The data volume of {{ $labels.instance }} is filling up'
           runbook: docs/monitoring.md#fencelogdiskfilling
       - alert: FencelogConsumerLagging
-        expr: min by (job, shard, consumer) (fencelog_consumer_lag_records) > 1000000
+        expr: min by (job, shard, consumer) (fencelog_consumer_lag_records{consumer!~"fencelog-backup[.].*"}) > 1000000
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: 'Consumer {{ $labels.consumer }} is behind on shard {{ $labels.shard }}'
           runbook: docs/monitoring.md#fencelogconsumerlagging
+      # A backup with --keep-checkpoint is current when its lag falls or is 0. Until then, the previous value stays.
+      - record: fencelog:backup_timestamp_seconds
+        expr: >-
+          timestamp(max by (job, consumer) (resets(fencelog_consumer_lag_records{consumer=~"fencelog-backup[.].*"}[5m])) > 0)
+          or timestamp(max by (job, consumer) (fencelog_consumer_lag_records{consumer=~"fencelog-backup[.].*"}) == 0)
+          or max by (job, consumer) (max_over_time(fencelog:backup_timestamp_seconds[1d])) and on (job, consumer) fencelog_consumer_lag_records
+          or timestamp(max by (job, consumer) (fencelog_consumer_lag_records{consumer=~"fencelog-backup[.].*"}))
+      - alert: FencelogBackupOverdue
+        expr: time() - fencelog:backup_timestamp_seconds > 26 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: 'The last backup of {{ $labels.consumer }} is over 26 hours old'
+          runbook: docs/monitoring.md#fencelogbackupoverdue
       - alert: FencelogMessagesUndelivered
         expr: fencelog_oldest_undelivered_message_seconds > 10
         for: 1m

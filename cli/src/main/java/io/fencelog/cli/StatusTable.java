@@ -11,8 +11,8 @@ import java.util.TreeMap;
 /** Renders the result of {@code fencelog status} for a terminal. */
 final class StatusTable {
     private static final int MAX_PRINTED_LINES = 20;
-    private static final String NODE_ROW = "%4s  %-11s %8s %7s %11s %11s %11s %11s %9s";
-    private static final String SHARD_ROW = "%5s %6s %6s %12s %12s %12s  %s";
+    private static final String NODE_ROW = "%4s  %-11s %8s %7s %11s %11s %11s %11s %9s  %s";
+    private static final String SHARD_ROW = "%5s %6s %6s %12s %12s %12s %6s  %s";
 
     private StatusTable() {}
 
@@ -20,7 +20,7 @@ final class StatusTable {
         SortedMap<Integer, ReplicaStatus> leaders = ClusterHealth.findLeaders(health.nodes());
         SortedMap<Integer, String> nodeRows = new TreeMap<>();
         for (int nodeId : health.unreachableNodes()) {
-            nodeRows.put(nodeId, NODE_ROW.formatted(nodeId, "unreachable", "-", "-", "-", "-", "-", "-", "-"));
+            nodeRows.put(nodeId, NODE_ROW.formatted(nodeId, "unreachable", "-", "-", "-", "-", "-", "-", "-", "-"));
         }
         health.nodes().forEach(node -> nodeRows.put(node.node(), formatNode(node, leaders)));
         List<String> lines = new ArrayList<>();
@@ -33,11 +33,12 @@ final class StatusTable {
                 "LOOP_LAG_MS",
                 "DISK_LAG_MS",
                 "UNDELIVERED",
-                "OLDEST_MS"));
+                "OLDEST_MS",
+                "RELEASE"));
         lines.addAll(nodeRows.values());
         if (showShards) {
             lines.add(SHARD_ROW.formatted(
-                    "SHARD", "LEADER", "TERM", "COMMIT_INDEX", "TRIM_OFFSET", "END_OFFSET", "VOTERS"));
+                    "SHARD", "LEADER", "TERM", "COMMIT_INDEX", "TRIM_OFFSET", "END_OFFSET", "FORMAT", "VOTERS"));
             leaders.values().forEach(leader -> lines.add(formatShard(leader)));
         }
         health.warnings().stream().limit(MAX_PRINTED_LINES).forEach(warning -> lines.add("warning: " + warning));
@@ -69,7 +70,8 @@ final class StatusTable {
                 node.maxLoopLagMillis(),
                 node.diskLagMillis(),
                 node.messages() == null ? "-" : node.messages().undeliveredCount(),
-                node.messages() == null ? "-" : node.messages().oldestAgeMillis());
+                node.messages() == null ? "-" : node.messages().oldestAgeMillis(),
+                node.version() == null ? "-" : Texts.replaceControlCharacters(node.version()));
     }
 
     private static String formatShard(ReplicaStatus leader) {
@@ -80,6 +82,7 @@ final class StatusTable {
                 leader.commitIndex(),
                 leader.trimOffset(),
                 leader.endOffset(),
+                leader.formatVersion(),
                 leader.voters());
     }
 }

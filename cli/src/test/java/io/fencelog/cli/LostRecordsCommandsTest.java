@@ -2,6 +2,7 @@ package io.fencelog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.api.Version;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.RecordBatch;
@@ -61,7 +62,7 @@ class LostRecordsCommandsTest {
         runOnline(0, "ledger deposit 1 20 --client-id engine");
 
         assertThat(runOnline(USAGE, "unsafe-recover --shard 0 --abandon-gaps")).contains("offsets 0 through 0");
-        assertThat(runOnline(ExitCodes.FAILURE, "status")).contains("lost records");
+        assertThat(runOnline(ExitCodes.FAILURE, "status --shards")).contains("lost records", "FORMAT", Version.CURRENT);
         runOnline(USAGE, "unsafe-recover --all-shards --abandon-gaps --yes");
         runOnline(0, "unsafe-recover --shard 0 --abandon-gaps --yes");
 

@@ -70,7 +70,7 @@ public final class KeyState {
     public static Reply.Failure createExpiry(KeyId id) {
         return new Reply.Failure(
                 ErrorCode.KEY_EXPIRED,
-                "the idempotency key has time=%s, which is older than idempotencyKeyRetentionMillis; it may have committed, and cannot commit now"
+                "the idempotency key reads as a ULID or UUIDv7 with time=%s, which is older than idempotencyKeyRetentionMillis; it may have committed, and cannot commit now"
                         .formatted(Instant.ofEpochMilli(id.timeMillis())));
     }
 

@@ -14,8 +14,6 @@ import tools.jackson.databind.util.RawValue;
 final class BatchRoutes {
     static final int MAX_REQUESTS = 1000;
 
-    private static final String KEY_FIELD = "idempotencyKey";
-
     private static final Set<String> WRITE_PATHS = Set.of("/v1/append", "/v1/ledger/transfers", "/v1/ledger/deposits");
 
     static final List<Route> ROUTES = Stream.concat(LogRoutes.ROUTES.stream(), LedgerRoutes.ROUTES.stream())
@@ -35,21 +33,17 @@ final class BatchRoutes {
     }
 
     private static CompletableFuture<Response> handleBatch(Exchange exchange, Route route) {
-        if (exchange.idempotencyKey() != null) {
-            throw new IllegalArgumentException(
-                    "a batch takes no header " + IdempotencyHeader.NAME + "; give each request the field " + KEY_FIELD);
+        if (exchange.headerKey() != null) {
+            throw new IllegalArgumentException("a batch takes no header " + IdempotencyHeader.NAME
+                    + "; give each request the field idempotencyKey");
         }
-        List<String> fields =
-                Stream.concat(route.bodyFields().stream(), Stream.of(KEY_FIELD)).toList();
-        List<JsonBody> requests = exchange.body().getObjects("requests", fields, MAX_REQUESTS);
+
+        List<JsonBody> requests = exchange.body().getObjects("requests", route.bodyFields(), MAX_REQUESTS);
         return Futures.collectResults(exchange.gateway()
                         .batchCalls(() -> requests.stream()
                                 .map(request -> HttpRouter.catchFailures(() -> route.handler()
                                         .handle(new Exchange(
-                                                exchange.gateway(),
-                                                exchange.parameters(),
-                                                request,
-                                                request.hasField(KEY_FIELD) ? request.getText(KEY_FIELD) : null))))
+                                                exchange.gateway(), exchange.parameters(), request, null))))
                                 .toList()))
                 .thenApply(BatchRoutes::joinResponses);
     }

@@ -10,13 +10,23 @@ import org.jspecify.annotations.Nullable;
  * One HTTP request as its handler sees it.
  *
  * @param parameters the path and query parameters
- * @param idempotencyKey from the {@link IdempotencyHeader}, or from an element of a batch
+ * @param headerKey the value of the {@link IdempotencyHeader}
  */
 record Exchange(
         Gateway gateway,
         Map<String, String> parameters,
         JsonBody body,
-        @Nullable String idempotencyKey) {
+        @Nullable String headerKey) {
+    /** Returns the key of a write, from the header or the body. */
+    @Nullable
+    String findIdempotencyKey() {
+        String key = body.hasField("idempotencyKey") ? body.getText("idempotencyKey") : headerKey;
+        if (headerKey != null && !headerKey.equals(key)) {
+            throw new IllegalArgumentException(
+                    "the header " + IdempotencyHeader.NAME + " and the field idempotencyKey differ");
+        }
+        return key;
+    }
 
     /** Returns a path parameter that holds a client ID, consumer name or setting key. */
     String getName(String name) {

@@ -20,7 +20,14 @@ import tools.jackson.databind.node.ObjectNode;
 /** Calls that write, settle and read the records of any state machine. */
 final class LogRoutes {
     static final List<Route> ROUTES = List.of(
-            Route.of("POST /v1/append?replay", LogRoutes::appendRecord, "requestId", "key", "keyBase64", "payload"),
+            Route.of(
+                    "POST /v1/append?replay",
+                    LogRoutes::appendRecord,
+                    "requestId",
+                    "idempotencyKey",
+                    "key",
+                    "keyBase64",
+                    "payload"),
             Route.of(
                     "POST /v1/resolve?replay",
                     LogRoutes::resolveRequest,

@@ -41,7 +41,7 @@ record Settlement(
     /** Makes one attempt of a request, which has either a request ID or an idempotency key. */
     static CompletableFuture<Settlement> append(
             Exchange exchange, byte[] key, byte[] payload, Function<String, KeyScope> scopeForKey) {
-        String idempotencyKey = exchange.idempotencyKey();
+        String idempotencyKey = exchange.findIdempotencyKey();
         if (idempotencyKey == null) {
             if (!exchange.body().hasField("requestId")) {
                 throw new IllegalArgumentException("missing field \"requestId\" or header " + IdempotencyHeader.NAME);

@@ -112,7 +112,7 @@ paths:
               required: [payload]
               properties:
                 requestId: {$ref: '#/components/schemas/RequestId'}
-                idempotencyKey: {$ref: '#/components/schemas/IdempotencyKey', x-batch-only: true, description: 'Only in an element of a batch, in place of the header'}
+                idempotencyKey: {$ref: '#/components/schemas/IdempotencyKey', description: 'In place of the header Idempotency-Key'}
                 key: {type: string, description: 'Text, which is stored and hashed as UTF-8'}
                 keyBase64: {$ref: '#/components/schemas/Base64'}
                 payload: {$ref: '#/components/schemas/Base64'}
@@ -390,7 +390,7 @@ paths:
               required: [debitAccount, creditAccount, amount]
               properties:
                 requestId: {$ref: '#/components/schemas/RequestId'}
-                idempotencyKey: {$ref: '#/components/schemas/IdempotencyKey', x-batch-only: true, description: 'Only in an element of a batch, in place of the header'}
+                idempotencyKey: {$ref: '#/components/schemas/IdempotencyKey', description: 'In place of the header Idempotency-Key'}
                 debitAccount: {$ref: '#/components/schemas/Int64'}
                 creditAccount: {$ref: '#/components/schemas/Int64'}
                 amount: {$ref: '#/components/schemas/Int64'}
@@ -421,7 +421,7 @@ paths:
               required: [account, amount]
               properties:
                 requestId: {$ref: '#/components/schemas/RequestId'}
-                idempotencyKey: {$ref: '#/components/schemas/IdempotencyKey', x-batch-only: true, description: 'Only in an element of a batch, in place of the header'}
+                idempotencyKey: {$ref: '#/components/schemas/IdempotencyKey', description: 'In place of the header Idempotency-Key'}
                 account: {$ref: '#/components/schemas/Int64'}
                 amount: {$ref: '#/components/schemas/Int64'}
                 memo: {$ref: '#/components/schemas/Base64'}

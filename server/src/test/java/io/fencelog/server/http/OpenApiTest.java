@@ -88,9 +88,7 @@ class OpenApiTest {
                 HttpMethod.valueOf(method.toUpperCase(Locale.ROOT)),
                 Route.splitPath(path),
                 queryParameters,
-                fields.propertyNames().stream()
-                        .filter(name -> !fields.get(name).has("x-batch-only"))
-                        .toList(),
+                List.copyOf(fields.propertyNames()),
                 null);
     }
 }

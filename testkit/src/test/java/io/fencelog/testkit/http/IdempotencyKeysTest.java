@@ -68,6 +68,18 @@ class IdempotencyKeysTest {
     }
 
     @Test
+    void keyInTheBodyEqualsKeyInTheHeader() throws Exception {
+        JsonClient node = JsonClient.of(cluster, 1);
+        String deposit = "{'idempotencyKey':'in-body','account':104,'amount':1}";
+
+        node.call(DEPOSITS, deposit).assertSuccess();
+        node.withKeys("in-body").call(DEPOSITS, "{'account':104,'amount':1}").assertSuccess();
+        node.withKeys("other").call(DEPOSITS, deposit).assertError(400, "INVALID_REQUEST");
+
+        node.call("GET /v1/ledger/accounts/104").assertBody("{'account':104,'balance':1}");
+    }
+
+    @Test
     void uuidOrUlidIsOneKeyInEitherLetterCase() throws Exception {
         JsonClient node = JsonClient.of(cluster, 1);
         for (String key : List.of("017F22E2-79B0-7CC3-98C4-DC0C0C07398F", "01ARZ3NDEKTSV4RRFFQ69G5FAV", "\"A,B\"")) {
