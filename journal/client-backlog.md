@@ -72,3 +72,37 @@ takes no callback, so the calls behind it still fill the window. A session that 
 only after a failure. Its successes also postponed `Unknown` by a request timeout each, and so did a late send of an earlier sequence.
 An append's deadline now counts from the application's call, not from when the I/O thread takes it.
 At first each unlinked call used a turn of its shard, and `keys-overload` on 8 cores stalled four shards for up to 7.5 s. A turn now skips 4,096.
+
+One of the next two runs still stalled a shard for 7.7 s, about 10 s after the load had ended. The inferred cause, which a unit test reproduces: timers
+fire in order of time, so a shard's last expired calls waited behind the failures of all others. Each turn now also fails one
+expired call of its shard. Six further runs had stalls of 210 to 507 ms.
+
+After a restart, a leader answered few appends, and up to half of them with `OUT_OF_ORDER`. An append can overtake its session's Resolve in the node.
+Such an answer to a probe kept the shard limited to probes, and the session's backoff outlasted the Resolve. Both are fixed; the gain was not timed.
+
+## Where a transfer's time goes
+
+The guess was that the cost per call on the node's loop decides capacity. Profiles on 8 cores, with 64 clients at 120,000/s, do not support that:
+
+| thread | share of its time |
+| --- | --- |
+| a node's loop | apply and storing its results 42%, ticks 10%; **scheduling, checking and answering calls 8%**, and decoding all messages 3% |
+| the client's I/O thread, about 4.8 µs per transfer | completing futures, with the callbacks of `bench`, 19%; submissions 11%; socket writes 11%; encoding and decoding messages 9% |
+
+A frame of rows could save about a tenth on each side, so it is still not built. Where followers apply on other threads, its share is larger; that was not profiled.
+The tree of timers took 9 to 14% of an I/O thread with a backlog. Timers of one millisecond now share a list, which was not timed by itself.
+
+`keys-overload` lasts 11 s on new nodes, and compilers take more of their processor time than the loops. In alternating runs on 8 cores, it committed 28,000, 40,000 and
+42,000 transfers/s by default, and 52,000, 51,000 and 50,000 with C1 alone, as 0.4.0 ran there. That explains the regression. The default drains
+the larger backlog sooner: its longest waits were 29 to 34 s, against 40 to 42 s.
+
+Single short runs of `006cb1a7` on 32 cores:
+
+| row | result | steal time |
+| --- | --- | --- |
+| `capacity`, 500,000/s | p99 48 ms | 28 s |
+| `capacity`, 1,000,000/s | 898,000/s committed; `bench` sent on time, with a p99 lag of 3.6 ms | 5 s |
+| `capacity-one-shard`, 600,000/s | p99 13 ms | 3 s |
+| `overload` | 704,000/s, which is 78% of 898,000; 1.00 calls per commit; longest stall 101 ms | 5 s |
+| `no-majority`, six reads per write | normal latency after 3 s | 83 s |
+| `surge` | p99.9 108 ms | 150 s |

@@ -110,6 +110,9 @@ abstract class RoutedTask extends Task {
     }
 
     final void recordSuccess() {
+        if (lastFailure != null && lastFailure.code() == ErrorCode.OUT_OF_ORDER) {
+            backoffEndMillis = 0; // This success may have closed the gap.
+        }
         failureCount = 0;
         lastFailure = null;
         avoidedLink = null;

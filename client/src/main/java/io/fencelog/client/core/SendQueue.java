@@ -126,7 +126,10 @@ final class SendQueue {
     }
 
     void onReply(Reply reply, boolean live) {
-        if (!(reply instanceof Reply.Failure failure && failure.code().isRetriable())) {
+        // Only a leader that admits appends answers OUT_OF_ORDER.
+        if (!(reply instanceof Reply.Failure failure
+                && failure.code().isRetriable()
+                && failure.code() != ErrorCode.OUT_OF_ORDER)) {
             failureCount = 0;
             lastCause = WINDOW_FULL;
         } else if (live && appliesToOtherCalls(failure.code())) {
@@ -147,7 +150,7 @@ final class SendQueue {
 
     private boolean appliesToOtherCalls(ErrorCode code) {
         return switch (code) {
-            case LEADER_CHANGED, OUT_OF_ORDER -> false;
+            case LEADER_CHANGED -> false;
             case UNAVAILABLE -> callClass != CallClass.POLL; // The awaited message has not been delivered yet.
             default -> true;
         };

@@ -55,6 +55,15 @@ class OutageTest {
     }
 
     @Test
+    void outOfOrderShowsAWorkingLeaderAndEndsProbing() {
+        cluster.advanceTime(50);
+
+        cluster.refuse(cluster.takeCalls().get(0), ErrorCode.OUT_OF_ORDER);
+
+        assertThat(cluster.takeCalls()).hasSizeGreaterThan(CALL_COUNT / 2);
+    }
+
+    @Test
     void callsThatWaitForAProbeKeepTheirDeadline() {
         refuseCalls(ClientOptions.DEFAULT.deadlineMillis() - 1000);
         assertThat(replies).hasSize(CALL_COUNT).allMatch(Reply.Failure.class::isInstance);

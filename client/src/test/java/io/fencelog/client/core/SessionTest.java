@@ -278,6 +278,21 @@ class SessionTest {
     }
 
     @Test
+    void replyToAResolveEndsTheBackoffOfTheAppendThatOvertookIt() {
+        epoch.cancel(epoch.allocateRequestId(0));
+        appendRecords(1);
+        List<SentCall> calls = cluster.expectCalls("Resolve 1..1", "Append 2..2");
+        cluster.refuse(calls.get(1), ErrorCode.OUT_OF_ORDER);
+        cluster.refuse(cluster.expectCall("Append 2..2"), ErrorCode.OUT_OF_ORDER);
+        cluster.refuse(cluster.expectCall("Append 2..2"), ErrorCode.OUT_OF_ORDER);
+        cluster.expectCalls();
+
+        cluster.replyVerdicts(calls.get(0), NEVER);
+
+        cluster.expectCall("Append 2..2");
+    }
+
+    @Test
     void unknownNamesTheLastFailure() {
         appendRecords(1);
         cluster.advanceTime(12_000);
