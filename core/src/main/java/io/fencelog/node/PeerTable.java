@@ -157,14 +157,14 @@ final class PeerTable implements Peers {
 
     @Override
     public void send(int nodeId, RaftMessage message) {
-        boolean replication = message instanceof RaftMessage.Row
-                || message instanceof RaftMessage.SnapshotRequired
-                || message instanceof RaftMessage.LogChunk;
+        boolean replication = message instanceof RaftMessage.Row || message instanceof RaftMessage.SnapshotRequired;
         if (replication) {
             getPeer(nodeId).replicationIteration = iteration;
         }
         if (message instanceof RaftMessage.Row row) {
             bundles.addRow(nodeId, row);
+        } else if (message instanceof RaftMessage.LogChunk) {
+            network.send(nodeId, TrafficClass.BULK, message);
         } else {
             network.send(nodeId, replication ? TrafficClass.REPLICATION : TrafficClass.CONTROL, message);
         }

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Copies entries into a recovering replica's log, from the peers whose answers to its probes are ahead of that log. */
 final class LogCopier {
@@ -26,6 +27,9 @@ final class LogCopier {
     private final RaftLog log;
     private final PeerProbes probes;
     private final Fetcher<RaftMessage.LogFetch> fetcher;
+
+    /** An answer that waits for {@link RaftOwner#verifyDonor}. */
+    private RaftMessage.@Nullable LogChunk unverifiedChunk;
 
     LogCopier(ShardContext context, PeerProbes probes) {
         this.context = context;
@@ -67,6 +71,11 @@ final class LogCopier {
 
     /** Starts to fetch from the best donor, unless a fetch is pending or no peer is ahead. */
     void startFetch() {
+        RaftMessage.LogChunk chunk = unverifiedChunk;
+        unverifiedChunk = null;
+        if (chunk != null) {
+            onLogChunk(chunk);
+        }
         if (fetcher.getPending() == null) {
             findDonor().ifPresent(donor -> startFetch(donor.getKey(), donor.getValue()));
         }
@@ -92,7 +101,13 @@ final class LogCopier {
             return;
         }
         int donorId = fetcher.getDonorId();
-        if (chunk.snapshotRequired()) {
+        if (chunk.previousIndex() == RaftMessage.LogChunk.ALREADY_SENT) {
+            if (unverifiedChunk == null) {
+                fetchAfter(donorId, fetch.previousIndex(), fetch.lastIndex(), fetch.lastTerm());
+            } else {
+                fetcher.restartTimeout(0);
+            }
+        } else if (chunk.snapshotRequired()) {
             context.owner().fetchSnapshot(donorId, true);
             // The fetch stays pending and is repeated with the next probes, because another donor would restart the
             // transfer.
@@ -101,7 +116,7 @@ final class LogCopier {
             abandonDonor(donorId);
         } else if (!log.canCompareChecksum(chunk.previousIndex(), chunk.previousChecksum())
                 && !context.owner().verifyDonor(donorId)) {
-            fetcher.restartTimeout(0);
+            unverifiedChunk = chunk;
         } else if (log.contains(chunk.previousIndex(), chunk.previousTerm(), chunk.previousChecksum())) {
             fetcher.finishFetch();
             context.mergeEntries(chunk.entries().stream().map(EntrySlice::of).toList());

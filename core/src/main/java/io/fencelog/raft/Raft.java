@@ -25,6 +25,7 @@ public final class Raft {
     private final DurableState state;
     private final RoleTransitions roles;
     private final Recovery recovery;
+    private final RecoveryDonor donor;
 
     /** Until {@code withdrawalEndMillis}, only a heartbeat restores the leader of this term. */
     private long withdrawnTerm;
@@ -42,6 +43,7 @@ public final class Raft {
         context = new ShardContext(shard, bootId, node, owner, log, state, new LogConflicts(log));
         roles = new RoleTransitions(context);
         recovery = roles.getRecovery();
+        donor = new RecoveryDonor(context);
     }
 
     /** Writes the first state of a founding member. */
@@ -83,7 +85,7 @@ public final class Raft {
                 roles.startElection(true);
             }
         } else if (message instanceof RaftMessage.Probe probe) {
-            context.send(senderId, RecoveryDonor.answerProbe(context, senderId, probe, roles.getRole()));
+            context.send(senderId, donor.answerProbe(senderId, probe, roles.getRole()));
             if (probe.term() > 0) {
                 recovery.onPeerLoaded(senderId);
             }
@@ -91,7 +93,7 @@ public final class Raft {
                 leader.requestReply(senderId);
             }
         } else if (message instanceof RaftMessage.LogFetch fetch) {
-            context.send(senderId, RecoveryDonor.answerLogFetch(context, fetch));
+            donor.onLogFetch(senderId, fetch);
         } else if (!isOfEarlierGeneration(message.term())) {
             recovery.onMessage(senderId, message);
         }

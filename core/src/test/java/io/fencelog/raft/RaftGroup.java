@@ -170,6 +170,11 @@ final class RaftGroup {
         }
 
         @Override
+        public boolean isLogCheaperThanSnapshot(long previousIndex, long toIndex) {
+            return false;
+        }
+
+        @Override
         public boolean verifyDonor(int donorId) {
             return raft.getLog().getBaseIndex() == 0;
         }

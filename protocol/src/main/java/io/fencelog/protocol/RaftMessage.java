@@ -106,5 +106,8 @@ public sealed interface RaftMessage extends PeerMessage {
             int previousChecksum,
             boolean snapshotRequired,
             List<LogEntry> entries)
-            implements RaftMessage {}
+            implements RaftMessage {
+        /** The {@code previousIndex} that answers a repeated fetch. It follows the entries on their connection, so it reveals their loss. */
+        public static final long ALREADY_SENT = -1;
+    }
 }
