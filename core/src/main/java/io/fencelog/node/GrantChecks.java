@@ -20,16 +20,7 @@ import java.util.function.Consumer;
  * leaders by retrying through another node, so a check is retried here, and relayed through other nodes.
  */
 final class GrantChecks {
-    /** Half of the time after which {@link CallRouter} refuses the direct call. */
-    private static final long RELAY_AFTER_MILLIS = CallRouter.LEADER_WAIT_MILLIS / 2;
-
-    /** The age of a check from which a failed direct call ends it. */
-    private static final long RETRY_TIMEOUT_MILLIS = 600;
-
     private static final long RETRY_DELAY_MILLIS = 20;
-
-    /** Longer than a failover, during which relays would only add load. */
-    private static final long MIN_OUTAGE_MILLIS = 350;
 
     /**
      * A relayed check makes about 60 calls. When a mere delay started them, 200 nodes connected each to each, which
@@ -72,7 +63,7 @@ final class GrantChecks {
     void fetchGrantedEpoch(int openingShard, String clientId, Consumer<Reply> callback) {
         List<Integer> voterIds = getVoters(openingShard);
         List<Integer> relayIds = voterIds.size() > 1 ? voterIds : selectPossibleVoters(getHomeShard(clientId));
-        Check check = new Check(clientId, relayIds, RETRY_TIMEOUT_MILLIS, callback);
+        Check check = new Check(clientId, relayIds, 2 * CallRouter.LEADER_WAIT_MILLIS, callback);
         unansweredSinceMillis.putIfAbsent(check.homeShard, clock.getNowMillis());
         pendingChecks.add(check);
         check.sendDirectly();
@@ -115,11 +106,13 @@ final class GrantChecks {
     }
 
     private boolean isDirectRouteDown(int homeShard) {
+        // During a failover, relays would only add load.
+        long failoverMillis = CallRouter.LEADER_WAIT_MILLIS + 2 * RETRY_DELAY_MILLIS;
         long outageMillis = Math.min(
                 MAX_OUTAGE_MILLIS,
                 OUTAGE_MILLIS_PER_NODE * metadataStore.getMetadata().nodes().size());
         return clock.getNowMillis() - unansweredSinceMillis.getOrDefault(homeShard, clock.getNowMillis())
-                >= Math.max(MIN_OUTAGE_MILLIS, outageMillis);
+                >= Math.max(failoverMillis, outageMillis);
     }
 
     /** Returns the voters according to the local replica. During a membership change they differ from the placement. */
@@ -148,7 +141,8 @@ final class GrantChecks {
             this.relayIds = relayIds;
             retryDeadlineMillis = clock.getNowMillis() + retryTimeoutMillis;
             this.callback = callback;
-            relayMillis = clock.getNowMillis() + RELAY_AFTER_MILLIS;
+            // The relays start before the router refuses the direct call.
+            relayMillis = clock.getNowMillis() + CallRouter.LEADER_WAIT_MILLIS / 2;
         }
 
         void tick() {

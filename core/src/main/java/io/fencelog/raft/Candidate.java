@@ -14,9 +14,6 @@ final class Candidate implements Role {
     /** The least wait before a new election once another candidate is known. */
     static final long SPLIT_VOTE_MILLIS = 20;
 
-    static final long PRE_VOTE_EXPIRY_MILLIS = 1000;
-    static final long MAX_RESEND_MILLIS = 100;
-    private static final long MAX_PRECEDENCE_WAIT_MILLIS = 250;
     private static final long NO_MAJORITY = Long.MAX_VALUE;
 
     private final ShardContext context;
@@ -41,7 +38,7 @@ final class Candidate implements Role {
         startMillis = context.getNowMillis();
         deadlineMillis = startMillis
                 + (preVote
-                        ? PRE_VOTE_EXPIRY_MILLIS
+                        ? context.node().getPreVoteTimeoutMillis()
                         : roles.drawTimeoutMillis(context.node().electionTimeoutMillis()));
         missingVoters = new ArrayList<>(context.log().getMembership().voters());
         if (preVote || roles.getRecovery().canVoteIn(context.getTerm())) {
@@ -59,7 +56,8 @@ final class Candidate implements Role {
     /** Asks again soon at first, because voters detect a leader's failure a few milliseconds apart. */
     void requestVotes() {
         long nowMillis = context.getNowMillis();
-        resendMillis = nowMillis + Math.min((nowMillis - startMillis) / 2, MAX_RESEND_MILLIS);
+        resendMillis = nowMillis
+                + Math.min((nowMillis - startMillis) / 2, context.node().getMaxVoteResendMillis());
         RaftMessage request = new RaftMessage.VoteRequest(
                 context.shard(),
                 context.getTerm(),
@@ -124,7 +122,9 @@ final class Candidate implements Role {
 
     /** Leaves each preferred candidate about two round trips, which the duration of this PreVote bounds, to ask for votes. */
     private boolean isPrecedenceWaitOver() {
-        long waitMillis = Math.min(2 * (majorityMillis - startMillis) + SPLIT_VOTE_MILLIS, MAX_PRECEDENCE_WAIT_MILLIS);
+        long waitMillis = Math.min(
+                2 * (majorityMillis - startMillis) + SPLIT_VOTE_MILLIS,
+                context.node().quorumTimeoutMillis() / 2);
         return context.getNowMillis()
                 >= majorityMillis + waitMillis * roles.getPreVoteGrants().countPreferred(majorityMillis);
     }

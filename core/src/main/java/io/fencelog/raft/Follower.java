@@ -12,8 +12,6 @@ import org.slf4j.LoggerFactory;
 final class Follower implements Role {
     private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
 
-    private static final long LEARNER_ELECTION_DELAY_MILLIS = 2000;
-
     private final ShardContext context;
     private final RoleTransitions roles;
     private final Recovery recovery;
@@ -156,10 +154,10 @@ final class Follower implements Role {
 
     /**
      * A learner may hold the only log that can win, while a voter with its uncommitted promotion needs its vote. So it
-     * campaigns as a last resort, without a vote of its own.
+     * campaigns after two rounds of the voters' PreVotes, without a vote of its own.
      */
     private boolean canCampaignAsLearner(long nowMillis) {
-        return nowMillis >= electionMillis + LEARNER_ELECTION_DELAY_MILLIS
+        return nowMillis >= electionMillis + 2 * context.node().getPreVoteTimeoutMillis()
                 && recovery.isFinished()
                 && log.getMembership().learners().contains(context.getNodeId());
     }

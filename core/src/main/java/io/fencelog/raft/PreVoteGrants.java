@@ -10,9 +10,6 @@ import java.util.Map;
  * have been waiting for the same missing PreVote.
  */
 final class PreVoteGrants {
-    /** A candidate asks again in each round of its PreVote. */
-    private static final long EXPIRY_MILLIS = Candidate.PRE_VOTE_EXPIRY_MILLIS + Candidate.MAX_RESEND_MILLIS;
-
     private final ShardContext context;
     private final Map<Integer, Grant> grantsByCandidate = new HashMap<>();
 
@@ -30,8 +27,11 @@ final class PreVoteGrants {
 
     /** Returns the number of such candidates that campaigned in the current term at {@code millis} or later. */
     long countPreferred(long millis) {
+        // A candidate asks again in each round of its PreVote.
+        long expiryMillis =
+                context.node().getPreVoteTimeoutMillis() + context.node().getMaxVoteResendMillis();
         return grantsByCandidate.values().stream()
-                .filter(grant -> grant.term() == context.getTerm() && grant.grantMillis() + EXPIRY_MILLIS > millis)
+                .filter(grant -> grant.term() == context.getTerm() && grant.grantMillis() + expiryMillis > millis)
                 .count();
     }
 

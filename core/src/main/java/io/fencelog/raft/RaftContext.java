@@ -18,6 +18,16 @@ public record RaftContext(
         int maxInFlightBytes,
         int chunkBytes,
         long logCacheBytes) {
+    /** A PreVote changes no term, so it may wait for replies that are too late for a leader. */
+    long getPreVoteTimeoutMillis() {
+        return 2L * quorumTimeoutMillis;
+    }
+
+    /** A voter that missed one request gets another before it campaigns itself. */
+    long getMaxVoteResendMillis() {
+        return electionTimeoutMillis * 2L / 3;
+    }
+
     public long getNowMillis() {
         return clock.getAsLong();
     }
