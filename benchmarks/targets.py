@@ -165,6 +165,7 @@ def run_installation(system: System, row: Row, workload: Json, directory: Path) 
     with start_cluster(system, directory, "--shards", row.shard_count, *row.cluster_options):
         if "voterSeconds" not in row.figures:
             return run_bench(system, workload, directory)
+        run_bench(system, workload | read_workload("catch-up-history"), directory)
         with ThreadPoolExecutor() as executor:
             result = executor.submit(run_bench, system, workload, directory)
             node = int(workload["faults"][0]["target"].removeprefix("node:"))

@@ -381,34 +381,21 @@
   </sbe:message>
 
   <!-- Catch-up -->
-  <sbe:message name="SnapshotFetch" id="400">
+  <sbe:message name="ChunkFetch" id="400" description="Each ChunkRequest has the layout of BackupLayouts">
     <field name="shard" id="1" type="int32"/>
     <field name="nonce" id="2" type="int64"/>
-    <field name="snapshotIndex" id="3" type="int64"/>
-    <field name="position" id="4" type="int64"/>
+    <field name="maxBytes" id="3" type="int32"/>
+    <data name="request" id="4" type="bytes"/>
   </sbe:message>
-  <sbe:message name="SnapshotChunk" id="401">
+  <sbe:message name="ChunkReply" id="401">
     <field name="shard" id="1" type="int32"/>
     <field name="nonce" id="2" type="int64"/>
-    <field name="term" id="3" type="int64"/>
-    <field name="snapshotIndex" id="4" type="int64"/>
-    <field name="totalBytes" id="5" type="int64"/>
-    <data name="bytes" id="6" type="bytes"/>
-  </sbe:message>
-  <sbe:message name="KeyFetch" id="420">
-    <field name="shard" id="1" type="int32"/>
-    <field name="nonce" id="2" type="int64"/>
-    <field name="generation" id="3" type="int64"/>
-    <field name="fromOrdinal" id="4" type="int64"/>
-    <field name="endOrdinal" id="5" type="int64"/>
-    <field name="afterTimeMillis" id="6" type="int64"/>
-    <field name="afterHighBits" id="7" type="int64"/>
-    <field name="afterLowBits" id="8" type="int64"/>
-  </sbe:message>
-  <sbe:message name="KeyReply" id="421">
-    <field name="shard" id="1" type="int32"/>
-    <field name="nonce" id="2" type="int64"/>
-    <data name="chunk" id="3" type="bytes"/>
+    <field name="isLast" id="3" type="flag"/>
+    <field name="term" id="4" type="int64"/>
+    <field name="index" id="5" type="int64"/>
+    <data name="request" id="6" type="bytes"/>
+    <data name="nextRequest" id="7" type="bytes"/>
+    <data name="bytes" id="8" type="bytes"/>
   </sbe:message>
   <sbe:message name="DigestFetch" id="410">
     <field name="shard" id="1" type="int32"/>
@@ -424,20 +411,5 @@
     <field name="authoritative" id="4" type="flag"/>
     <field name="entryTerm" id="5" type="int64"/>
     <field name="entryChecksum" id="6" type="int32"/>
-  </sbe:message>
-  <sbe:message name="HistoryFetch" id="402">
-    <field name="shard" id="1" type="int32"/>
-    <field name="nonce" id="2" type="int64"/>
-    <field name="fromIndex" id="3" type="int64"/>
-    <field name="toIndex" id="4" type="int64"/>
-    <field name="fromOffset" id="5" type="int64"/>
-    <field name="chunkCount" id="6" type="int32"/>
-    <field name="generation" id="21" type="optionalGeneration"/>
-  </sbe:message>
-  <sbe:message name="HistoryChunk" id="403">
-    <field name="shard" id="1" type="int32"/>
-    <field name="nonce" id="2" type="int64"/>
-    <field name="nextIndex" id="3" type="int64"/>
-    <data name="bytes" id="4" type="bytes"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -1,7 +1,10 @@
 package io.fencelog.backup;
 
 import io.fencelog.api.internal.Futures;
+import io.fencelog.protocol.BackupLayouts;
 import io.fencelog.protocol.BackupRequest;
+import io.fencelog.protocol.Chunk;
+import io.fencelog.protocol.ChunkRequest;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
@@ -41,6 +44,10 @@ public record BackupSource(
 
     CompletableFuture<byte[]> fetchBytes(int shard, BackupRequest request) {
         return call(shard, request).thenApply(reply -> ((Reply.Value) reply).bytes());
+    }
+
+    CompletableFuture<Chunk> fetchChunk(int shard, ChunkRequest request) {
+        return fetchBytes(shard, request).thenApply(bytes -> BackupLayouts.decode(Chunk.class, bytes));
     }
 
     CompletableFuture<Reply.ShardInfo> describeShard(int shard) {

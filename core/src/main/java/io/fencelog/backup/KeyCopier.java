@@ -2,6 +2,7 @@ package io.fencelog.backup;
 
 import io.fencelog.protocol.BackupLayouts;
 import io.fencelog.protocol.BackupRequest;
+import io.fencelog.protocol.ChunkRequest.FetchKeys;
 import io.fencelog.protocol.KeyCursor;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.storage.keys.KeyChunk;
@@ -42,8 +43,8 @@ final class KeyCopier {
         return cursor.fromOrdinal() >= cursor.endOrdinal()
                 ? CompletableFuture.completedFuture(false)
                 : context.source()
-                        .fetchBytes(files.shard, new BackupRequest.FetchKeys(files.generation, cursor))
-                        .thenAccept(this::storeChunk)
+                        .fetchChunk(files.shard, new FetchKeys(files.generation, cursor))
+                        .thenAccept(chunk -> storeChunk(chunk.bytes()))
                         .thenApply(unused -> true);
     }
 

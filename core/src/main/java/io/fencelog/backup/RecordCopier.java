@@ -3,7 +3,7 @@ package io.fencelog.backup;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.FencelogException;
 import io.fencelog.protocol.AppliedEntry;
-import io.fencelog.protocol.BackupRequest;
+import io.fencelog.protocol.ChunkRequest.FetchHistory;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.Reply;
 import io.fencelog.storage.segment.ChunkEncoder;
@@ -91,11 +91,11 @@ final class RecordCopier {
             return fromIndex > target.readIndex()
                     ? CompletableFuture.completedFuture(false)
                     : context.source()
-                            .fetchBytes(
+                            .fetchChunk(
                                     files.shard,
-                                    new BackupRequest.FetchHistory(
+                                    new FetchHistory(
                                             files.generation, fromIndex, target.readIndex(), target.trimOffset()))
-                            .thenApply(chunk -> chunk.length > 0 && storeChunk(chunk, target));
+                            .thenApply(chunk -> !chunk.isEmpty() && storeChunk(chunk.bytes(), target));
         });
     }
 

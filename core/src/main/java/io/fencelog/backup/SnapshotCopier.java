@@ -2,8 +2,9 @@ package io.fencelog.backup;
 
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.FencelogException;
-import io.fencelog.protocol.BackupLayouts;
-import io.fencelog.protocol.BackupRequest;
+import io.fencelog.protocol.Chunk;
+import io.fencelog.protocol.ChunkRequest;
+import io.fencelog.protocol.ChunkRequest.FetchSnapshot;
 import io.fencelog.storage.snapshot.PageRewriter;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,7 @@ final class SnapshotCopier {
     private @Nullable Transfer transfer;
     private int leaseCount;
 
-    private record Transfer(BackupRequest.SnapshotLease lease, BackupFileWriter writer, PageRewriter pages) {}
+    private record Transfer(BackupFileWriter writer, PageRewriter pages, ChunkRequest next) {}
 
     SnapshotCopier(BackupContext context, ShardFiles files, long minIndex) {
         this.context = context;
@@ -28,54 +29,44 @@ final class SnapshotCopier {
 
     /** Copies the leader's snapshot, unless the directory has one that is as recent. */
     CompletableFuture<Void> copySnapshot() {
-        return context.repeatStep(() -> transfer == null ? pinSnapshot() : fetchPages(transfer));
+        return context.repeatStep(() -> transfer == null ? fetchFirstChunk() : fetchNextChunk(transfer));
     }
 
-    private CompletableFuture<Boolean> pinSnapshot() {
+    private CompletableFuture<Boolean> fetchFirstChunk() {
         if (leaseCount++ == MAX_LEASES) {
             throw new FencelogException(
                     ErrorCode.UNAVAILABLE,
                     "the copy of the snapshot of shard=%d was interrupted %d times".formatted(files.shard, MAX_LEASES));
         }
         return context.source()
-                .fetchBytes(files.shard, new BackupRequest.PinSnapshot(files.generation, minIndex))
-                .thenApply(bytes -> {
-                    BackupRequest.SnapshotLease lease = BackupLayouts.decode(BackupRequest.SnapshotLease.class, bytes);
-                    if (files.snapshots.ceilingKey(lease.index()) == null) {
-                        transfer = new Transfer(
-                                lease,
-                                context.directory().startFile(BackupFile.Kind.STATE, files.shard),
-                                new PageRewriter(context.getHeader()));
-                    }
-                    return transfer != null;
-                });
+                .fetchChunk(files.shard, new FetchSnapshot(files.generation, minIndex, 0, 0))
+                .thenApply(chunk -> chunk.isEmpty()
+                        || (files.snapshots.ceilingKey(chunk.index()) == null
+                                && storePages(
+                                        context.directory().startFile(BackupFile.Kind.STATE, files.shard),
+                                        new PageRewriter(context.getHeader()),
+                                        chunk)));
     }
 
-    private CompletableFuture<Boolean> fetchPages(Transfer current) {
+    private CompletableFuture<Boolean> fetchNextChunk(Transfer current) {
+        transfer = null;
         return context.source()
-                .fetchBytes(
-                        files.shard,
-                        new BackupRequest.FetchSnapshot(
-                                current.lease().leaseId(), current.pages().getPosition()))
-                .thenApply(bytes -> storePages(current, bytes));
+                .fetchChunk(files.shard, current.next())
+                .thenApply(chunk -> chunk.isEmpty() || storePages(current.writer(), current.pages(), chunk));
     }
 
     /** Returns whether the copy continues. */
-    private boolean storePages(Transfer current, byte[] bytes) {
-        if (bytes.length == 0) {
-            transfer = null;
-            return true;
-        }
-        context.appendFrame(current.writer(), BackupContext.decodeReply(files.shard, () -> {
-            current.pages().rewritePages(bytes);
-            return bytes;
+    private boolean storePages(BackupFileWriter writer, PageRewriter pages, Chunk chunk) {
+        context.appendFrame(writer, BackupContext.decodeReply(files.shard, () -> {
+            pages.rewritePages(chunk.bytes());
+            return chunk.bytes();
         }));
-        if (current.pages().getPosition() < current.lease().fileBytes()) {
-            return true;
+        ChunkRequest next = chunk.findNextRequest();
+        if (next == null) {
+            files.addFile(writer.finishFile((long) files.shard, files.generation, chunk.index()));
+        } else {
+            transfer = new Transfer(writer, pages, next);
         }
-        files.addFile(current.writer()
-                .finishFile(
-                        (long) files.shard, files.generation, current.lease().index()));
-        return false;
+        return next != null;
     }
 }

@@ -585,8 +585,8 @@ public final class Node {
         }
 
         @Override
-        public int countIncompleteHistories() {
-            return replicas.countIncompleteHistories();
+        public int countFetchingReplicas() {
+            return replicas.countFetchingReplicas();
         }
 
         @Override

@@ -50,12 +50,12 @@ final class ReplicaSet {
         sortAll();
     }
 
-    int countIncompleteHistories() {
-        int incompleteCount = 0;
+    int countFetchingReplicas() {
+        int fetchingCount = 0;
         for (Replica replica : all) {
-            incompleteCount += replica.isHistoryComplete() ? 0 : 1;
+            fetchingCount += replica.isFetching() ? 1 : 0;
         }
-        return incompleteCount;
+        return fetchingCount;
     }
 
     void requestFlush(Replica replica) {

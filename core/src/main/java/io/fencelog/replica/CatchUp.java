@@ -9,10 +9,10 @@ final class CatchUp {
     private final Replica replica;
     private final ReplicaContext context;
     private final ShardStore store;
-    private final SnapshotDonor donor;
-    private final HistoryTransfer history;
+    private final ChunkDonor donor;
+    private final HistoryReceiver history;
     private final LostRecords lostRecords;
-    private final KeyRepair keys;
+    private final KeyReceiver keys;
     private final EntryDigests digests;
     private final ConflictResolver conflicts;
 
@@ -23,27 +23,23 @@ final class CatchUp {
         this.replica = replica;
         this.context = context;
         this.store = store;
-        donor = new SnapshotDonor(replica, context, store);
+        donor = new ChunkDonor(replica, context, store);
         lostRecords = new LostRecords(replica, context);
-        history = new HistoryTransfer(replica, context, store, lostRecords);
-        keys = new KeyRepair(replica, context, store.getKeyIndex());
+        history = new HistoryReceiver(replica, context, store, lostRecords);
+        keys = new KeyReceiver(replica, context);
         digests = new EntryDigests(replica, context, store);
         conflicts = new ConflictResolver(replica, context, digests);
     }
 
     void onMessage(int senderId, CatchUpMessage message) {
-        if (message instanceof CatchUpMessage.HistoryFetch fetch) {
-            history.onFetch(senderId, fetch);
-        } else if (message instanceof CatchUpMessage.HistoryChunk chunk) {
-            history.onChunk(chunk);
-        } else if (message instanceof CatchUpMessage.SnapshotFetch fetch && replica.getHaltReason() == null) {
+        if (message instanceof CatchUpMessage.ChunkFetch fetch) {
             donor.onFetch(senderId, fetch);
-        } else if (message instanceof CatchUpMessage.SnapshotChunk chunk && receiver != null) {
-            receiver.onChunk(chunk);
-        } else if (message instanceof CatchUpMessage.KeyFetch fetch) {
-            keys.onFetch(senderId, fetch);
-        } else if (message instanceof CatchUpMessage.KeyReply reply) {
+        } else if (message instanceof CatchUpMessage.ChunkReply reply) {
+            history.onReply(reply);
             keys.onReply(reply);
+            if (receiver != null) {
+                receiver.onReply(reply);
+            }
         } else if (message instanceof CatchUpMessage.DigestFetch fetch) {
             digests.onFetch(senderId, fetch);
         } else if (message instanceof CatchUpMessage.DigestReply reply) {
@@ -57,6 +53,7 @@ final class CatchUp {
     void fetchSnapshot(int donorId, boolean urgent) {
         replica.requestTick();
         if ((receiver == null || receiver.isReplaceableBy(donorId)) && conflicts.verifyDonor(donorId)) {
+            cancelReceiver();
             receiver = new SnapshotReceiver(replica, context, store, donorId);
         }
         if (receiver != null) {
@@ -83,25 +80,25 @@ final class CatchUp {
             context.metrics()
                     .count(
                             ReplicaMetrics.Event.CATCH_UP_COMPACTED_RECORDS,
-                            history.countMissingRecords(storedTrimOffset, trimOffset));
+                            countMissingRecords(storedTrimOffset, trimOffset));
             storeTrimOffset();
         }
         store.setAbandonedGaps(replica.getState().getAbandonedRecords().gaps());
         lostRecords.tick();
         donor.tick();
-        keys.tick();
-        history.tick();
+        keys.advanceTransfer();
+        history.advanceTransfer();
         conflicts.tick();
     }
 
     /** Returns whether no snapshot is being received or sent. */
     boolean isIdle() {
-        return receiver == null && !donor.hasLeases();
+        return receiver == null && donor.isIdle();
     }
 
     void stopSnapshotTransfers() {
-        receiver = null;
-        donor.release();
+        cancelReceiver();
+        donor.stop();
     }
 
     /** Returns the index after which the log should stay in memory. */
@@ -114,7 +111,30 @@ final class CatchUp {
     }
 
     long countMissingRecords() {
-        return history.countMissingRecords(replica.getState().getTrimOffset(), Long.MAX_VALUE);
+        return countMissingRecords(replica.getState().getTrimOffset(), Long.MAX_VALUE);
+    }
+
+    ChunkDonor getDonor() {
+        return donor;
+    }
+
+    boolean isReceivingSnapshot() {
+        return receiver != null;
+    }
+
+    private void cancelReceiver() {
+        if (receiver != null) {
+            receiver.cancel();
+            receiver = null;
+        }
+    }
+
+    private long countMissingRecords(long fromOffset, long endOffset) {
+        long missingCount = 0;
+        for (ShardStore.HistoryGap gap : store.getGaps()) {
+            missingCount += Math.max(0, Math.min(endOffset, gap.endOffset()) - Math.max(fromOffset, gap.fromOffset()));
+        }
+        return missingCount;
     }
 
     private void storeTrimOffset() {

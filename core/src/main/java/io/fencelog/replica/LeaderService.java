@@ -24,7 +24,7 @@ final class LeaderService {
     final KeyExpiry keyExpiry;
     final OrphanSearch orphans;
     final BackupCuts backupCuts;
-    final BackupDonor backupDonor;
+    private final BackupDonor backupDonor;
 
     private final Replica replica;
     private final RaftLog log;
@@ -56,7 +56,7 @@ final class LeaderService {
         destinations = new DestinationChecks(replica, context.host());
         deliveryWaits = new DeliveryWaits(replica, context, applied);
         backupCuts = new BackupCuts(replica, context, proposals, reads);
-        backupDonor = new BackupDonor(replica, context, replica.getStore());
+        backupDonor = new BackupDonor(replica);
     }
 
     void serve(Request request, Consumer<Reply> callback) {
@@ -141,7 +141,6 @@ final class LeaderService {
 
     /** Answers every waiting request. Proposed commands may still commit under the next leader. */
     void stop(Reply.Failure failure) {
-        backupDonor.failAll(failure);
         destinations.failAll(failure);
         deliveryWaits.failAll(failure);
         opener.failAll(failure);
@@ -169,7 +168,7 @@ final class LeaderService {
         } else if (request instanceof BackupRequest.TakeCut cut) {
             backupCuts.takeCut(cut, callback);
         } else {
-            backupDonor.add(request, callback);
+            backupDonor.serveRequest((BackupRequest.OfGeneration) request, callback);
         }
     }
 

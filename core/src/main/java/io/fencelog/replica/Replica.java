@@ -183,7 +183,6 @@ public final class Replica {
             service.keyExpiry.tick(getMembership());
             service.orphans.tick();
             service.backupCuts.tick();
-            service.backupDonor.tick();
         }
         snapshots.tick();
         catchUp.tick();
@@ -501,6 +500,11 @@ public final class Replica {
         return isLogEmpty()
                 || !isDiskVerified()
                 || (!isHistoryComplete() && getCatchUp().getLostRecords().findProblem() == null);
+    }
+
+    /** Returns whether this replica needs chunks of a snapshot, of history or of keys. */
+    public boolean isFetching() {
+        return !isHistoryComplete() || catchUp.isReceivingSnapshot();
     }
 
     public boolean hasAllKeys() {

@@ -37,8 +37,8 @@ public interface ReplicaHost {
 
     TimestampSource getTimestampSource();
 
-    /** Returns the number of replicas on this node that fetch history. */
-    int countIncompleteHistories();
+    /** See {@link Replica#isFetching}. */
+    int countFetchingReplicas();
 
     /** Returns how many client IDs one identity may have in the cluster. */
     long getClientIdQuota();

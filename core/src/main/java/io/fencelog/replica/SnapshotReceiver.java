@@ -1,6 +1,9 @@
 package io.fencelog.replica;
 
 import io.fencelog.protocol.CatchUpMessage;
+import io.fencelog.protocol.Chunk;
+import io.fencelog.protocol.ChunkRequest;
+import io.fencelog.protocol.ChunkRequest.FetchSnapshot;
 import io.fencelog.protocol.Generation;
 import io.fencelog.raft.Fetcher;
 import io.fencelog.raft.LogBase;
@@ -12,6 +15,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,25 +26,18 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: a snapshot is installed only once a second replica has confirmed the donor's state hash, unless it is urgent.
  */
-final class SnapshotReceiver {
-    private static final long RESEND_MILLIS = 200;
+final class SnapshotReceiver extends ChunkReceiver {
     private static final long DONOR_TIMEOUT_MILLIS = 2000;
-    /** The longest wait for the disk scheduler, which must stay below the donor's lease. */
-    private static final long MAX_PACING_MILLIS = 1000;
 
-    private final Replica replica;
-    private final ReplicaContext context;
     private final ShardStore store;
     private final int donorId;
     private final Fetcher<CatchUpMessage> fetcher;
     /** The commit index at which the donor was found to continue this replica's history. */
     private final long verifiedIndex;
 
-    private Step step = Step.PACING;
+    private Step step = Step.FETCHING;
     private long stepMillis;
 
-    private long snapshotIndex;
-    private long position;
     private long donorTerm;
     private boolean urgent;
     private boolean awaitingConfirmation;
@@ -50,7 +47,6 @@ final class SnapshotReceiver {
     private LogBase loadedBase = LogBase.EMPTY;
 
     private enum Step {
-        PACING,
         FETCHING,
         STORING,
         APPLYING_TAIL,
@@ -58,8 +54,7 @@ final class SnapshotReceiver {
     }
 
     SnapshotReceiver(Replica replica, ReplicaContext context, ShardStore store, int donorId) {
-        this.replica = replica;
-        this.context = context;
+        super(replica, context, DiskWork.STATE_FETCH, DONOR_TIMEOUT_MILLIS);
         this.store = store;
         this.donorId = donorId;
         fetcher = context.createFetcher(replica.getShard(), DONOR_TIMEOUT_MILLIS);
@@ -78,52 +73,75 @@ final class SnapshotReceiver {
 
     /** Returns whether {@code otherDonorId} is likely to finish sooner, because a chunk or the confirmation of this donor is overdue. */
     boolean isReplaceableBy(int otherDonorId) {
-        return otherDonorId != donorId && (awaitingConfirmation || fetcher.getWaitedMillis() >= 2 * RESEND_MILLIS);
+        return otherDonorId != donorId
+                && (awaitingConfirmation
+                        || (isFetching() ? getIdleMillis() : fetcher.getWaitedMillis())
+                                >= context.tuning().quorumTimeoutMillis());
+    }
+
+    /** Keeps the chunks that have arrived out of the file of the next transfer. */
+    void cancel() {
+        enterStep(Step.FINISHED);
     }
 
     void tick() {
-        long waitedMillis = context.getNowMillis() - stepMillis;
-        if (step == Step.PACING) {
-            if (urgent
-                    || waitedMillis >= MAX_PACING_MILLIS
-                    || context.scheduler()
-                            .tryAcquire(DiskWork.STATE_FETCH, context.tuning().chunkBytes())) {
-                enterStep(Step.FETCHING);
-                fetcher.startFetch(
-                        List.of(donorId),
-                        nonce -> new CatchUpMessage.SnapshotFetch(replica.getShard(), nonce, snapshotIndex, position));
-            }
+        if (step == Step.FETCHING) {
+            advanceTransfer();
         } else if (fetcher.isOverdue()) {
             enterStep(Step.FINISHED);
         } else if (step == Step.APPLYING_TAIL && fetcher.getPending() == null) {
             prepareInstall();
         } else {
-            fetcher.resendFetch(RESEND_MILLIS);
+            fetcher.resendFetch(context.tuning().failureTimeoutMillis());
         }
     }
 
-    void onChunk(CatchUpMessage.SnapshotChunk chunk) {
-        if (!fetcher.isAnsweredBy(chunk.nonce())) {
-            return;
+    @Override
+    boolean isDataMissing() {
+        return step == Step.FETCHING;
+    }
+
+    @Override
+    ChunkRequest createRequest(int round) {
+        return new FetchSnapshot(Generation.UNSPECIFIED, 0, 0, 0);
+    }
+
+    @Override
+    List<Integer> findDonorIds() {
+        return List.of(donorId);
+    }
+
+    /** A paced transfer still fetches often enough to keep its lease. */
+    @Override
+    int acquireWindow() {
+        return urgent
+                ? computeWindowBytes(Long.MAX_VALUE)
+                : Math.max(
+                        super.acquireWindow(),
+                        getIdleMillis() >= ChunkDonor.PEER_LEASE_MILLIS / 3
+                                ? context.tuning().chunkBytes()
+                                : 0);
+    }
+
+    @Override
+    void storeChunk(int senderId, ChunkRequest request, Chunk chunk, Consumer<Boolean> callback) {
+        if (isFinished()) {
+            callback.accept(false);
+        } else if (chunk.isEmpty()) {
+            // The empty chunk of a timeout has no term.
+            context.metrics().count(ReplicaMetrics.Event.EXPIRED_PINS, chunk.term() == 0 ? 0 : 1);
+            cancel();
+            callback.accept(false);
+        } else {
+            donorTerm = chunk.term();
+            store.receiveSnapshot(((FetchSnapshot) request).position(), chunk.bytes(), () -> {
+                if (!isFinished() && chunk.findNextRequest() == null) {
+                    enterStep(Step.STORING);
+                    store.loadReceivedSnapshot(this::load, this::onLoaded);
+                }
+                callback.accept(!isFinished());
+            });
         }
-        if (chunk.bytes().length == 0) {
-            context.metrics().count(ReplicaMetrics.Event.EXPIRED_PINS, 1);
-            enterStep(Step.FINISHED);
-            return;
-        }
-        context.metrics().count(ReplicaMetrics.Event.CATCH_UP_BYTES, chunk.bytes().length);
-        snapshotIndex = chunk.snapshotIndex();
-        donorTerm = chunk.term();
-        enterStep(Step.STORING);
-        store.receiveSnapshot(position, chunk.bytes(), () -> {
-            position += chunk.bytes().length;
-            if (position < chunk.totalBytes()) {
-                enterStep(Step.PACING);
-                tick();
-            } else {
-                store.loadReceivedSnapshot(this::load, this::onLoaded);
-            }
-        });
     }
 
     void onReply(CatchUpMessage.DigestReply reply) {

@@ -141,8 +141,9 @@ class KeyIndexTest {
 
         KeyTransfer transfer = index.getTransfer();
         while (!index.getGaps().isEmpty()) {
-            byte[] chunk = node.awaitResult(
-                    callback -> getIndex().getTransfer().exportChunk(transfer.findNextCursor(), callback));
+            byte[] chunk = node.awaitResult(callback -> getIndex()
+                    .getTransfer()
+                    .exportChunk(transfer.findNextCursor(), (bytes, next) -> callback.accept(bytes)));
             byte[] damaged = Arrays.copyOf(
                     chunk, node.random.nextBoolean() ? chunk.length : 1 + node.random.nextInt(chunk.length));
             damaged[node.random.nextInt(damaged.length)]++;

@@ -7,15 +7,14 @@ import java.util.List;
 public final class BackupLayouts {
     /** The type on the wire is the index in this list. */
     private static final List<Class<?>> TYPES = List.of(
-            BackupRequest.FetchHistory.class,
-            BackupRequest.PinSnapshot.class,
-            BackupRequest.FetchSnapshot.class,
+            ChunkRequest.FetchHistory.class,
+            ChunkRequest.FetchSnapshot.class,
             BackupRequest.HoldMessages.class,
             BackupRequest.TakeCut.class,
-            BackupRequest.SnapshotLease.class,
+            Chunk.class,
             BackupRequest.Hold.class,
             BackupRequest.DescribeKeys.class,
-            BackupRequest.FetchKeys.class,
+            ChunkRequest.FetchKeys.class,
             BackupRequest.KeyCount.class,
             BackupRequest.DescribeAbandoned.class);
 

@@ -7,24 +7,12 @@ package io.fencelog.protocol;
 public sealed interface BackupRequest extends Request {
 
     /** A request whose answer is valid in one history only. */
-    sealed interface OfGeneration extends BackupRequest {
+    sealed interface OfGeneration extends BackupRequest permits ChunkRequest, DescribeKeys, DescribeAbandoned {
         long generation();
     }
 
-    /** Answered with a {@link Reply.Value} that holds a chunk as in {@link CatchUpMessage.HistoryChunk}. */
-    record FetchHistory(long generation, long fromIndex, long toIndex, long fromOffset) implements OfGeneration {}
-
-    /** Pins a snapshot at {@code minIndex} or later, which may have to be written; answered with a {@link SnapshotLease}. */
-    record PinSnapshot(long generation, long minIndex) implements OfGeneration {}
-
-    /** Answered with a {@link Reply.Value} that holds whole pages of the file, or none if the lease has ended. */
-    record FetchSnapshot(long leaseId, long position) implements BackupRequest {}
-
     /** Answered with the {@link KeyCount} of the shard's state at {@code minIndex} or later. */
     record DescribeKeys(long generation, long minIndex) implements OfGeneration {}
-
-    /** Answered with a {@link Reply.Value} that holds the chunk of the key index at {@code cursor}. */
-    record FetchKeys(long generation, KeyCursor cursor) implements OfGeneration {}
 
     /** Answered with a {@link Reply.Value} that holds the ranges of records which the shard has abandoned. */
     record DescribeAbandoned(long generation) implements OfGeneration {}
@@ -36,9 +24,6 @@ public sealed interface BackupRequest extends Request {
 
     /** Ends a hold. Answered as {@link Request.Describe} is if the hold has lasted until then, and otherwise with {@link Reply.Done}. */
     record TakeCut(long holdId) implements BackupRequest {}
-
-    /** The contents of a {@link Reply.Value}. */
-    record SnapshotLease(long leaseId, long index, long fileBytes) {}
 
     /** The contents of a {@link Reply.Value}. */
     record Hold(long holdId) {}

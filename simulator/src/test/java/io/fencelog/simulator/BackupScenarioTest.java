@@ -16,6 +16,8 @@ import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.ledger.LedgerStateMachine;
 import io.fencelog.node.GenerationPlanner;
 import io.fencelog.protocol.BackupRequest;
+import io.fencelog.protocol.ChunkRequest.FetchHistory;
+import io.fencelog.protocol.ChunkRequest.FetchSnapshot;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.PeerMessage;
@@ -108,11 +110,7 @@ class BackupScenarioTest extends MessageScenario {
             return 0;
         });
         process.awaitBackup();
-        assertThat(failedAt)
-                .contains(
-                        BackupRequest.FetchHistory.class,
-                        BackupRequest.FetchSnapshot.class,
-                        BackupRequest.TakeCut.class);
+        assertThat(failedAt).contains(FetchHistory.class, FetchSnapshot.class, BackupRequest.TakeCut.class);
     }
 
     @ParameterizedTest
@@ -135,8 +133,7 @@ class BackupScenarioTest extends MessageScenario {
         simulation.operator.setSetting(Setting.CATCH_UP_BYTES_PER_SECOND, 2048);
         events.runFor(500);
         int leaderId = cluster.findLeader(SHARD).orElseThrow().id;
-        BackupRequest fetch =
-                new BackupRequest.FetchHistory(0, 1, getReplica(leaderId).getAppliedIndex(), 0);
+        BackupRequest fetch = new FetchHistory(0, 1, getReplica(leaderId).getAppliedIndex(), 0);
         for (int count = 0; count < 20; count++) {
             var unused = sendCall(leaderId, fetch);
             events.runFor(100);

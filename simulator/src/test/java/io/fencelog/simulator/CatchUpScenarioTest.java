@@ -2,7 +2,8 @@ package io.fencelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fencelog.protocol.CatchUpMessage;
+import io.fencelog.protocol.ChunkRequest.FetchHistory;
+import io.fencelog.protocol.ChunkRequest.FetchSnapshot;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.Setting;
@@ -46,7 +47,8 @@ class CatchUpScenarioTest extends Scenario {
         ActiveFault partition = network.partitionNodes(List.of(3));
         commitPayments(OVERFLOW_PAYMENT_COUNT);
         ActiveFault heldSnapshot =
-                network.dropPackets(packet -> packet.message() instanceof CatchUpMessage.SnapshotChunk);
+                network.dropPackets(packet -> ChunkMessages.isReply(packet.message(), FetchSnapshot.class)
+                        && ChunkMessages.getSnapshotPosition(packet.message()) > 0);
         partition.heal();
         commitPayments(OVERFLOW_PAYMENT_COUNT);
 
@@ -140,14 +142,33 @@ class CatchUpScenarioTest extends Scenario {
         AtomicInteger fetchCount = new AtomicInteger();
         AtomicInteger chunkCount = new AtomicInteger();
         network.dropPackets(packet -> {
-            if (packet.message() instanceof CatchUpMessage.HistoryFetch) {
+            if (ChunkMessages.isFetch(packet.message(), FetchHistory.class)) {
                 fetchCount.incrementAndGet();
             }
-            return packet.message() instanceof CatchUpMessage.HistoryChunk && chunkCount.incrementAndGet() == 12;
+            return ChunkMessages.isReply(packet.message(), FetchHistory.class) && chunkCount.incrementAndGet() == 12;
         });
         startNodes(List.of(5));
 
         awaitCatchUp();
+
+        assertThat(chunkCount).hasValueGreaterThan(4 * fetchCount.get());
+    }
+
+    @Test
+    void snapshotArrivesInSeveralChunksPerFetch() {
+        ActiveFault partition = network.partitionNodes(List.of(5));
+        for (int client = 0; client < OVERFLOW_PAYMENT_COUNT; client++) {
+            callWithRetries(new Command.GrantEpoch("c".repeat(50) + client, 0, "nonce"), SHARD);
+        }
+        AtomicInteger fetchCount = new AtomicInteger();
+        AtomicInteger chunkCount = new AtomicInteger();
+        network.observePackets((packet, delivery) -> {
+            fetchCount.addAndGet(ChunkMessages.isFetch(packet.message(), FetchSnapshot.class) ? 1 : 0);
+            chunkCount.addAndGet(ChunkMessages.isReply(packet.message(), FetchSnapshot.class) ? 1 : 0);
+        });
+        partition.heal();
+
+        simulation.waitUntil("snapshot-installed", () -> getCount(ReplicaMetrics.Event.SNAPSHOTS_INSTALLED) > 0);
 
         assertThat(chunkCount).hasValueGreaterThan(4 * fetchCount.get());
     }
@@ -174,10 +195,8 @@ class CatchUpScenarioTest extends Scenario {
         crashNodes(List.of(5));
         commitPayments(OVERFLOW_PAYMENT_COUNT);
         AtomicInteger droppedCount = new AtomicInteger();
-        ActiveFault heldSnapshot =
-                network.dropPackets(packet -> packet.message() instanceof CatchUpMessage.SnapshotFetch fetch
-                        && fetch.position() > 0
-                        && droppedCount.incrementAndGet() > 0);
+        ActiveFault heldSnapshot = network.dropPackets(packet ->
+                ChunkMessages.getSnapshotPosition(packet.message()) > 0 && droppedCount.incrementAndGet() > 0);
         startNodes(List.of(5));
         simulation.waitUntil("transfer-started", () -> droppedCount.get() > 0);
         return heldSnapshot;

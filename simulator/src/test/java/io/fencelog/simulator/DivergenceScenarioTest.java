@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.node.GenerationPlanner;
-import io.fencelog.protocol.BackupRequest;
 import io.fencelog.protocol.CatchUpMessage;
+import io.fencelog.protocol.Chunk;
+import io.fencelog.protocol.ChunkRequest.FetchHistory;
+import io.fencelog.protocol.ChunkRequest.FetchSnapshot;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.Reply;
@@ -95,8 +97,7 @@ class DivergenceScenarioTest extends Scenario {
         commitPayments(1);
 
         if (forBackup) {
-            assertThat(awaitReply(sendCall(
-                            1, new BackupRequest.PinSnapshot(0, getReplica(1).getAppliedIndex()))))
+            assertThat(awaitReply(sendCall(1, new FetchSnapshot(0, getReplica(1).getAppliedIndex(), 0, 0))))
                     .isInstanceOf(Reply.Failure.class);
         } else {
             getReplica(1).saveSnapshot();
@@ -175,18 +176,21 @@ class DivergenceScenarioTest extends Scenario {
     void outvotedReplicaGivesItsResultsToNoPeer() {
         DivergentMachine.injectError(getReplica(3), 1);
         writeAndCompareHashes();
-        List<CatchUpMessage.HistoryChunk> chunks = new ArrayList<>();
+        List<Chunk> chunks = new ArrayList<>();
         network.observePackets((packet, delivery) -> {
-            if (packet.message() instanceof CatchUpMessage.HistoryChunk chunk) {
-                chunks.add(chunk);
+            if (packet.message() instanceof CatchUpMessage.ChunkReply reply) {
+                chunks.add(reply.chunk());
             }
         });
 
         getReplica(3)
                 .onMessage(
                         5,
-                        new CatchUpMessage.HistoryFetch(
-                                SHARD, 1, 1, getReplica(3).getAppliedIndex(), 0, 1, 0));
+                        new CatchUpMessage.ChunkFetch(
+                                SHARD,
+                                1,
+                                1,
+                                new FetchHistory(0, 1, getReplica(3).getAppliedIndex(), 0)));
         simulation.waitUntil("fetch-answered", () -> !chunks.isEmpty());
 
         assertThat(chunks).allMatch(chunk -> chunk.bytes().length == 0);

@@ -46,9 +46,9 @@ class GhostWriteScenarioTest extends Scenario {
         assertThat(getLog(1).getLastIndex()).isGreaterThan(getLog(2).getLastIndex());
         Set<Long> downloadNonces = new HashSet<>();
         network.observePackets((packet, delivery) -> {
-            if (packet.message() instanceof CatchUpMessage.SnapshotFetch fetch
+            if (packet.message() instanceof CatchUpMessage.ChunkFetch fetch
                     && fetch.shard() == SHARD
-                    && fetch.position() == 0) {
+                    && ChunkMessages.getSnapshotPosition(fetch) == 0) {
                 downloadNonces.add(fetch.nonce());
             }
         });

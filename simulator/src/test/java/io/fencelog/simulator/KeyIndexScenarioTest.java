@@ -3,7 +3,7 @@ package io.fencelog.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.ErrorCode;
-import io.fencelog.protocol.CatchUpMessage;
+import io.fencelog.protocol.ChunkRequest.FetchKeys;
 import io.fencelog.protocol.RecordVerdict.Status;
 import io.fencelog.protocol.Request;
 import io.fencelog.storage.disk.DiskFullException;
@@ -58,7 +58,7 @@ class KeyIndexScenarioTest extends KeyScenario {
         }
         List<KeyedPayment> later = commitKeys(300, this::createKeyed);
         trimBefore(getEndOffset());
-        ActiveFault delay = network.dropPackets(packet -> packet.message() instanceof CatchUpMessage.KeyFetch);
+        ActiveFault delay = network.dropPackets(packet -> ChunkMessages.isFetch(packet.message(), FetchKeys.class));
         node.start();
         simulation.pollUntil(
                 "snapshot-installed",
@@ -78,7 +78,7 @@ class KeyIndexScenarioTest extends KeyScenario {
     void leaderWithADamagedRunGivesUpItsRoleAndRepairsIt() {
         List<KeyedPayment> payments = commitKeys(5, this::createKeyed);
         damageRuns(1);
-        ActiveFault delay = network.dropPackets(packet -> packet.message() instanceof CatchUpMessage.KeyFetch);
+        ActiveFault delay = network.dropPackets(packet -> ChunkMessages.isFetch(packet.message(), FetchKeys.class));
 
         assertDuplicates(payments);
         assertThat(getReplica(1).isLeading()).isFalse();

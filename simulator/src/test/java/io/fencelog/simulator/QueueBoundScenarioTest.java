@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.CatchUpMessage;
+import io.fencelog.protocol.ChunkRequest.FetchHistory;
+import io.fencelog.protocol.ChunkRequest.FetchSnapshot;
 import io.fencelog.protocol.EntrySlice;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.RaftMessage;
@@ -25,14 +27,16 @@ class QueueBoundScenarioTest extends Scenario {
         events.runFor(500);
         Set<Long> snapshotNonces = new HashSet<>();
         Set<Long> historyNonces = new HashSet<>();
-        network.dropPackets(packet ->
-                packet.message() instanceof CatchUpMessage.SnapshotChunk chunk && snapshotNonces.add(chunk.nonce()));
-        network.dropPackets(packet ->
-                packet.message() instanceof CatchUpMessage.HistoryChunk chunk && historyNonces.add(chunk.nonce()));
+        network.dropPackets(packet -> packet.message() instanceof CatchUpMessage.ChunkReply chunk
+                && chunk.request() instanceof FetchSnapshot
+                && snapshotNonces.add(chunk.nonce()));
+        network.dropPackets(packet -> packet.message() instanceof CatchUpMessage.ChunkReply chunk
+                && chunk.request() instanceof FetchHistory
+                && historyNonces.add(chunk.nonce()));
 
         for (int nonce = 1; nonce <= 100; nonce++) {
-            getReplica(1).onMessage(5, new CatchUpMessage.SnapshotFetch(SHARD, nonce, 0, 0));
-            getReplica(1).onMessage(5, new CatchUpMessage.HistoryFetch(SHARD, nonce, 1, 2, 0, 1, 0));
+            getReplica(1).onMessage(5, new CatchUpMessage.ChunkFetch(SHARD, nonce, 1, new FetchSnapshot(0, 0, 0, 0)));
+            getReplica(1).onMessage(5, new CatchUpMessage.ChunkFetch(SHARD, nonce, 1, new FetchHistory(0, 1, 2, 0)));
         }
         events.runFor(1000);
 

@@ -308,9 +308,9 @@ class RecoveryScenarioTest extends Scenario {
         Set<Integer> donorIds = new TreeSet<>();
         Set<Long> transferNonces = new TreeSet<>();
         network.observePackets((packet, delivery) -> {
-            if (packet.message() instanceof CatchUpMessage.SnapshotFetch fetch
+            if (packet.message() instanceof CatchUpMessage.ChunkFetch fetch
                     && fetch.shard() >= 0
-                    && fetch.position() == 0) {
+                    && ChunkMessages.getSnapshotPosition(fetch) == 0) {
                 donorIds.add(packet.receiverId());
                 transferNonces.add(fetch.nonce());
             }

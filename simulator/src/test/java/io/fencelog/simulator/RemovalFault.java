@@ -1,6 +1,7 @@
 package io.fencelog.simulator;
 
-import io.fencelog.protocol.CatchUpMessage;
+import io.fencelog.protocol.ChunkRequest.FetchHistory;
+import io.fencelog.protocol.ChunkRequest.FetchKeys;
 import io.fencelog.protocol.RaftMessage;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,7 +49,7 @@ final class RemovalFault {
     /** Drops the records and keys with which {@code nodeIds} would fill their gaps. */
     static ActiveFault stallRepair(SimulatedNetwork network, List<Integer> nodeIds) {
         return network.dropPackets(packet -> nodeIds.contains(packet.receiverId())
-                && (packet.message() instanceof CatchUpMessage.HistoryChunk
-                        || packet.message() instanceof CatchUpMessage.KeyReply));
+                && (ChunkMessages.isReply(packet.message(), FetchHistory.class)
+                        || ChunkMessages.isReply(packet.message(), FetchKeys.class)));
     }
 }

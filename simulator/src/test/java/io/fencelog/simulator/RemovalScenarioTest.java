@@ -2,7 +2,8 @@ package io.fencelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fencelog.protocol.CatchUpMessage;
+import io.fencelog.protocol.ChunkRequest.FetchHistory;
+import io.fencelog.protocol.ChunkRequest.FetchKeys;
 import io.fencelog.protocol.RaftMessage;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,9 +20,9 @@ class RemovalScenarioTest extends KeyScenario {
     }
 
     @ParameterizedTest
-    @ValueSource(classes = {CatchUpMessage.HistoryChunk.class, CatchUpMessage.KeyReply.class})
-    void leaderWithAGapKeepsTheVoterThatCanFillIt(Class<?> repairMessage) {
-        network.dropPackets(packet -> packet.receiverId() == 3 && repairMessage.isInstance(packet.message()));
+    @ValueSource(classes = {FetchHistory.class, FetchKeys.class})
+    void leaderWithAGapKeepsTheVoterThatCanFillIt(Class<?> requestType) {
+        network.dropPackets(packet -> packet.receiverId() == 3 && ChunkMessages.isReply(packet.message(), requestType));
         installSnapshotOnThirdNode();
         network.dropPackets(packet -> packet.message() instanceof RaftMessage.TimeoutNow);
         simulation.operator.replaceNode(1);

@@ -3,7 +3,7 @@ package io.fencelog.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.node.GenerationPlanner;
-import io.fencelog.protocol.CatchUpMessage;
+import io.fencelog.protocol.ChunkRequest.FetchKeys;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.EntryCompression;
 import io.fencelog.protocol.RaftMessage;
@@ -205,7 +205,8 @@ class SnapshotInstallScenarioTest extends KeyScenario {
         assertThat(awaitReply(sendAppend(1, 1))).isInstanceOf(Reply.Applied.class);
         crashNodes(List.of(2, 3));
         // Only nodes 1, 2 and 3 ever hold the key.
-        network.dropPackets(packet -> packet.receiverId() == 1 && packet.message() instanceof CatchUpMessage.KeyFetch);
+        network.dropPackets(
+                packet -> packet.receiverId() == 1 && ChunkMessages.isFetch(packet.message(), FetchKeys.class));
         startNodes(List.of(4, 5));
         commitPayments(OVERFLOW_PAYMENT_COUNT);
         return keyed;

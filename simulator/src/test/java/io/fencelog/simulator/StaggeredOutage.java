@@ -1,6 +1,7 @@
 package io.fencelog.simulator;
 
-import io.fencelog.protocol.CatchUpMessage;
+import io.fencelog.protocol.ChunkRequest.FetchHistory;
+import io.fencelog.protocol.ChunkRequest.FetchKeys;
 import io.fencelog.simulator.SimulatedNode.CrashMode;
 import java.util.List;
 
@@ -21,8 +22,8 @@ record StaggeredOutage(SimulationContext context, SimulatedCluster cluster, Data
         List<SimulatedNode> secondHalf = followers.subList(followers.size() / 2, followers.size());
         Trace.LOG.info("stopping the followers of shard={} in turns", shard);
         ActiveFault heldRepairs =
-                cluster.network.dropPackets(packet -> packet.message() instanceof CatchUpMessage.HistoryChunk
-                        || packet.message() instanceof CatchUpMessage.KeyReply);
+                cluster.network.dropPackets(packet -> ChunkMessages.isReply(packet.message(), FetchHistory.class)
+                        || ChunkMessages.isReply(packet.message(), FetchKeys.class));
 
         crashNodes(firstHalf);
         runAndEvictLogs();

@@ -12,6 +12,7 @@ import io.fencelog.client.FencelogClient;
 import io.fencelog.client.FencelogTransport;
 import io.fencelog.client.PreparedAppend;
 import io.fencelog.protocol.BackupRequest;
+import io.fencelog.protocol.ChunkRequest.FetchSnapshot;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Message;
@@ -123,8 +124,7 @@ class SecureClusterTest {
                 OnlineBackup backup =
                         new OnlineBackup(client.getMetadata(), client::call, backupDirectory, BackupOptions.DEFAULT)) {
             assertThatThrownBy(backup::awaitManifest).hasMessageContainingAll("FORBIDDEN", "FetchHistory");
-            assertForbidden(
-                    () -> client.call(0, new BackupRequest.PinSnapshot(0, 0)).join());
+            assertForbidden(() -> client.call(0, new FetchSnapshot(0, 0, 0, 0)).join());
             assertForbidden(
                     () -> client.call(0, new BackupRequest.HoldMessages(1)).join());
         }

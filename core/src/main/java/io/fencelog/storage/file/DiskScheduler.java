@@ -6,14 +6,12 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
-import org.agrona.collections.MutableLong;
 
 /**
  * Divides the disk's time among commits and the kinds of {@link DiskWork} that are active, in proportion to their weights.
  * Each kind has a due time, which every step postpones by its cost divided by the kind's share, and which moves when
- * that share changes. Event loop only, except for {@link #createSnapshotThrottle}.
+ * that share changes. Event loop only.
  */
 public final class DiskScheduler {
     /** The assumed speed of the disk, in units of {@code ioBytes}. On a slower one, slow fsyncs raise the commits' weight. */
@@ -41,7 +39,7 @@ public final class DiskScheduler {
 
     private static final class WorkQueue {
         final Queue<Step> steps = new ArrayDeque<>();
-        volatile long dueNanos;
+        long dueNanos;
 
         /** The rate from which {@link #dueNanos} was computed, or 0 if this kind has never been charged bytes. */
         double bytesPerSecond;
@@ -101,26 +99,6 @@ public final class DiskScheduler {
             chargeBytes(kind, bytes);
         }
         return isDue;
-    }
-
-    /**
-     * Returns a task for the snapshot writer to run after each write. It blocks, because a state machine writes in one
-     * call, and charges the time since its last run.
-     */
-    public Runnable createSnapshotThrottle() {
-        MutableLong resumeNanos = new MutableLong(time.getMonotonicNanos());
-        return () -> {
-            long nowNanos = time.getMonotonicNanos();
-            long busyNanos = Math.min(BURST_NANOS, nowNanos - resumeNanos.get());
-            double costNanos = busyNanos / computeShare(DiskWork.SNAPSHOT);
-            postponeWork(DiskWork.SNAPSHOT, costNanos);
-            try {
-                TimeUnit.NANOSECONDS.sleep(Math.min((long) costNanos, getQueue(DiskWork.SNAPSHOT).dueNanos - nowNanos));
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-            }
-            resumeNanos.set(time.getMonotonicNanos());
-        };
     }
 
     private void startDueSteps(DiskWork kind) {

@@ -7,6 +7,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,8 @@ public final class KeyTransfer {
     private @Nullable Import unfinished;
     private boolean isImporting;
 
+    private record Export(byte[] bytes, @Nullable KeyCursor next) {}
+
     private record Import(RunJob job, KeyCursor next) {}
 
     KeyTransfer(KeyIndexes node, KeyIndex index) {
@@ -29,8 +32,8 @@ public final class KeyTransfer {
         this.index = index;
     }
 
-    /** {@code callback} receives the chunk at {@code cursor}, or at once an empty array if no run has its first ordinal yet. */
-    public void exportChunk(KeyCursor cursor, Consumer<byte[]> callback) {
+    /** {@code callback} receives the chunk at {@code cursor} and the next cursor of its range, or at once an empty array if no run has its first ordinal yet. */
+    public void exportChunk(KeyCursor cursor, BiConsumer<byte[], @Nullable KeyCursor> callback) {
         KeyRun run = index.runs.getRuns().stream()
                 .filter(candidate ->
                         candidate.fromOrdinal <= cursor.fromOrdinal() && cursor.fromOrdinal() < candidate.endOrdinal)
@@ -42,13 +45,20 @@ public final class KeyTransfer {
                             && cursor.fromOrdinal() < table.getEndOrdinal())) {
                 index.startFlush();
             }
-            callback.accept(NO_CHUNK);
+            callback.accept(NO_CHUNK, null);
             return;
         }
         KeyCursor start = cursor.endOrdinal() <= run.endOrdinal
                 ? cursor
                 : new KeyCursor(cursor.fromOrdinal(), run.endOrdinal, KeyId.MIN);
-        index.runs.readRun(run, () -> readChunk(run, start).encode(), bytes -> callback.accept(bytes.orElse(NO_CHUNK)));
+        index.runs.readRun(
+                run,
+                () -> {
+                    KeyChunk chunk = readChunk(run, start);
+                    return new Export(chunk.encode(), chunk.getNextCursor(0));
+                },
+                result -> result.ifPresentOrElse(
+                        export -> callback.accept(export.bytes, export.next), () -> callback.accept(NO_CHUNK, null)));
     }
 
     /** Returns what to ask a peer for, or null if the index is complete or a chunk is being stored. */

@@ -12,16 +12,14 @@ import org.jspecify.annotations.Nullable;
 final class PageOutputStream extends OutputStream {
     private final DiskFile file;
     private final ByteBuffer pages;
-    private final Runnable writeListener;
     private long filePosition;
     private int pageStart;
     private int previousChecksum;
     private @Nullable IOException failure;
 
-    PageOutputStream(DiskFile file, ByteBuffer pages, Runnable writeListener) {
+    PageOutputStream(DiskFile file, ByteBuffer pages) {
         this.file = file;
         this.pages = pages.clear();
-        this.writeListener = writeListener;
     }
 
     @Override
@@ -86,6 +84,5 @@ final class PageOutputStream extends OutputStream {
             throw e;
         }
         filePosition += finished.limit();
-        writeListener.run();
     }
 }

@@ -42,8 +42,7 @@ public record SnapshotFile(FileName name, LogBase base, long endOffset, long fil
         fields.putInt(membership.length).put(membership);
         // Direct writes reach the disk one at a time; the page cache would release the whole file at the fsync.
         try (DiskFile file = context.disk.open(name.toString(), Disk.Mode.WRITE_DIRECT)) {
-            PageOutputStream output =
-                    new PageOutputStream(file, context.snapshotBuffer, context.scheduler.createSnapshotThrottle());
+            PageOutputStream output = new PageOutputStream(file, context.snapshotBuffer);
             output.write(prefix);
             try {
                 state.writeTo(output);

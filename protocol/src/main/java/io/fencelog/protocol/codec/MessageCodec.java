@@ -20,6 +20,7 @@ import io.fencelog.protocol.codec.sbe.CallDecoder;
 import io.fencelog.protocol.codec.sbe.CallEncoder;
 import io.fencelog.protocol.codec.sbe.CallReplyDecoder;
 import io.fencelog.protocol.codec.sbe.CallReplyEncoder;
+import io.fencelog.protocol.codec.sbe.ChunkFetchDecoder;
 import io.fencelog.protocol.codec.sbe.DeliveriesDecoder;
 import io.fencelog.protocol.codec.sbe.HashReportDecoder;
 import io.fencelog.protocol.codec.sbe.HeartbeatDecoder;
@@ -33,7 +34,6 @@ import io.fencelog.protocol.codec.sbe.PingEncoder;
 import io.fencelog.protocol.codec.sbe.ReadinessDecoder;
 import io.fencelog.protocol.codec.sbe.ReadinessEncoder;
 import io.fencelog.protocol.codec.sbe.ReceiptsDecoder;
-import io.fencelog.protocol.codec.sbe.SnapshotFetchDecoder;
 import io.fencelog.protocol.codec.sbe.TopologyDecoder;
 import io.fencelog.protocol.codec.sbe.TopologyPollDecoder;
 import io.fencelog.protocol.codec.sbe.TopologyPollEncoder;
@@ -140,7 +140,7 @@ public final class MessageCodec {
 
     private Message decodeMessage() {
         int templateId = input.peekTemplateId();
-        if (templateId >= SnapshotFetchDecoder.TEMPLATE_ID) {
+        if (templateId >= ChunkFetchDecoder.TEMPLATE_ID) {
             return getCatchUpCodec().decode(input);
         }
         if (templateId > BundleDecoder.TEMPLATE_ID) {

@@ -1,6 +1,7 @@
 package io.fencelog.server.security;
 
 import io.fencelog.protocol.BackupRequest;
+import io.fencelog.protocol.ChunkRequest.FetchSnapshot;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.RecordBatch;
@@ -50,7 +51,8 @@ public final class AccessPolicy {
         }
         if (request instanceof BackupRequest) {
             // A backup is recorded at its snapshots and its cut, and not at each of its thousands of fetches.
-            return request instanceof BackupRequest.PinSnapshot || request instanceof BackupRequest.HoldMessages
+            return (request instanceof FetchSnapshot fetch && fetch.position() == 0)
+                            || request instanceof BackupRequest.HoldMessages
                     ? "Backup " + request
                     : null;
         }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fencelog.protocol.CatchUpMessage;
+import io.fencelog.protocol.Chunk;
+import io.fencelog.protocol.ChunkRequest.FetchHistory;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.PeerMessage.TopologyPoll;
@@ -91,7 +93,8 @@ class PeerTransportTest {
         try (TestNode node = new TestNode(1, null);
                 BlockingConnection peer = BlockingConnection.open(node.peerAddress)) {
             peer.exchangeHello(2);
-            PeerMessage chunk = new CatchUpMessage.HistoryChunk(0, 1, 0, new byte[1 << 20]);
+            PeerMessage chunk = new CatchUpMessage.ChunkReply(
+                    0, 1, true, new FetchHistory(0, 1, 1, 0), Chunk.of(1, 1, null, new byte[1 << 20]));
             for (int index = 0; index < 200; index++) {
                 node.sendToPeer(2, chunk);
             }

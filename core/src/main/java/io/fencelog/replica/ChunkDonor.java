@@ -1,0 +1,261 @@
+package io.fencelog.replica;
+
+import io.fencelog.protocol.CatchUpMessage;
+import io.fencelog.protocol.Chunk;
+import io.fencelog.protocol.ChunkRequest;
+import io.fencelog.protocol.ChunkRequest.FetchHistory;
+import io.fencelog.protocol.ChunkRequest.FetchKeys;
+import io.fencelog.protocol.ChunkRequest.FetchSnapshot;
+import io.fencelog.protocol.Command;
+import io.fencelog.protocol.Generation;
+import io.fencelog.protocol.NodeInfo;
+import io.fencelog.protocol.TrafficClass;
+import io.fencelog.storage.ShardStore;
+import io.fencelog.storage.disk.Disk;
+import io.fencelog.storage.file.DiskWork;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads this replica's snapshot, history and keys for peers and backups. Only a snapshot needs a lease: compaction deletes
+ * only records below the replicated trim offset, which no receiver needs, and merges only enlarge the runs of keys.
+ */
+final class ChunkDonor {
+    /** A backup's wait stays below the timeout of a forwarded call. A peer's probes renew its wait. */
+    private static final long MAX_WAIT_MILLIS = 1000;
+
+    static final long PEER_LEASE_MILLIS = 3000;
+    private static final long BACKUP_LEASE_MILLIS = 15_000;
+    private static final int BACKUP_RECEIVER_ID = NodeInfo.NO_NODE;
+
+    private final Replica replica;
+    private final ReplicaContext context;
+    private final ShardStore store;
+    private final SnapshotLeases leases;
+    private final List<Read> reads = new ArrayList<>();
+
+    private final class Read {
+        final int receiverId;
+        final ChunkRequest request;
+        final int maxBytes;
+        final Consumer<Chunk> callback;
+        final Runnable timeoutCallback;
+        long deadlineMillis = context.getNowMillis() + MAX_WAIT_MILLIS;
+        long minSnapshotIndex;
+        boolean isSnapshotRequested;
+        boolean isStarted;
+
+        Read(int receiverId, ChunkRequest request, int maxBytes, Consumer<Chunk> callback, Runnable timeoutCallback) {
+            this.receiverId = receiverId;
+            this.request = request;
+            this.maxBytes = maxBytes;
+            this.callback = callback;
+            this.timeoutCallback = timeoutCallback;
+        }
+
+        void finish(Chunk chunk) {
+            if (reads.remove(this)) {
+                callback.accept(chunk);
+            }
+        }
+    }
+
+    ChunkDonor(Replica replica, ReplicaContext context, ShardStore store) {
+        this.replica = replica;
+        this.context = context;
+        this.store = store;
+        leases = new SnapshotLeases(replica, context);
+    }
+
+    /** Streams chunks to a peer, which paces its fetches. It has one read per kind, so that repeated fetches cannot queue behind a hung disk. */
+    void onFetch(int receiverId, CatchUpMessage.ChunkFetch fetch) {
+        Read previous = reads.stream()
+                .filter(read -> read.receiverId == receiverId
+                        && read.request.getClass() == fetch.request().getClass())
+                .findAny()
+                .orElse(null);
+        if (fetch.maxBytes() == 0 && previous == null) {
+            sendReply(receiverId, fetch, false, Chunk.UNAVAILABLE);
+        } else if (fetch.maxBytes() == 0 && previous != null) {
+            previous.deadlineMillis = context.getNowMillis() + MAX_WAIT_MILLIS;
+        } else if (previous == null || !previous.isStarted) {
+            replaceRead(previous, receiverId, fetch);
+        }
+    }
+
+    private void replaceRead(@Nullable Read previous, int receiverId, CatchUpMessage.ChunkFetch fetch) {
+        reads.remove(previous);
+        Read read = new Read(
+                receiverId,
+                fetch.request(),
+                context.tuning().chunkBytes(),
+                chunk -> sendChunk(receiverId, fetch, chunk),
+                () -> {});
+        // The log's base may advance faster than snapshots are written.
+        read.minSnapshotIndex =
+                previous == null ? replica.getRaft().getLog().getBaseIndex() : previous.minSnapshotIndex;
+        reads.add(read);
+        tryStartRead(read);
+    }
+
+    /** Reads one chunk when the disk scheduler allows it. */
+    void readForBackup(ChunkRequest request, Consumer<Chunk> callback, Runnable timeoutCallback) {
+        int chunkBytes = context.tuning().chunkBytes();
+        Read read = new Read(
+                BACKUP_RECEIVER_ID,
+                request,
+                request instanceof FetchSnapshot ? (int) Disk.alignToPage(chunkBytes) : chunkBytes,
+                callback,
+                timeoutCallback);
+        read.minSnapshotIndex = request instanceof FetchSnapshot fetch ? fetch.minIndex() : 0;
+        reads.add(read);
+        tryStartRead(read);
+    }
+
+    long countBackupReads() {
+        return reads.stream()
+                .filter(read -> read.receiverId == BACKUP_RECEIVER_ID)
+                .count();
+    }
+
+    long getPinnedIndex() {
+        return leases.getPinnedIndex();
+    }
+
+    boolean isIdle() {
+        return reads.isEmpty() && leases.isEmpty();
+    }
+
+    void tick() {
+        if (isIdle()) {
+            return;
+        }
+        for (Read read : List.copyOf(reads)) {
+            if (context.getNowMillis() < read.deadlineMillis) {
+                tryStartRead(read);
+            } else if ((read.receiverId == BACKUP_RECEIVER_ID || !read.isStarted) && reads.remove(read)) {
+                read.timeoutCallback.run();
+            }
+        }
+        leases.closeExpiredLeases(context.getNowMillis());
+    }
+
+    void stop() {
+        List.copyOf(reads).forEach(read -> read.finish(Chunk.UNAVAILABLE));
+        leases.closeExpiredLeases(Long.MAX_VALUE);
+    }
+
+    private void sendChunk(int receiverId, CatchUpMessage.ChunkFetch fetch, Chunk chunk) {
+        int remainingBytes = fetch.maxBytes() - chunk.bytes().length;
+        ChunkRequest next = remainingBytes <= 0 || context.network().isCongested(receiverId, TrafficClass.BULK)
+                ? null
+                : chunk.findNextRequest();
+        sendReply(receiverId, fetch, next == null, chunk);
+        if (next != null) {
+            onFetch(receiverId, new CatchUpMessage.ChunkFetch(fetch.shard(), fetch.nonce(), remainingBytes, next));
+        }
+    }
+
+    private void sendReply(int receiverId, CatchUpMessage.ChunkFetch fetch, boolean isLast, Chunk chunk) {
+        context.network()
+                .send(
+                        receiverId,
+                        TrafficClass.BULK,
+                        new CatchUpMessage.ChunkReply(fetch.shard(), fetch.nonce(), isLast, fetch.request(), chunk));
+    }
+
+    private void tryStartRead(Read read) {
+        if (read.isStarted
+                || (read.request instanceof FetchSnapshot fetch
+                        && fetch.position() == 0
+                        && !tryPrepareSnapshot(read))) {
+            return;
+        }
+        read.isStarted = true;
+        if (read.receiverId != BACKUP_RECEIVER_ID) {
+            readChunk(read);
+            return;
+        }
+        context.scheduler().submitStep(DiskWork.BACKUP, completion -> {
+            boolean isWaiting = reads.contains(read);
+            if (isWaiting) {
+                readChunk(read);
+            }
+            completion.accept(isWaiting ? context.tuning().chunkBytes() : 0);
+        });
+    }
+
+    private boolean tryPrepareSnapshot(Read read) {
+        ShardStore.SnapshotInfo latest = store.getSnapshot();
+        if (latest == null || latest.index() < read.minSnapshotIndex) {
+            // A snapshot that failed for lack of space is attempted again only by the next request.
+            if (!read.isSnapshotRequested && !replica.getSnapshots().isSaving()) {
+                read.isSnapshotRequested = true;
+                replica.saveSnapshot();
+            }
+            return false;
+        }
+        // A peer waits for the hashes of a check that covers the snapshot.
+        if (read.receiverId != BACKUP_RECEIVER_ID
+                && replica.isServing()
+                && replica.getState().getHashCheck().getIndex() < latest.index()) {
+            replica.propose(Command.CheckHash.WITHOUT_HASH);
+        }
+        return true;
+    }
+
+    /** The receiver cannot compare records or keys with its own, so neither a lost history nor a replica that may have diverged offers any. */
+    private void readChunk(Read read) {
+        boolean isCurrent = replica.getRaft().hasCurrentHistory();
+        if (replica.getHaltReason() != null) {
+            read.finish(Chunk.UNAVAILABLE);
+        } else if (read.request instanceof FetchSnapshot fetch) {
+            leases.readChunk(
+                    fetch,
+                    read.maxBytes,
+                    read.receiverId == BACKUP_RECEIVER_ID ? BACKUP_LEASE_MILLIS : PEER_LEASE_MILLIS,
+                    read::finish);
+        } else if (read.request instanceof FetchHistory fetch
+                && isCurrent
+                && fetch.generation() == replica.getState().getLostGeneration()) {
+            readHistory(fetch, read);
+        } else if (read.request instanceof FetchKeys fetch
+                && isCurrent
+                && fetch.generation() == Generation.of(replica.getTerm())) {
+            readKeys(fetch, read);
+        } else {
+            read.finish(Chunk.UNAVAILABLE);
+        }
+    }
+
+    private void readHistory(FetchHistory fetch, Read read) {
+        long appliedIndex = replica.getAppliedIndex();
+        store.exportHistory(fetch.fromIndex(), fetch.toIndex(), fetch.fromOffset(), read.maxBytes, 1, exported -> {
+            ChunkRequest next = exported.nextIndex() > fetch.toIndex()
+                    ? null
+                    : new FetchHistory(fetch.generation(), exported.nextIndex(), fetch.toIndex(), fetch.fromOffset());
+            read.finish(Chunk.of(
+                    replica.getTerm(),
+                    appliedIndex,
+                    next,
+                    exported.chunks().isEmpty()
+                            ? new byte[0]
+                            : exported.chunks().get(0)));
+        });
+    }
+
+    private void readKeys(FetchKeys fetch, Read read) {
+        long appliedIndex = replica.getAppliedIndex();
+        store.getKeyIndex()
+                .getTransfer()
+                .exportChunk(
+                        fetch.cursor(),
+                        (bytes, next) -> read.finish(Chunk.of(
+                                replica.getTerm(),
+                                appliedIndex,
+                                next == null ? null : new FetchKeys(fetch.generation(), next),
+                                bytes)));
+    }
+}

@@ -1,0 +1,167 @@
+package io.fencelog.replica;
+
+import io.fencelog.protocol.CatchUpMessage;
+import io.fencelog.protocol.Chunk;
+import io.fencelog.protocol.ChunkRequest;
+import io.fencelog.protocol.TrafficClass;
+import io.fencelog.storage.file.DiskWork;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches one kind of data from peers. A fetch asks for a window of chunks, which the donor streams, and the next fetch
+ * overlaps with their writes. So the donor's disk, the network and this disk work at once.
+ *
+ * <p>Invariant: chunks are stored in order, each at the request that its predecessor named. So lost, repeated and
+ * reordered replies only cost time.
+ */
+abstract class ChunkReceiver {
+
+    /** The paced fetches of all shards together ask for the bytes that the transfer limit allows in this time. */
+    private static final int WINDOW_MILLIS = 25;
+
+    private static final int MAX_CHUNKS_PER_FETCH = 32;
+
+    final Replica replica;
+    final ReplicaContext context;
+    private final DiskWork kind;
+    private final long timeoutMillis;
+
+    private int unstoredCount;
+    private @Nullable ChunkRequest nextRequest;
+    private boolean isFetching;
+    private int donorId;
+    private int failureCount;
+    private long nonce;
+    private long progressMillis;
+    private long nextSendMillis = Long.MIN_VALUE;
+
+    ChunkReceiver(Replica replica, ReplicaContext context, DiskWork kind, long timeoutMillis) {
+        this.replica = replica;
+        this.context = context;
+        this.kind = kind;
+        this.timeoutMillis = timeoutMillis;
+        progressMillis = context.getNowMillis();
+    }
+
+    abstract boolean isDataMissing();
+
+    /** Returns the start of the missing data. {@code round} rises whenever all donors have failed. */
+    abstract ChunkRequest createRequest(int round);
+
+    /** {@code chunk} is empty after a timeout too. {@code callback} receives false to continue with another donor. */
+    abstract void storeChunk(int senderId, ChunkRequest request, Chunk chunk, Consumer<Boolean> callback);
+
+    List<Integer> findDonorIds() {
+        return replica.findLivePeerIds();
+    }
+
+    /** Returns the {@code maxBytes} of a fetch that may start now, or 0. */
+    int acquireWindow() {
+        if (!context.scheduler().isDue(kind)) {
+            return 0;
+        }
+        int windowBytes = computeWindowBytes(context.scheduler().getTransferLimit() / 1000 * WINDOW_MILLIS);
+        return context.scheduler().tryAcquire(kind, windowBytes) ? windowBytes : 0;
+    }
+
+    /** Returns this shard's share of {@code nodeWindowBytes}, within the node's memory for unstored chunks. */
+    final int computeWindowBytes(long nodeWindowBytes) {
+        int chunkBytes = context.tuning().chunkBytes();
+        long shareBytes = Math.min(nodeWindowBytes, context.tuning().logCacheBytes() / 4)
+                / Math.max(1, context.host().countFetchingReplicas());
+        return chunkBytes * (int) Math.max(1, Math.min(MAX_CHUNKS_PER_FETCH, shareBytes / chunkBytes));
+    }
+
+    final boolean isFetching() {
+        return isFetching;
+    }
+
+    /** Returns the time since a fetch began or a chunk arrived. */
+    final long getIdleMillis() {
+        return context.getNowMillis() - progressMillis;
+    }
+
+    final void advanceTransfer() {
+        if (isFetching && getIdleMillis() >= timeoutMillis) {
+            onReply(new CatchUpMessage.ChunkReply(
+                    replica.getShard(), nonce, true, Objects.requireNonNull(nextRequest), Chunk.UNAVAILABLE));
+        } else if (context.getNowMillis() < nextSendMillis || replica.getHaltReason() != null) {
+            return;
+        } else if (isFetching) {
+            // Repeating the fetch itself would add copies of its chunks to a link that is already slow.
+            sendFetch(0);
+        } else if (nextRequest != null) {
+            if (unstoredCount
+                    <= computeWindowBytes(Long.MAX_VALUE) / context.tuning().chunkBytes()) {
+                tryStartFetch(nextRequest);
+            }
+        } else if (unstoredCount == 0 && isDataMissing()) {
+            List<Integer> donorIds = findDonorIds();
+            if (!donorIds.isEmpty()) {
+                // Each shard starts with another donor, so that the transfers of a node spread over its peers.
+                donorId = donorIds.get(Math.floorMod(replica.getShard() + failureCount, donorIds.size()));
+                tryStartFetch(createRequest(failureCount / donorIds.size()));
+            }
+        }
+    }
+
+    final void onReply(CatchUpMessage.ChunkReply reply) {
+        if (!isFetching || reply.nonce() != nonce || !reply.request().equals(nextRequest)) {
+            return;
+        }
+        if (reply.chunk().isEmpty() && !reply.isLast()) {
+            // The answer to a probe cannot overtake the chunk on their connection, so the chunk or its fetch was lost.
+            nonce = context.raft().random().nextLong();
+            sendFetch(context.tuning().chunkBytes());
+            return;
+        }
+        context.metrics()
+                .count(ReplicaMetrics.Event.CATCH_UP_BYTES, reply.chunk().bytes().length);
+        nextRequest = reply.chunk().findNextRequest();
+        isFetching = !reply.isLast() && nextRequest != null;
+        progressMillis = context.getNowMillis();
+        nextSendMillis = progressMillis + (isFetching ? context.tuning().failureTimeoutMillis() : 0);
+        storeReply(reply);
+        advanceTransfer();
+    }
+
+    private void tryStartFetch(ChunkRequest request) {
+        int windowBytes = acquireWindow();
+        if (windowBytes > 0) {
+            nextRequest = request;
+            isFetching = true;
+            nonce = context.raft().random().nextLong();
+            progressMillis = context.getNowMillis();
+            sendFetch(windowBytes);
+        }
+    }
+
+    private void sendFetch(int maxBytes) {
+        nextSendMillis = context.getNowMillis() + context.tuning().failureTimeoutMillis();
+        context.network()
+                .send(
+                        donorId,
+                        TrafficClass.BULK,
+                        new CatchUpMessage.ChunkFetch(
+                                replica.getShard(), nonce, maxBytes, Objects.requireNonNull(nextRequest)));
+    }
+
+    /** Several useless chunks of one donor count as one failure, or the rotation could skip the same donor forever. */
+    private void storeReply(CatchUpMessage.ChunkReply reply) {
+        int earlierFailureCount = failureCount;
+        unstoredCount++;
+        storeChunk(donorId, reply.request(), reply.chunk(), isStored -> {
+            unstoredCount--;
+            if (!isStored && failureCount == earlierFailureCount) {
+                nextRequest = null;
+                isFetching = false;
+                failureCount++;
+                nextSendMillis = context.getNowMillis() + 2L * context.tuning().heartbeatMillis();
+            }
+            advanceTransfer();
+        });
+    }
+}

@@ -1,0 +1,94 @@
+package io.fencelog.replica;
+
+import io.fencelog.protocol.Chunk;
+import io.fencelog.protocol.ChunkRequest;
+import io.fencelog.protocol.ChunkRequest.FetchSnapshot;
+import io.fencelog.storage.ShardStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Keeps each snapshot file that is being sent. All of its receivers share one lease, which their reads renew. */
+final class SnapshotLeases {
+    private final Replica replica;
+    private final ReplicaContext context;
+    private final List<Lease> leases = new ArrayList<>();
+
+    private final class Lease {
+        /** Random, because the files of two replicas, or of two boots, may differ at one index. */
+        final long id = context.raft().random().nextLong();
+
+        final ShardStore.SnapshotPin pin = replica.getStore().pinSnapshot();
+        final ShardStore.SnapshotInfo info = pin.getInfo();
+        long expiryMillis = Long.MIN_VALUE;
+    }
+
+    SnapshotLeases(Replica replica, ReplicaContext context) {
+        this.replica = replica;
+        this.context = context;
+    }
+
+    /** Position 0 reads the latest snapshot, which must exist. */
+    void readChunk(FetchSnapshot fetch, int maxBytes, long leaseMillis, Consumer<Chunk> callback) {
+        Lease lease = fetch.position() == 0
+                ? leaseLatestSnapshot()
+                : leases.stream()
+                        .filter(candidate -> candidate.id == fetch.leaseId())
+                        .findAny()
+                        .orElse(null);
+        if (lease == null) {
+            callback.accept(Chunk.of(replica.getTerm(), 0, null, new byte[0]));
+            return;
+        }
+        lease.expiryMillis = Math.max(lease.expiryMillis, context.getNowMillis() + leaseMillis);
+        lease.pin.read(fetch.position(), maxBytes, bytes -> {
+            long position = fetch.position() + bytes.length;
+            ChunkRequest next = position < lease.info.fileBytes()
+                    ? new FetchSnapshot(fetch.generation(), 0, lease.id, position)
+                    : null;
+            if (bytes.length == 0) {
+                // The replacement of a damaged file may have the same index.
+                closeLease(lease);
+            }
+            callback.accept(Chunk.of(replica.getTerm(), lease.info.index(), next, bytes));
+        });
+    }
+
+    /** Returns the index after which the log should stay in memory. Without room, the leader reads it from storage. */
+    long getPinnedIndex() {
+        long pinnedIndex = Long.MAX_VALUE;
+        for (Lease lease : leases) {
+            if (lease.info.index() >= replica.getRaft().getLog().getBaseIndex()) {
+                pinnedIndex = Math.min(pinnedIndex, lease.info.index());
+            }
+        }
+        return pinnedIndex;
+    }
+
+    boolean isEmpty() {
+        return leases.isEmpty();
+    }
+
+    void closeExpiredLeases(long nowMillis) {
+        leases.stream()
+                .filter(lease -> lease.expiryMillis <= nowMillis)
+                .toList()
+                .forEach(this::closeLease);
+    }
+
+    private Lease leaseLatestSnapshot() {
+        for (Lease lease : leases) {
+            if (lease.info.equals(replica.getStore().getSnapshot())) {
+                return lease;
+            }
+        }
+        Lease lease = new Lease();
+        leases.add(lease);
+        return lease;
+    }
+
+    private void closeLease(Lease lease) {
+        leases.remove(lease);
+        lease.pin.close();
+    }
+}

@@ -1,0 +1,13 @@
+package io.fencelog.protocol;
+
+/** A position in a shard's stored data, from which a peer or a backup fetches a {@link Chunk}. */
+public sealed interface ChunkRequest extends BackupRequest.OfGeneration {
+    /** Requests checksummed segment blocks with the applied entries from {@code fromIndex} through {@code toIndex}, from {@code fromOffset} on. */
+    record FetchHistory(long generation, long fromIndex, long toIndex, long fromOffset) implements ChunkRequest {}
+
+    /** Requests whole pages of a snapshot file. Position 0 leases a snapshot at {@code minIndex} or later, which may have to be written. */
+    record FetchSnapshot(long generation, long minIndex, long leaseId, long position) implements ChunkRequest {}
+
+    /** Requests checksummed entries of the key index. */
+    record FetchKeys(long generation, KeyCursor cursor) implements ChunkRequest {}
+}
