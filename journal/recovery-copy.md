@@ -25,7 +25,7 @@ Longest stall in seconds, one run each. The later builds also contain other chan
 | --- | --- | --- | --- | --- | --- | --- |
 | before | 17.4, 11.0 | 2.8 | 13.6, 7.0 | 11.9 | | |
 | two trials in which leaders also sent stored entries | 7.7, 9.0 | 7.4, 3.9 | 4.8, 5.0 | 11.3 | 6.1 | 12.3 |
-| `2282a96e` | 10.7 | | | 11.4 | | 12.2 |
+| `2282a96e` | 10.7 | 6.5 | | 11.4 | 10.0 | 12.2 |
 
 The second trial stalled for 0.6, 0.7, 1.7, 3.7, 7.7 and 11.6 s with seeds 9201 to 9206.
 
@@ -39,3 +39,4 @@ the installation of a snapshot saves to a file. A leader also knows no terms of 
 The 5 s are still exceeded. In the traced trial of seed 9102, one shard's stall of 5.4 s consisted of 2.0 s from the start of the processes to the end of loading,
 1.6 s of recovery, 0.4 s until its leader served, and about 1.3 s until the first acknowledgement. That last part is not traced.
 In seed 9111, loading took up to 3.5 s, 37 leaders were elected in the next second, and packet loss on all links then began. Other shards of that run were not traced.
+On `2282a96e`, seed 9102 took 3.9 s to load, 2.7 s more until 39 of 41 shards had leaders, and 2.3 s more until all committed. The two nodes whose traces were read fetched no snapshot.
