@@ -33,6 +33,10 @@ round. The destination now returns its position with the verdict.
 
 A match lasts only as long as the records, so `post-missing` stores it in the ledger first. The audit stays a read.
 
+At first `post-missing` paid any number that it could not match, as it must for a skipped credit whose transfer is trimmed. After a trim of either
+shard it therefore paid a disputed credit twice. The ledger now marks disputed ranges, and pays those only on proof. Blocking trims instead would let
+one stopped pair fill two disks, and would not cover abandoned records. The price is that an unpaid number without records stays in the audit.
+
 ## Throws in apply
 
 Besides the unknown pair, one throw depended on another replica's state: a credit whose source shard is out of range, which is now

@@ -127,6 +127,11 @@ public interface StateMachine {
     /** Reports that these messages will never arrive. Every replica calls it at the same entry, so it may change state. */
     default void onMessagesSkipped(int sourceShard, long firstPairNumber, long lastPairNumber) {}
 
+    /** Like {@link #onMessagesSkipped}, but any of these messages may have been applied, under its own number or another. */
+    default void onMessagesDisputed(int sourceShard, long firstPairNumber, long lastPairNumber) {
+        onMessagesSkipped(sourceShard, firstPairNumber, lastPairNumber);
+    }
+
     /**
      * Returns how many messages to {@code destinationShard} this machine numbered by its own means. Called once, when {@link
      * RecordView#canSendMessages} becomes true. Pair numbers continue from it, and those that the destination lacks come from

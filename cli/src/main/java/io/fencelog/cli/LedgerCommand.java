@@ -101,12 +101,16 @@ final class LedgerCommand {
                 case OK -> "Posted the credit.";
                 case ALREADY_CREDITED -> "That pair number is already credited.";
                 case MALFORMED -> "Nothing was posted: that pair number has no transfer with this account and amount.";
+                case DISPUTED ->
+                    "Nothing was posted: that credit may have arrived, and the records that would show it are not retained.";
                 case OVERFLOW -> "The credit is held until it fits the account.";
                 default ->
                     "Nothing was posted: the audit does not list that pair number as missing on the account's shard.";
             };
             output.printResult(Map.of("result", status.getText()), text);
-            return ExitCodes.of(status != LedgerStatus.CREDIT_OUT_OF_ORDER && status != LedgerStatus.MALFORMED);
+            return ExitCodes.of(status == LedgerStatus.OK
+                    || status == LedgerStatus.ALREADY_CREDITED
+                    || status == LedgerStatus.OVERFLOW);
         }
     }
 

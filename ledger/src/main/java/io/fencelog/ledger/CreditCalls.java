@@ -87,7 +87,7 @@ public interface CreditCalls {
     /**
      * Pays a missing credit, after removing the credits of its pair that have arrived from the missing ones. Completes with
      * {@link LedgerStatus#OK} if this call paid it, with {@link LedgerStatus#MALFORMED} if its transfer has another payee or
-     * amount, and otherwise with its status.
+     * amount, with {@link LedgerStatus#DISPUTED} if it may have arrived, and otherwise with its status.
      */
     default CompletableFuture<LedgerStatus> postMissingCredit(LedgerOperation.Credit credit, int shardCount) {
         int shard = Accounts.getShard(credit.account(), shardCount);
@@ -103,6 +103,9 @@ public interface CreditCalls {
 
     private CompletableFuture<LedgerStatus> postMatchedCredit(
             int shard, LedgerOperation.Credit credit, CreditMatch match) {
+        if (match.isUndecided(credit)) {
+            return CompletableFuture.completedFuture(LedgerStatus.DISPUTED);
+        }
         if (!match.findCredit(credit.pairNumber()).orElse(credit).equals(credit)) {
             return CompletableFuture.completedFuture(LedgerStatus.MALFORMED);
         }

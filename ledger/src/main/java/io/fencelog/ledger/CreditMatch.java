@@ -29,6 +29,14 @@ public record CreditMatch(List<MissingCredits> ranges, List<Credit> paid, List<C
         return parts.stream().filter(part -> part.getCount() > 0).toList();
     }
 
+    /** Returns whether {@code credit} may have arrived, and the retained records do not show whether it has. */
+    boolean isUndecided(Credit credit) {
+        return findCredit(credit.pairNumber()).isEmpty()
+                && ranges.stream()
+                        .anyMatch(
+                                range -> range.disputed() && range.contains(credit.sourceShard(), credit.pairNumber()));
+    }
+
     Optional<Credit> findCredit(long pairNumber) {
         return Stream.concat(paid.stream(), unpaid.stream())
                 .filter(credit -> credit.pairNumber() == pairNumber)

@@ -91,9 +91,18 @@ public final class LedgerStateMachine implements StateMachine {
 
     @Override
     public void onMessagesSkipped(int sourceShard, long firstPairNumber, long lastPairNumber) {
-        if (sourceShard != shard) {
-            requireCredits().recordSkipped(new MissingCredits(sourceShard, shard, firstPairNumber, lastPairNumber));
-            internalAccounts.setCreditedCount(sourceShard, lastPairNumber);
+        recordMissing(new MissingCredits(sourceShard, shard, firstPairNumber, lastPairNumber));
+    }
+
+    @Override
+    public void onMessagesDisputed(int sourceShard, long firstPairNumber, long lastPairNumber) {
+        recordMissing(new MissingCredits(sourceShard, shard, firstPairNumber, lastPairNumber, true));
+    }
+
+    private void recordMissing(MissingCredits range) {
+        if (range.sourceShard() != shard) {
+            requireCredits().recordSkipped(range);
+            internalAccounts.setCreditedCount(range.sourceShard(), range.lastPairNumber());
         }
     }
 

@@ -16,7 +16,9 @@ public enum LedgerStatus {
     /** The credit with this pair number was posted before. */
     ALREADY_CREDITED(5),
     /** The cluster has not delivered the credit with this pair number. */
-    CREDIT_OUT_OF_ORDER(6);
+    CREDIT_OUT_OF_ORDER(6),
+    /** A missing credit was not posted, because it may have arrived and the records that would show that are not retained. */
+    DISPUTED(7);
 
     private static final List<LedgerStatus> ALL = List.of(values());
 

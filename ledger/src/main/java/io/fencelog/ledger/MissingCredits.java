@@ -3,18 +3,37 @@ package io.fencelog.ledger;
 import io.fencelog.api.table.Hashing;
 import java.nio.ByteBuffer;
 
-/** Consecutive transfers that were debited, and that the source shard no longer had when the target shard needed them. */
-public record MissingCredits(int sourceShard, int targetShard, long firstPairNumber, long lastPairNumber) {
+/**
+ * Consecutive transfers that were debited, and whose credits the source shard will not deliver.
+ *
+ * @param disputed whether any of the credits may have arrived before the pair stopped
+ */
+public record MissingCredits(
+        int sourceShard, int targetShard, long firstPairNumber, long lastPairNumber, boolean disputed) {
     static final int BYTES = 2 * Integer.BYTES + 2 * Long.BYTES;
 
+    /** A bit of the encoded {@code targetShard}, which release 0.4.0 never set. */
+    private static final int DISPUTED_FLAG = 1 << 31;
+
+    public MissingCredits(int sourceShard, int targetShard, long firstPairNumber, long lastPairNumber) {
+        this(sourceShard, targetShard, firstPairNumber, lastPairNumber, false);
+    }
+
     static MissingCredits decode(ByteBuffer input) {
-        return new MissingCredits(input.getInt(), input.getInt(), input.getLong(), input.getLong());
+        int sourceShard = input.getInt();
+        int targetField = input.getInt();
+        return new MissingCredits(
+                sourceShard,
+                targetField & ~DISPUTED_FLAG,
+                input.getLong(),
+                input.getLong(),
+                (targetField & DISPUTED_FLAG) != 0);
     }
 
     byte[] encode() {
         return OperationLayout.wrap(new byte[BYTES])
                 .putInt(sourceShard)
-                .putInt(targetShard)
+                .putInt(disputed ? targetShard | DISPUTED_FLAG : targetShard)
                 .putLong(firstPairNumber)
                 .putLong(lastPairNumber)
                 .array();
@@ -31,10 +50,11 @@ public record MissingCredits(int sourceShard, int targetShard, long firstPairNum
     /** Returns the part between two pair numbers, whose count is not positive if there is none. */
     MissingCredits intersect(long first, long last) {
         return new MissingCredits(
-                sourceShard, targetShard, Math.max(first, firstPairNumber), Math.min(last, lastPairNumber));
+                sourceShard, targetShard, Math.max(first, firstPairNumber), Math.min(last, lastPairNumber), disputed);
     }
 
     long computeHash() {
-        return Hashing.mix(Hashing.combine(Hashing.combine(sourceShard, firstPairNumber), lastPairNumber));
+        long hash = Hashing.combine(Hashing.combine(sourceShard, firstPairNumber), lastPairNumber);
+        return Hashing.mix(disputed ? ~hash : hash);
     }
 }

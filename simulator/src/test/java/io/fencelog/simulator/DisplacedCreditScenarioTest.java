@@ -11,6 +11,7 @@ import io.fencelog.ledger.LedgerQuery;
 import io.fencelog.ledger.LedgerStatus;
 import io.fencelog.ledger.MissingCredits;
 import io.fencelog.node.delivery.DeliveryStatus;
+import io.fencelog.protocol.Command;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Pair numbers that the destination has received for something other than the source's transfer. */
 class DisplacedCreditScenarioTest extends MessageScenario {
@@ -72,6 +74,24 @@ class DisplacedCreditScenarioTest extends MessageScenario {
         assertThat(calls.awaitResult(calls.postMissingCredit(new Credit(SHARD, 4, getAccount(1), 21), SHARD_COUNT)))
                 .isEqualTo(LedgerStatus.MALFORMED);
         resumeAndPost(4L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {SHARD, 1})
+    void disputedCreditIsNotPaidAgainAfterATrim(int trimmedShard) {
+        commitOnDivergedLeader(REFUSED_AMOUNT, 20);
+        checkPairStopped(1);
+        results.resumeMessages();
+        events.runFor(3000);
+        SimulatedCreditCalls calls = new SimulatedCreditCalls(simulation);
+        long endOffset = cluster.getHistory(trimmedShard).getEndOffset();
+        callWithRetries(new Command.Trim(endOffset), trimmedShard);
+        assertThat(calls.awaitResult(calls.describe(trimmedShard)).trimOffset()).isEqualTo(endOffset);
+        long recordCount = cluster.getHistory(1).getEndOffset();
+
+        assertThat(calls.awaitResult(calls.postMissingCredit(new Credit(SHARD, 2, getAccount(1), 20), SHARD_COUNT)))
+                .isEqualTo(LedgerStatus.DISPUTED);
+        assertThat(cluster.getHistory(1).getEndOffset()).isEqualTo(recordCount);
     }
 
     @Test

@@ -136,7 +136,9 @@ public final class Inbox {
         }
         InboundPosition previous = new InboundPosition(previousGeneration, previousCount, RunningHash.UNKNOWN);
         omissions.add(new Omission(sourceShard, previous, position.copy()));
-        if (command.getType() != MessageCommands.START_STREAM) {
+        if (command.getType() == MessageCommands.DISPUTE) {
+            machine.onMessagesDisputed(sourceShard, previousCount + 1, position.getCount());
+        } else if (command.getType() == MessageCommands.SKIP) {
             machine.onMessagesSkipped(sourceShard, previousCount + 1, position.getCount());
         }
         return 0;

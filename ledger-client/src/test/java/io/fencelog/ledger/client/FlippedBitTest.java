@@ -56,7 +56,7 @@ class FlippedBitTest {
                     () -> "the dispute",
                     () -> client.describeMessages(0).join().get(1).skippedCount() == 1);
             AuditReport report = LedgerAudit.run(client).join();
-            assertThat(report.missingCredits()).containsExactly(new MissingCredits(1, 0, 1, 1));
+            assertThat(report.missingCredits()).containsExactly(new MissingCredits(1, 0, 1, 1, true));
             assertThat(report.unpaidCredits()).containsExactly(new AuditReport.UnpaidCredit(1, 1, 4, 30));
             assertThat(LedgerAudit.postMissingCredit(client, new Credit(1, 1, 4, 30))
                             .join())

@@ -1150,7 +1150,7 @@ components:
     Outcome: {type: string, enum: [committed, never]}
     LedgerStatus:
       type: string
-      enum: [ok, insufficient_funds, overflow, malformed, wrong_shard, already_credited, credit_out_of_order]
+      enum: [ok, insufficient_funds, overflow, malformed, wrong_shard, already_credited, credit_out_of_order, disputed]
     Settings: {type: object, additionalProperties: {$ref: '#/components/schemas/Int64'}}
     Placement: {type: object, additionalProperties: {type: array, items: {type: integer}}}
     Session:
