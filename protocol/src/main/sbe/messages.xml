@@ -119,6 +119,7 @@
       <field name="term" id="4" type="int64"/>
       <field name="stateHash" id="5" type="int64"/>
       <field name="copied" id="6" type="flag"/>
+      <field name="soleVoter" id="7" type="flag"/>
     </group>
   </sbe:message>
   <sbe:message name="TopologyPoll" id="8">

@@ -57,7 +57,7 @@ final class DivergenceDetector implements StateVerifier {
 
     @Override
     public Confirmation findConfirmation(int shard, int donorId, LogBase snapshotBase) {
-        if (shard == ClusterMetadata.METADATA_SHARD || snapshotBase.membership().getMajority() == 1) {
+        if (shard == ClusterMetadata.METADATA_SHARD) {
             return Confirmation.DEPENDENT;
         }
         OpenHashChecks checks = checksByShard.get(shard);
@@ -108,7 +108,10 @@ final class DivergenceDetector implements StateVerifier {
         for (Replica replica : replicas.getAll()) {
             StateDigest digest = replica.getState().getHashCheck().findDigest();
             if (digest != null && replica.getShard() != ClusterMetadata.METADATA_SHARD) {
-                HashVote vote = new HashVote(digest, unconfirmedCopies.contains(replica.getShard()));
+                HashVote vote = new HashVote(
+                        digest,
+                        unconfirmedCopies.contains(replica.getShard()),
+                        replica.getMembership().getMajority() == 1);
                 votesByShard.put(replica.getShard(), vote);
                 OpenHashChecks checks = getChecks(replica);
                 checks.addVote(ownId, vote);

@@ -66,7 +66,9 @@ final class OpenHashChecks {
             if (equalVotes.stream().filter(vote -> !vote.copied()).count() > 1) {
                 return Confirmation.INDEPENDENT;
             }
-            confirmation = equalVotes.size() > 1 ? Confirmation.DEPENDENT : confirmation;
+            confirmation = equalVotes.size() > 1 || equalVotes.stream().anyMatch(HashVote::soleVoter)
+                    ? Confirmation.DEPENDENT
+                    : confirmation;
         }
         return confirmation;
     }

@@ -21,7 +21,8 @@ final class HashReportCodec {
                         .entryIndex(vote.digest().index())
                         .term(vote.digest().term())
                         .stateHash(vote.digest().stateHash())
-                        .copied(MessageOutput.toFlag(vote.copied())));
+                        .copied(MessageOutput.toFlag(vote.copied()))
+                        .soleVoter(MessageOutput.toFlag(vote.soleVoter())));
     }
 
     static PeerMessage.HashReport decode(MessageInput input) {
@@ -32,7 +33,7 @@ final class HashReportCodec {
         while (group.hasNext()) {
             group.next();
             StateDigest digest = new StateDigest(group.entryIndex(), group.term(), group.stateHash());
-            votesByShard.put(group.shard(), new HashVote(digest, group.copied() != 0));
+            votesByShard.put(group.shard(), new HashVote(digest, group.copied() != 0, group.soleVoter() != 0));
         }
         return new PeerMessage.HashReport(votesByShard);
     }
