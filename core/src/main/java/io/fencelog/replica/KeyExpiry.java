@@ -10,8 +10,6 @@ import io.fencelog.replica.state.ShardState;
  * more than the loop time for which leaders have run. So no jump of any clock expires a key.
  */
 final class KeyExpiry {
-    private static final long MIN_INTERVAL_MILLIS = 250;
-
     /** Bounds the time that the clock loses at a change of leader. */
     private static final long MAX_INTERVAL_MILLIS = 60_000;
 
@@ -38,7 +36,7 @@ final class KeyExpiry {
         if (context.getNowMillis() < nextCheckMillis) {
             return;
         }
-        nextCheckMillis = context.getNowMillis() + MIN_INTERVAL_MILLIS;
+        nextCheckMillis = context.getNowMillis() + context.tuning().quorumTimeoutMillis() / 2;
         long retentionMillis = context.host().getMetadata().getSetting(Setting.KEY_RETENTION_MILLIS);
         long clockMillis = state.getKeys().getClockMillis();
         if (retentionMillis == 0 || !state.hasKeys()) {

@@ -258,10 +258,7 @@ final class KeyRequests {
         }
 
         private void sendReply(Reply reply) {
-            if (reply instanceof Reply.Verdicts verdicts
-                    && verdicts.verdicts().get(0).status() == RecordVerdict.Status.NEVER) {
-                context.metrics().count(ReplicaMetrics.Event.NEVER_VERDICTS, 1);
-            }
+            context.metrics().countNeverVerdicts(reply);
             callback.accept(reply);
         }
     }

@@ -1,9 +1,22 @@
 package io.fencelog.replica;
 
+import io.fencelog.protocol.RecordVerdict;
+import io.fencelog.protocol.Reply;
+
 /** Receives the events that a node counts. Called on the event loop, so no method may block. */
 public interface ReplicaMetrics {
     /** Adds {@code amount} to the counter of {@code event}. */
     void count(Event event, long amount);
+
+    default void countNeverVerdicts(Reply reply) {
+        if (reply instanceof Reply.Verdicts verdicts) {
+            for (RecordVerdict verdict : verdicts.verdicts()) {
+                if (verdict.status() == RecordVerdict.Status.NEVER) {
+                    count(Event.NEVER_VERDICTS, 1);
+                }
+            }
+        }
+    }
 
     /** Records the time from a leader's proposal of one entry to its application. */
     void recordCommitLatency(long nanos);

@@ -5,7 +5,6 @@ import io.fencelog.api.RequestId;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.RecordBatch;
-import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.SessionId;
 import java.util.BitSet;
@@ -205,13 +204,7 @@ final class SessionRequests {
             byte[] batch = command instanceof Command.Append append ? append.batch() : null;
             int count = countThrough(lastSequence);
             applied.reader.findVerdicts(session, firstSequence, count, batch, appliedRecords, reply -> {
-                if (reply instanceof Reply.Verdicts verdicts) {
-                    for (RecordVerdict verdict : verdicts.verdicts()) {
-                        if (verdict.status() == RecordVerdict.Status.NEVER) {
-                            context.metrics().count(ReplicaMetrics.Event.NEVER_VERDICTS, 1);
-                        }
-                    }
-                }
+                context.metrics().countNeverVerdicts(reply);
                 callback.accept(reply);
             });
         }

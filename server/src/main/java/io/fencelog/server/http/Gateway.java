@@ -34,8 +34,6 @@ final class Gateway {
     /** With the last attempt, a wait for a message still ends before the usual client timeout of 2 s. */
     private static final long DELIVERY_WINDOW_MILLIS = 1000;
 
-    private static final long LEADER_TRANSFER_WINDOW_MILLIS = 4000;
-
     private final NodeService service;
     private final RetryQueue retryQueue;
     private final ReplyQueue replyQueue;
@@ -131,7 +129,8 @@ final class Gateway {
                 return code.isRetriable() && elapsedMillis < DELIVERY_WINDOW_MILLIS;
             }
             if (request instanceof Request.TransferLeader) {
-                return code.isRetriable() && elapsedMillis < LEADER_TRANSFER_WINDOW_MILLIS;
+                // The last refusal names its cause, so it must arrive before the timeout.
+                return code.isRetriable() && elapsedMillis + RETRY_WINDOW_MILLIS < REPLY_TIMEOUT_MILLIS;
             }
             // The first refusal is always retried: with a long failure timeout, it arrives after the window.
             return (code == ErrorCode.OUT_OF_ORDER || code == ErrorCode.LEADER_CHANGED)
