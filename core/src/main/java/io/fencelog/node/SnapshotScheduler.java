@@ -1,6 +1,7 @@
 package io.fencelog.node;
 
 import io.fencelog.protocol.Setting;
+import io.fencelog.protocol.NodeInfo;
 import io.fencelog.replica.Replica;
 import java.util.Comparator;
 import java.util.List;
@@ -66,7 +67,8 @@ final class SnapshotScheduler {
         long replayedBytes = 0;
         long snapshotBytes = 0;
         for (Replica replica : allReplicas) {
-            if (replica.getHaltReason() == null) {
+            // A log without a leader does not grow, and an early snapshot would delay its election.
+            if (replica.getHaltReason() == null && replica.getLeaderId() != NodeInfo.NO_NODE) {
                 replayedBytes += replica.getSnapshots().getBytesSinceSnapshot();
                 snapshotBytes += replica.getSnapshots().getLatest().fileBytes();
             }

@@ -1,6 +1,7 @@
 package io.fencelog.server;
 
 import com.sun.jna.LastErrorException;
+import io.fencelog.protocol.Health;
 import io.fencelog.server.affinity.ProcessorSet;
 import io.fencelog.server.affinity.ThreadAffinity;
 import io.fencelog.server.config.ClusterConfig;
@@ -19,9 +20,6 @@ import org.slf4j.LoggerFactory;
 public final class ServerProcess {
     /** Bounds a shutdown that waits for a hung disk. Stopping early loses nothing that was acknowledged. */
     private static final int SHUTDOWN_TIMEOUT_SECONDS = 10;
-
-    /** Leaves the processors to the elections and the first commits. */
-    private static final int HEAP_POPULATION_DELAY_SECONDS = 3;
 
     private ServerProcess() {}
 
@@ -49,9 +47,9 @@ public final class ServerProcess {
                 .count();
         ThreadAffinity affinity = ThreadAffinity.start(localNodeCount, ServerProcess::selectProcessors);
         server.allowPollingWhile(affinity::isLoopConfined);
-        CompletableFuture.delayedExecutor(
-                        HEAP_POPULATION_DELAY_SECONDS, TimeUnit.SECONDS, task -> new Thread(task, "heap-pages").start())
-                .execute(ServerProcess::populateHeap);
+        Thread heapPages = new Thread(() -> populateHeap(server), "heap-pages");
+        heapPages.setDaemon(true);
+        heapPages.start();
         CompletableFuture<Void> stopped = new CompletableFuture<>();
         Runtime.getRuntime()
                 .addShutdownHook(new Thread(
@@ -65,10 +63,14 @@ public final class ServerProcess {
         stopped.join();
     }
 
-    private static void populateHeap() {
+    /** Takes up to a processor second per GiB, so it waits until no election or catch-up needs the processors. */
+    private static void populateHeap(FencelogServer server) {
         try {
+            while (server.getService().getStatus().health() != Health.NORMAL) {
+                TimeUnit.SECONDS.sleep(1);
+            }
             HeapPages.populatePages(Runtime.getRuntime().totalMemory());
-        } catch (IOException | LastErrorException e) {
+        } catch (IOException | InterruptedException | LastErrorException e) {
             LoggerFactory.getLogger(ServerProcess.class)
                     .info("the heap's pages are mapped at their first use: {}", e.toString());
         }
