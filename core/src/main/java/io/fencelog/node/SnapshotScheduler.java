@@ -1,7 +1,7 @@
 package io.fencelog.node;
 
-import io.fencelog.protocol.Setting;
 import io.fencelog.protocol.NodeInfo;
+import io.fencelog.protocol.Setting;
 import io.fencelog.replica.Replica;
 import java.util.Comparator;
 import java.util.List;

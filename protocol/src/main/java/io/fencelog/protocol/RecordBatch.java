@@ -150,6 +150,12 @@ public final class RecordBatch {
         return batch.length < HEADER_BYTES ? 0 : LittleEndian.getShort(batch, COUNT_FIELD);
     }
 
+    /** Like {@link #hasSession}, for a batch that may be malformed. */
+    public static boolean matchesSession(byte[] batch, SessionId session) {
+        return batch.length >= HEADER_BYTES + session.clientId().length()
+                && new RecordBatch().wrap(batch, 0).hasSession(session);
+    }
+
     public int getRecordCount() {
         return LittleEndian.getShort(array, startIndex + COUNT_FIELD);
     }

@@ -2,9 +2,12 @@ package io.fencelog.node.flow;
 
 import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.CallClass;
+import io.fencelog.protocol.Command;
+import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.Queue;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -115,12 +118,29 @@ final class CallQueue {
         return calls != null && !calls.isEmpty() && calls.element().arrivalIndex < call.arrivalIndex;
     }
 
+    /** Returns whether {@code call} is an append, and a Resolve of its shard and session that arrived before it is queued here. */
+    private boolean hasEarlierResolve(QueuedCall call) {
+        if (!hasEarlierCall(call) || !(call.message.request() instanceof Command.Append append)) {
+            return false;
+        }
+        for (QueuedCall fence : Objects.requireNonNull(callsBySlot.get(call.slot))) {
+            if (fence.message.request() instanceof Command.Resolve resolve
+                    && RecordBatch.matchesSession(append.batch(), resolve.session())) {
+                return fence.arrivalIndex < call.arrivalIndex;
+            }
+        }
+        return false;
+    }
+
     private boolean tryAdmit(QueuedCall call) {
         return classScheduler.hasBudgetFor(call)
                 && switch (classScheduler.callClass) {
                     // A fence that overtook an append of its connection would turn it into never.
                     case FENCE -> !source.getQueue(CallClass.APPEND).hasEarlierCall(call);
-                    case APPEND -> scheduler.largeAppends.tryPass(call.costBytes);
+                    // An append that overtook its session's Resolve would be refused as OUT_OF_ORDER.
+                    case APPEND ->
+                        !source.getQueue(CallClass.FENCE).hasEarlierResolve(call)
+                                && scheduler.largeAppends.tryPass(call.costBytes);
                     case READ, POLL -> true;
                 };
     }

@@ -51,10 +51,16 @@ public final class CallScheduler {
 
     /** Starts fences, appends and reads, each for one {@link TimeSlice}. */
     public void startCalls() {
-        fences.runSlice();
-        if (appends.runSlice()) {
-            fences.resumeBlockedQueues();
-        }
+        // After an outage, the fences and appends of a connection alternate, and each waits for the previous one.
+        long deadlineNanos = time.getMonotonicNanos() + TimeSlice.MAX_NANOS;
+        do {
+            if (fences.runSlice()) {
+                appends.resumeBlockedQueues();
+            }
+            if (appends.runSlice()) {
+                fences.resumeBlockedQueues();
+            }
+        } while (fences.isResumeRequested() && time.getMonotonicNanos() < deadlineNanos);
         reads.runSlice();
     }
 

@@ -104,6 +104,10 @@ final class ClassScheduler {
         resumeBlockedQueues();
     }
 
+    boolean isResumeRequested() {
+        return isResumeRequested;
+    }
+
     boolean hasRunnableCalls() {
         return isResumeRequested || !runnableQueues.isEmpty();
     }

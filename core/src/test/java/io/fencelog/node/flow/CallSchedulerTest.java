@@ -6,6 +6,7 @@ import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.CallClass;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Message;
+import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.SessionId;
@@ -145,6 +146,32 @@ class CallSchedulerTest {
         startAllCalls();
 
         assertThat(greedy.started).containsExactly(SMALL_APPEND, SMALL_APPEND, LARGE_RESOLVE);
+    }
+
+    @Test
+    void alternatingResolvesAndAppendsStartInOrderWithinOneIteration() {
+        List<Request> requests = Stream.of("first", "second", "third")
+                .map(clientId -> new SessionId(clientId, 1))
+                .<Request>flatMap(session -> Stream.of(
+                        new Command.Resolve(session, 1, 1),
+                        new Command.Append(RecordBatch.encode(session, 2, List.of()))))
+                .toList();
+        requests.forEach(request -> greedy.addCalls(0, request, 1));
+
+        scheduler.startCalls();
+
+        assertThat(greedy.started).isEqualTo(requests);
+    }
+
+    @Test
+    void truncatedAppendStartsWhileResolvesAreQueued() {
+        Request truncated = new Command.Append(new byte[3]);
+        greedy.addCalls(0, LARGE_RESOLVE, 100);
+        greedy.addCalls(0, truncated, 1);
+
+        startAllCalls();
+
+        assertThat(greedy.started).contains(truncated);
     }
 
     @Test
