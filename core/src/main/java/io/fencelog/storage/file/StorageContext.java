@@ -12,6 +12,9 @@ import java.util.List;
 /** The resources that all files of one open data directory share. Thread-safe unless a method says otherwise. */
 public final class StorageContext {
 
+    /** The delay before a write that ran out of space is attempted again. */
+    public static final int RETRY_MILLIS = 200;
+
     public final Disk disk;
     public final StorageOptions options;
     public final TimeSource time;

@@ -10,7 +10,6 @@ import java.util.function.Consumer;
 /** Collects one replica's applied entries in blocks, and decides when to write and fsync them. Event loop only. */
 public final class HistoryAppender {
     private static final int MAX_UNSYNCED_MILLIS = 30_000;
-    private static final int RETRY_MILLIS = 200;
 
     private final SegmentResources resources;
     private final StorageContext context;
@@ -129,7 +128,7 @@ public final class HistoryAppender {
                         }
                         removeBlocksThrough(index);
                     } else {
-                        retryMillis = context.time.getMonotonicMillis() + RETRY_MILLIS;
+                        retryMillis = context.time.getMonotonicMillis() + StorageContext.RETRY_MILLIS;
                     }
                     callback.accept(result);
                 });

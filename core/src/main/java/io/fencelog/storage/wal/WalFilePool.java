@@ -1,5 +1,6 @@
 package io.fencelog.storage.wal;
 
+import io.fencelog.storage.file.StorageContext;
 import io.fencelog.storage.StorageOptions;
 import io.fencelog.storage.file.DiskScheduler;
 import io.fencelog.storage.file.DiskWork;
@@ -23,7 +24,6 @@ public final class WalFilePool {
     /** How long files beyond the reserve are kept after the log ran out of files. */
     private static final int REUSE_TIMEOUT_MILLIS = 5000;
 
-    private static final int RETRY_MILLIS = 200;
 
     private final WriteAheadLog log;
     private final WalFiles files;
@@ -83,7 +83,7 @@ public final class WalFilePool {
         } else if (!unusedFiles.isEmpty()) {
             freeFile(unusedFiles.remove());
         } else if (nowMillis >= nextAllocationMillis
-                && (log.isOutOfFiles()
+                && (isFileNeededSoon()
                         || (files.getFreeCount() + progress.reserveFileCount() < reserveCount
                                 && scheduler.tryAcquire(DiskWork.WAL_ALLOCATION, ioBytes)))) {
             extendPool();
@@ -107,7 +107,7 @@ public final class WalFilePool {
             if (prepared.isPresent()) {
                 log.addSpareFile(prepared.get(), this::finishTask);
             } else {
-                nextPreparationMillis = nowMillis + RETRY_MILLIS;
+                nextPreparationMillis = nowMillis + StorageContext.RETRY_MILLIS;
                 finishTask();
             }
         });
@@ -123,15 +123,22 @@ public final class WalFilePool {
         });
     }
 
-    /** Steps bypass the scheduler while the log has no next file. */
+    /**
+     * Slow checkpoints can make the log longer than the reserve, and it can fill a file as fast as the pool does. So
+     * allocation stays two files ahead, and bypasses the scheduler for that.
+     */
+    private boolean isFileNeededSoon() {
+        return log.isOutOfFiles() || (files.getFreeCount() == 0 && log.getProgress().liveFileCount() > 1 && !isSpaceLow);
+    }
+
     private void extendPool() {
         isBusy = true;
         WalFiles.Allocation running = allocation == null ? files.new Allocation(FileIds.Creator.READER) : allocation;
         runner.submit(() -> TaskRunner.runUnlessFull(running::extendFile), isComplete -> {
             allocation = isComplete.orElse(false) ? null : running;
             // Start-up has no commits yet, but needs the disk too, so the next step waits for a tick.
-            long pauseMillis = log.isOutOfFiles() ? 0 : 1;
-            nextAllocationMillis = nowMillis + (isComplete.isEmpty() ? RETRY_MILLIS : pauseMillis);
+            long pauseMillis = isFileNeededSoon() ? 0 : 1;
+            nextAllocationMillis = nowMillis + (isComplete.isEmpty() ? StorageContext.RETRY_MILLIS : pauseMillis);
             finishTask();
         });
     }

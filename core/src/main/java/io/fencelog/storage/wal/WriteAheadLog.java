@@ -1,5 +1,6 @@
 package io.fencelog.storage.wal;
 
+import io.fencelog.storage.file.StorageContext;
 import io.fencelog.protocol.TimeSource;
 import io.fencelog.storage.disk.DiskFullException;
 import io.fencelog.storage.file.FileIds;
@@ -21,8 +22,6 @@ public final class WriteAheadLog {
     /** After this long without a write, a marker makes damage to the last frame distinguishable from a torn write. */
     private static final int MARKER_DELAY_MILLIS = 100;
 
-    /** A write that is this late may be waiting for free space, which no event announces. */
-    private static final int RETRY_DELAY_MILLIS = 100;
 
     /** The heap size of the objects that hold one queued entry, beyond its encoded size. */
     private static final int RECORD_OVERHEAD_BYTES = 144;
@@ -113,7 +112,7 @@ public final class WriteAheadLog {
     }
 
     public void tick(long nowMillis) {
-        if (getLagMillis() >= RETRY_DELAY_MILLIS) {
+        if (getLagMillis() >= StorageContext.RETRY_MILLIS) {
             scheduleWrite();
         }
         if (lastWriteId != markerWriteId
