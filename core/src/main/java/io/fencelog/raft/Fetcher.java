@@ -66,10 +66,6 @@ public final class Fetcher<F> {
         donorRotation++;
     }
 
-    /** Returns a number that changes with each {@link #abandonDonor}. */
-    public int getDonorRotation() {
-        return donorRotation;
-    }
 
     /** Counts the wait for the pending fetch from {@code delayMillis} after now. */
     public void restartTimeout(long delayMillis) {

@@ -232,7 +232,7 @@ final class ChunkDonor {
 
     private void readHistory(FetchHistory fetch, Read read) {
         long appliedIndex = replica.getAppliedIndex();
-        store.exportHistory(fetch.fromIndex(), fetch.toIndex(), fetch.fromOffset(), read.maxBytes, 1, exported -> {
+        store.exportHistory(fetch.fromIndex(), fetch.toIndex(), fetch.fromOffset(), read.maxBytes, exported -> {
             ChunkRequest next = exported.nextIndex() > fetch.toIndex()
                     ? null
                     : new FetchHistory(fetch.generation(), exported.nextIndex(), fetch.toIndex(), fetch.fromOffset());
@@ -240,9 +240,7 @@ final class ChunkDonor {
                     replica.getTerm(),
                     appliedIndex,
                     next,
-                    exported.chunks().isEmpty()
-                            ? new byte[0]
-                            : exported.chunks().get(0)));
+                    exported.chunk()));
         });
     }
 

@@ -211,9 +211,8 @@ final class DiskShardStore implements ShardStore {
             long toIndex,
             long fromOffset,
             int chunkBytes,
-            int chunkCount,
             Consumer<ExportedHistory> callback) {
-        history.reader.exportHistory(fromIndex, toIndex, fromOffset, chunkBytes, chunkCount, callback);
+        history.reader.exportHistory(fromIndex, toIndex, fromOffset, chunkBytes, callback);
     }
 
     /** Drops {@code chunk} while the disk is full, so that history cannot use up the reserve. */

@@ -70,8 +70,8 @@ public final class LostHistory {
     /** {@code internalCount} is the number of entries before {@code index} that no caller requested. */
     private void copyFrom(
             LostHistoryFile target, ShardStore store, long index, long internalCount, Consumer<Boolean> callback) {
-        store.exportHistory(index, target.toIndex(), 0, context.options.ioBytes(), 1, exported -> {
-            List<byte[]> chunks = exported.chunks();
+        store.exportHistory(index, target.toIndex(), 0, context.options.ioBytes(), exported -> {
+            List<byte[]> chunks = exported.chunk().length == 0 ? List.of() : List.of(exported.chunk());
             context.snapshotWriter.execute(() -> {
                 long count = internalCount + countInternalEntries(target, chunks);
                 boolean isNeeded = count <= target.toIndex() - target.fromIndex();

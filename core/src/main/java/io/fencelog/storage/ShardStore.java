@@ -65,13 +65,12 @@ public interface ShardStore extends RaftStore {
     /** Returns the missing ranges of history that reach above the trim offset, in order. Takes constant time. */
     List<HistoryGap> getGaps();
 
-    /** Reads up to {@code chunkCount} chunks for a peer, from the first stored entry in the range, if there is one. */
+    /** Reads about {@code chunkBytes} for a peer, from the first stored entry in the range, if there is one. */
     void exportHistory(
             long fromIndex,
             long toIndex,
             long fromOffset,
             int chunkBytes,
-            int chunkCount,
             Consumer<ExportedHistory> callback);
 
     /** Verifies and stores what a peer exported. {@link #getGaps} reflects it when {@code callback} runs. */
@@ -129,8 +128,8 @@ public interface ShardStore extends RaftStore {
     /** The Raft state at start-up. {@code tail} holds the entries after the last replayed one. */
     record RecoveredLog(HardState hardState, List<LogEntry> tail) {}
 
-    /** Chunks for {@link #importHistory} in log order, and the index after their last entry. */
-    record ExportedHistory(List<byte[]> chunks, long nextIndex) {}
+    /** A chunk for {@link #importHistory}, which may be empty, and the index after its last entry. */
+    record ExportedHistory(byte[] chunk, long nextIndex) {}
 
     /** A snapshot file. */
     record SnapshotInfo(long index, long fileBytes) {}

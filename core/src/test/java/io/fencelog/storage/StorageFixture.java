@@ -210,8 +210,8 @@ final class StorageFixture implements TimeSource {
 
     byte[] exportGap(ShardStore store, ShardStore.HistoryGap gap) {
         ShardStore.ExportedHistory exported = awaitResult(
-                callback -> store.exportHistory(gap.fromIndex(), gap.toIndex(), gap.fromOffset(), 2000, 1, callback));
-        return exported.chunks().isEmpty() ? new byte[0] : exported.chunks().get(0);
+                callback -> store.exportHistory(gap.fromIndex(), gap.toIndex(), gap.fromOffset(), 2000, callback));
+        return exported.chunk();
     }
 
     /** Imports one chunk; returns false if the donor has nothing for any gap. */

@@ -15,6 +15,7 @@ public final class HistoryChunk {
     private final FileHeader header;
     private final List<ByteBuffer> blocks = new ArrayList<>();
     private int totalBytes = FileHeader.BYTES;
+private long nextIndex;
 
     HistoryChunk(FileHeader header) {
         this.header = header;
@@ -55,11 +56,16 @@ public final class HistoryChunk {
         }
     }
 
-    /** Returns the size of the chunk so far. */
-    int addBlock(ByteBuffer block) {
+    /** Adds the block that ends with the entry at {@code lastIndex}, and returns the size of the chunk so far. */
+    int addBlock(ByteBuffer block, long lastIndex) {
         blocks.add(block);
+        nextIndex = lastIndex + 1;
         totalBytes += block.remaining();
         return totalBytes;
+    }
+
+    long getNextIndex() {
+        return nextIndex;
     }
 
     boolean isEmpty() {

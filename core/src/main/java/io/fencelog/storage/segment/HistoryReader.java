@@ -59,10 +59,9 @@ public final class HistoryReader {
             long toIndex,
             long fromOffset,
             int chunkBytes,
-            int chunkCount,
             Consumer<ShardStore.ExportedHistory> callback) {
         // The receiver paces exports. As scans, those of all shards would advance by one per loop iteration.
-        read(view -> view.exportBlocks(fromIndex, toIndex, fromOffset, chunkBytes, chunkCount), callback);
+        read(view -> view.exportBlocks(fromIndex, toIndex, fromOffset, chunkBytes), callback);
     }
 
     /** Verifies up to {@code ioBytes} more. {@code callback} receives true when a pass is complete. */

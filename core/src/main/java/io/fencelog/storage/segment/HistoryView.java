@@ -73,23 +73,21 @@ record HistoryView(
 
     /** Returns whole blocks, which may reach beyond the range; the receiver drops the excess. */
     ShardStore.ExportedHistory exportBlocks(
-            long fromIndex, long toIndex, long fromOffset, int chunkBytes, int chunkCount) throws IOException {
-        ExportCollector collector = new ExportCollector(header, chunkBytes, chunkCount);
+            long fromIndex, long toIndex, long fromOffset, int chunkBytes) throws IOException {
+        HistoryChunk chunk = new HistoryChunk(header);
         visitBlocks(
                 fromIndex,
                 fromOffset,
                 (reader, table, block) -> table.getExtent(block).firstIndex() <= toIndex
-                        && collector.addBlock(reader.readBlock(table, block), reader.getLastIndex(table, block)));
-        if (collector.isEmpty()) {
+                        && chunk.addBlock(reader.readBlock(table, block), reader.getLastIndex(table, block)) < chunkBytes); if (chunk.isEmpty()) {
             unwritten.stream()
                     .filter(block -> !block.extent().isBefore(fromIndex, fromOffset)
                             && block.extent().firstIndex() <= toIndex)
                     .findFirst()
-                    .ifPresent(block -> collector.addBlock(
-                            block.encodeBlock(Blocks.allocateBlock(block.getBodyBytes())),
+                    .ifPresent(block -> chunk.addBlock(block.encodeBlock(Blocks.allocateBlock(block.getBodyBytes())),
                             block.extent().lastIndex()));
         }
-        return collector.finishExport();
+        return new ShardStore.ExportedHistory(chunk.encode(), chunk.getNextIndex());
     }
 
     /**

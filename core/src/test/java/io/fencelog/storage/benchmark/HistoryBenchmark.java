@@ -100,8 +100,8 @@ public final class HistoryBenchmark {
         while (!target.getGaps().isEmpty()) {
             ShardStore.HistoryGap gap = target.getGaps().get(0);
             ShardStore.ExportedHistory exported = donor.awaitResult(callback ->
-                    source.exportHistory(gap.fromIndex(), gap.toIndex(), gap.fromOffset(), CHUNK_BYTES, 1, callback));
-            byte[] chunk = exported.chunks().get(0);
+                    source.exportHistory(gap.fromIndex(), gap.toIndex(), gap.fromOffset(), CHUNK_BYTES, callback));
+            byte[] chunk = exported.chunk();
             receiver.awaitCallback(callback -> target.importHistory(chunk, callback));
             bytes += chunk.length;
         }

@@ -63,7 +63,7 @@ class SegmentFuzzTest {
     @FuzzTest(maxDuration = "30s")
     void acceptedChunkCanBeIndexedAndEncodedAgain(byte @NotNull [] body) {
         HistoryChunk chunk = new HistoryChunk(HEADER);
-        chunk.addBlock(createBlock(body));
+        chunk.addBlock(createBlock(body), 0);
         try {
             List<AppliedEntry> entries = HistoryChunk.decode(HEADER, 0, chunk.encode());
             new SequenceTable().addMergedRows(MemoryBlock.of(0, entries).sequenceRows());
