@@ -47,3 +47,19 @@ design, on a machine with a load average of about 50. The ranges cover the three
 
 The pacing of background work has only a unit test: its thresholds are guesses. The change was meant to shrink storage, but with pacing and
 cuts it grew from 9,485 to 9,828 lines.
+
+## Stalls beside a client with 1 MiB records
+
+`benchmarks/greedy-client/run records` on 8 cores gave the small client a p99 of up to 630 ms. The guess was that allocation waited in the disk scheduler.
+A log of the pool showed another cause. With the benchmark's 5 ms of disk delay, checkpoints lag, so the log needs 8 or 9 files, and the reserve is 7. The pool
+grew beyond the reserve only when the log had no next file. Filling one is 128 writes, which took longer than the rest of the head lasted: the log stood still for 0.5 to 1 s.
+
+The pool now allocates whenever no file is free, which is one file earlier. Completing a shorter file at once was rejected, because short files would count toward the reserve for a full disk.
+
+| build | p99 of the small client, ms |
+| --- | --- |
+| before | 628, 79, 436, 507, 104 |
+| after | 114, 97, 138, 86 |
+| 0.4.0 | 50, 112, 54, 56; two more results were garbled |
+
+The stalls are gone from these runs. The remaining gap was not traced. A candidate is that 0.4.0 wrote such entries once, and 0.5.0 writes them twice.

@@ -66,7 +66,6 @@ public final class Fetcher<F> {
         donorRotation++;
     }
 
-
     /** Counts the wait for the pending fetch from {@code delayMillis} after now. */
     public void restartTimeout(long delayMillis) {
         startMillis = context.getNowMillis() + delayMillis;

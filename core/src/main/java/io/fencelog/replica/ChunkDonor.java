@@ -236,11 +236,7 @@ final class ChunkDonor {
             ChunkRequest next = exported.nextIndex() > fetch.toIndex()
                     ? null
                     : new FetchHistory(fetch.generation(), exported.nextIndex(), fetch.toIndex(), fetch.fromOffset());
-            read.finish(Chunk.of(
-                    replica.getTerm(),
-                    appliedIndex,
-                    next,
-                    exported.chunk()));
+            read.finish(Chunk.of(replica.getTerm(), appliedIndex, next, exported.chunk()));
         });
     }
 

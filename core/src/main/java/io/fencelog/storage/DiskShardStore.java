@@ -207,11 +207,7 @@ final class DiskShardStore implements ShardStore {
 
     @Override
     public void exportHistory(
-            long fromIndex,
-            long toIndex,
-            long fromOffset,
-            int chunkBytes,
-            Consumer<ExportedHistory> callback) {
+            long fromIndex, long toIndex, long fromOffset, int chunkBytes, Consumer<ExportedHistory> callback) {
         history.reader.exportHistory(fromIndex, toIndex, fromOffset, chunkBytes, callback);
     }
 

@@ -67,11 +67,7 @@ public interface ShardStore extends RaftStore {
 
     /** Reads about {@code chunkBytes} for a peer, from the first stored entry in the range, if there is one. */
     void exportHistory(
-            long fromIndex,
-            long toIndex,
-            long fromOffset,
-            int chunkBytes,
-            Consumer<ExportedHistory> callback);
+            long fromIndex, long toIndex, long fromOffset, int chunkBytes, Consumer<ExportedHistory> callback);
 
     /** Verifies and stores what a peer exported. {@link #getGaps} reflects it when {@code callback} runs. */
     void importHistory(byte[] chunk, Runnable callback);

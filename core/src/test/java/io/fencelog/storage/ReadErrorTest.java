@@ -63,7 +63,7 @@ class ReadErrorTest {
     @Test
     void scrubReachesSegmentsWhileOtherWorkFillsTheDisk() throws IOException {
         restartAndWrite();
-        node.storage.getScheduler().tryAcquire(DiskWork.SNAPSHOT, 1L << 40);
+        node.storage.getScheduler().tryAcquire(DiskWork.HISTORY_FETCH, 1L << 40);
         node.runMillis(1000);
         node.listFiles("open").forEach(name -> node.disk.failReads(name, 0, Integer.MAX_VALUE, true));
 

@@ -7,7 +7,6 @@ public enum DiskWork {
     /** Reads of records by offset. They also deliver spilled messages, which must keep up with commits. */
     SCAN(256, false),
     HISTORY_FETCH(256, true),
-    SNAPSHOT(256, false),
     KEY_MERGE(16, false),
     DELETION(16, false),
     REWRITE(4, false),

@@ -11,7 +11,9 @@ public final class ChunkEncoder {
     /** Reverses {@link HistoryChunk#decode} for consecutive {@code entries}. */
     public static byte[] encodeChunk(FileHeader header, int shard, List<AppliedEntry> entries) {
         HistoryChunk chunk = new HistoryChunk(header);
-        chunk.addBlock(EntryBlocks.encode(shard, entries), entries.get(entries.size() - 1).entry().index());
+        chunk.addBlock(
+                EntryBlocks.encode(shard, entries),
+                entries.get(entries.size() - 1).entry().index());
         return chunk.encode();
     }
 }

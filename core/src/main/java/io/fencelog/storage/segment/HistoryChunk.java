@@ -15,7 +15,7 @@ public final class HistoryChunk {
     private final FileHeader header;
     private final List<ByteBuffer> blocks = new ArrayList<>();
     private int totalBytes = FileHeader.BYTES;
-private long nextIndex;
+    private long nextIndex;
 
     HistoryChunk(FileHeader header) {
         this.header = header;

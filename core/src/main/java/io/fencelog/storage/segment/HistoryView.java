@@ -72,19 +72,22 @@ record HistoryView(
     }
 
     /** Returns whole blocks, which may reach beyond the range; the receiver drops the excess. */
-    ShardStore.ExportedHistory exportBlocks(
-            long fromIndex, long toIndex, long fromOffset, int chunkBytes) throws IOException {
+    ShardStore.ExportedHistory exportBlocks(long fromIndex, long toIndex, long fromOffset, int chunkBytes)
+            throws IOException {
         HistoryChunk chunk = new HistoryChunk(header);
         visitBlocks(
                 fromIndex,
                 fromOffset,
                 (reader, table, block) -> table.getExtent(block).firstIndex() <= toIndex
-                        && chunk.addBlock(reader.readBlock(table, block), reader.getLastIndex(table, block)) < chunkBytes); if (chunk.isEmpty()) {
+                        && chunk.addBlock(reader.readBlock(table, block), reader.getLastIndex(table, block))
+                                < chunkBytes);
+        if (chunk.isEmpty()) {
             unwritten.stream()
                     .filter(block -> !block.extent().isBefore(fromIndex, fromOffset)
                             && block.extent().firstIndex() <= toIndex)
                     .findFirst()
-                    .ifPresent(block -> chunk.addBlock(block.encodeBlock(Blocks.allocateBlock(block.getBodyBytes())),
+                    .ifPresent(block -> chunk.addBlock(
+                            block.encodeBlock(Blocks.allocateBlock(block.getBodyBytes())),
                             block.extent().lastIndex()));
         }
         return new ShardStore.ExportedHistory(chunk.encode(), chunk.getNextIndex());

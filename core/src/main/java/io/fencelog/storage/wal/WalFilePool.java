@@ -1,12 +1,12 @@
 package io.fencelog.storage.wal;
 
-import io.fencelog.storage.file.StorageContext;
 import io.fencelog.storage.StorageOptions;
 import io.fencelog.storage.file.DiskScheduler;
 import io.fencelog.storage.file.DiskWork;
 import io.fencelog.storage.file.FileDeleter;
 import io.fencelog.storage.file.FileIds;
 import io.fencelog.storage.file.FileName;
+import io.fencelog.storage.file.StorageContext;
 import io.fencelog.storage.file.TaskRunner;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -23,7 +23,6 @@ public final class WalFilePool {
 
     /** How long files beyond the reserve are kept after the log ran out of files. */
     private static final int REUSE_TIMEOUT_MILLIS = 5000;
-
 
     private final WriteAheadLog log;
     private final WalFiles files;
@@ -128,7 +127,8 @@ public final class WalFilePool {
      * allocation stays two files ahead, and bypasses the scheduler for that.
      */
     private boolean isFileNeededSoon() {
-        return log.isOutOfFiles() || (files.getFreeCount() == 0 && log.getProgress().liveFileCount() > 1 && !isSpaceLow);
+        return log.isOutOfFiles()
+                || (files.getFreeCount() == 0 && log.getProgress().liveFileCount() > 1 && !isSpaceLow);
     }
 
     private void extendPool() {

@@ -1,10 +1,10 @@
 package io.fencelog.storage.wal;
 
-import io.fencelog.storage.file.StorageContext;
 import io.fencelog.protocol.TimeSource;
 import io.fencelog.storage.disk.DiskFullException;
 import io.fencelog.storage.file.FileIds;
 import io.fencelog.storage.file.FileName;
+import io.fencelog.storage.file.StorageContext;
 import io.fencelog.storage.file.TaskRunner;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -21,7 +21,6 @@ public final class WriteAheadLog {
 
     /** After this long without a write, a marker makes damage to the last frame distinguishable from a torn write. */
     private static final int MARKER_DELAY_MILLIS = 100;
-
 
     /** The heap size of the objects that hold one queued entry, beyond its encoded size. */
     private static final int RECORD_OVERHEAD_BYTES = 144;
