@@ -70,8 +70,9 @@ final class ShardMaintenance {
         long retentionBytes = metadataStore.getMetadata().getSetting(Setting.RETENTION_BYTES);
         ShardStore store = storage.getShards().get(replica.getShard());
         long offset = retentionBytes == 0 || store == null ? 0 : store.findRetentionOffset(retentionBytes);
-        // A blocked trim would be logged every second, until no disk reserve is left.
-        if (replica.getState().computeTrimOffset(offset) > replica.getState().getTrimOffset()) {
+        long trimOffset = replica.getState().getTrimOffset();
+        // A blocked trim would be logged every second, until no disk reserve is left. That test visits every pair.
+        if (offset > trimOffset && replica.getState().computeTrimOffset(offset) > trimOffset) {
             replica.propose(new Command.Trim(offset));
         }
     }
