@@ -51,10 +51,10 @@ public final class AccessPolicy {
         }
         if (request instanceof BackupRequest) {
             // A backup is recorded at its snapshots and its cut, and not at each of its thousands of fetches.
-            return (request instanceof FetchSnapshot fetch && fetch.position() == 0)
-                            || request instanceof BackupRequest.HoldMessages
-                    ? "Backup " + request
-                    : null;
+            if (request instanceof FetchSnapshot fetch && fetch.position() == 0) {
+                return "Backup PinSnapshot[generation=%d, minIndex=%d]".formatted(fetch.generation(), fetch.minIndex());
+            }
+            return request instanceof BackupRequest.HoldMessages ? "Backup " + request : null;
         }
         if (request instanceof Command.Administer administer) {
             return MetadataChange.decode(administer.change()).toString();
