@@ -156,6 +156,7 @@ final class Router {
     }
 
     void onMessage(int nodeId, ClientMessage message) {
+scheduler.resumeQueues();
         NodeLink link = getLink(nodeId);
         boolean wasUsable = link.isUsable();
         link.onMessage(message, scheduler.getNowMillis());
@@ -191,6 +192,7 @@ final class Router {
     }
 
     void tick() {
+scheduler.resumeQueues();
         long nowMillis = scheduler.getNowMillis();
         long elapsedMillis = Math.min(nowMillis - lastTickMillis, MAX_TICK_MILLIS);
         lastTickMillis = nowMillis;
@@ -255,6 +257,7 @@ final class Router {
     }
 
     private void resumeAllTasks() {
+scheduler.resumeQueues();
         for (Route route : routes.values()) {
             route.resumeTasks(false);
         }

@@ -28,7 +28,7 @@ final class Scheduler {
     /** The queues with waiting tasks, in round-robin order. */
     private final ArrayDeque<SendQueue> sendQueues = new ArrayDeque<>();
 
-    /** Those that could not send in this flush. */
+    /** Those that could not send. They wait for {@link #resumeQueues}. */
     private final ArrayDeque<SendQueue> blockedQueues = new ArrayDeque<>();
 
     /** Replies free the windows, and waiting tasks take them before new ones. Each step returns false if it had no work. */
@@ -67,6 +67,13 @@ final class Scheduler {
         if (!queue.scheduled) {
             queue.scheduled = true;
             sendQueues.add(queue);
+        }
+    }
+
+    /** Called after each message, reply and tick, since only those open a window or a route. */
+    void resumeQueues() {
+        while (!blockedQueues.isEmpty()) {
+            sendQueues.add(blockedQueues.remove());
         }
     }
 
@@ -111,16 +118,15 @@ final class Scheduler {
             step.overrunNanos = Math.max(0, Math.min(nowNanos - endNanos, step.maxOverrunNanos));
             unfinished |= nowNanos >= endNanos;
         }
-        while (!blockedQueues.isEmpty()) {
-            sendQueues.add(blockedQueues.remove());
-        }
+        
         return unfinished || !readyTasks.isEmpty() || !deliveries.isEmpty();
     }
 
-    private static boolean deliverReply(ArrayDeque<Delivery> queue) {
+    private boolean deliverReply(ArrayDeque<Delivery> queue) {
         Delivery delivery = queue.poll();
         if (delivery != null) {
             delivery.attempt().onReply(delivery.reply());
+resumeQueues();
         }
         return delivery != null;
     }
