@@ -106,3 +106,19 @@ Single short runs of `006cb1a7` on 32 cores:
 | `overload` | 704,000/s, which is 78% of 898,000; 1.00 calls per commit; longest stall 101 ms | 5 s |
 | `no-majority`, six reads per write | normal latency after 3 s | 83 s |
 | `surge` | p99.9 108 ms | 150 s |
+
+A longer profile gave 11% of the loop to calls, from their decoding to the write of their replies.
+
+## The client during a restart
+
+While five nodes restarted in `sessions-restart` on 8 cores, the clients' I/O threads took a whole core: 43% of it for two timers per record, and 22% for running
+blocked queues after each submission. Now a waiting Resolve is extended when its turn comes, `Unknown` is reported in groups, up to an eighth of the
+request timeout early, and blocked queues wait for a message or a tick. One profile with these changes and without joined Resolves showed 0.56 cores.
+
+| build | longest stall in s | longest wait in s |
+| --- | --- | --- |
+| `3646e12f` | 5.9, 6.0; one earlier run had 8.0 | 36, 36 |
+| these changes, and no joined Resolves (`experiments/unjoined-resolves.patch`) | 6.0, 6.0, 5.9 | 49, 49, 45 |
+| these changes, with later nodes | 6.1, 6.6 | 32, 31 |
+
+So joined Resolves stay, and **the stall did not improve**. The collector of `bench` takes 1.5 to 1.9 cores in those seconds, with 1.4 million pending transfers.

@@ -156,7 +156,7 @@ final class Router {
     }
 
     void onMessage(int nodeId, ClientMessage message) {
-scheduler.resumeQueues();
+        scheduler.resumeQueues();
         NodeLink link = getLink(nodeId);
         boolean wasUsable = link.isUsable();
         link.onMessage(message, scheduler.getNowMillis());
@@ -192,7 +192,7 @@ scheduler.resumeQueues();
     }
 
     void tick() {
-scheduler.resumeQueues();
+        scheduler.resumeQueues();
         long nowMillis = scheduler.getNowMillis();
         long elapsedMillis = Math.min(nowMillis - lastTickMillis, MAX_TICK_MILLIS);
         lastTickMillis = nowMillis;
@@ -257,7 +257,7 @@ scheduler.resumeQueues();
     }
 
     private void resumeAllTasks() {
-scheduler.resumeQueues();
+        scheduler.resumeQueues();
         for (Route route : routes.values()) {
             route.resumeTasks(false);
         }

@@ -118,7 +118,7 @@ final class Scheduler {
             step.overrunNanos = Math.max(0, Math.min(nowNanos - endNanos, step.maxOverrunNanos));
             unfinished |= nowNanos >= endNanos;
         }
-        
+
         return unfinished || !readyTasks.isEmpty() || !deliveries.isEmpty();
     }
 
@@ -126,7 +126,7 @@ final class Scheduler {
         Delivery delivery = queue.poll();
         if (delivery != null) {
             delivery.attempt().onReply(delivery.reply());
-resumeQueues();
+            resumeQueues();
         }
         return delivery != null;
     }

@@ -25,7 +25,7 @@ final class SessionWriter extends RoutedTask {
      */
     private static final int IN_FLIGHT_TO_BATCH_RATIO = 4;
 
-private static final int UNKNOWN_GROUPS_PER_TIMEOUT = 8;
+    private static final int UNKNOWN_GROUPS_PER_TIMEOUT = 8;
 
     private final ClientEpoch epoch;
     private final RecordWindow window;
@@ -122,7 +122,9 @@ private static final int UNKNOWN_GROUPS_PER_TIMEOUT = 8;
             return nowMillis >= getDeadlineMillis(record);
         }
         // A Resolve that waits for its turn is extended then, so the further records need no timer.
-        return fenceThrough >= window.getFirstSequence() ? nowMillis >= resolveMillis : awaitTime(resolveMillis, nowMillis);
+        return fenceThrough >= window.getFirstSequence()
+                ? nowMillis >= resolveMillis
+                : awaitTime(resolveMillis, nowMillis);
     }
 
     private long getDeadlineMillis(PendingRecord record) {
@@ -132,16 +134,15 @@ private static final int UNKNOWN_GROUPS_PER_TIMEOUT = 8;
     /** Reports a limited number per run, so that a long backlog does not exceed the scheduler's slice. */
     private void reportUnknownRecords(long nowMillis) {
         long timeoutMillis = context.options().requestTimeoutMillis();
-for (int count = 0; count < RecordBatch.MAX_RECORDS; count++) {
+        for (int count = 0; count < RecordBatch.MAX_RECORDS; count++) {
             PendingRecord record = outcomes.findUnreported();
             if (record == null) {
                 return;
             }
             long deadlineMillis = getDeadlineMillis(record);
-// The records that are nearly due follow the first, so a backlog does not set a timer for each.
-long waitMillis = count == 0 ? timeoutMillis : timeoutMillis - timeoutMillis / UNKNOWN_GROUPS_PER_TIMEOUT;
-            if ((!stalled && nowMillis < deadlineMillis)
-                    || !awaitTime(deadlineMillis + waitMillis, nowMillis)) {
+            // The records that are nearly due follow the first, so a backlog does not set a timer for each.
+            long waitMillis = count == 0 ? timeoutMillis : timeoutMillis - timeoutMillis / UNKNOWN_GROUPS_PER_TIMEOUT;
+            if ((!stalled && nowMillis < deadlineMillis) || !awaitTime(deadlineMillis + waitMillis, nowMillis)) {
                 return;
             }
             outcomes.reportUnknown(record, getLastCause(getQueue(record.id().sequence())));
