@@ -33,3 +33,8 @@ So the window is not the limit. The first 6.5 s move only 0.4 GB, and the next 6
 In its first 20 s, the returning node used about 37 processor seconds: 14.1 in the event loop, 9.4 in the compilers, 6.5 in the segment writer and 2.7 in the collector.
 The machine was then about 10% idle. The model has no catch-up. The import takes 5.5 s, of which 1.8 are writes; the rest decodes, validates and encodes each entry again.
 Storing the donor's blocks as they are could save part of that, and was not tried.
+
+## A snapshot for a few entries
+
+A restarted leader's log cache begins at its own snapshot. In `chaos old-disk`, a voter that was 1 to 8 entries behind it waited over 3 s for a whole snapshot, while the majority needed it.
+The leader now sends such entries from its segments, by the rule that the recovery copy uses. The effect on that scenario was not timed.
