@@ -78,8 +78,45 @@ Shenandoah stays. The options apply below two processors per node only, because 
 - That `Tier3DelayOn` keeps hot methods unprofiled. C2 stayed as busy, apparently because `TieredOldPercentage` exempts often called methods.
 - That code with only invocation counters runs like that of C1 alone.
 
+## A second trace
+
+Each cluster had its own 8-core virtual machine. The host still moved one build's stall in `production-power-loss` between 3.4 and 8.6 s, so single runs prove little.
+Profiles of all five nodes, in processor seconds:
+
+| Threads | `keys-restart`, first 6 s | `trimmed-verdicts`, first 6 s | `sessions-restart`, first 8 s |
+| --- | --- | --- | --- |
+| C2; C1 | 6.6; 5.6 | 7.4; 6.3 | 6.8; 5.9 |
+| Event loops | 5.8 | 5.0 | 4.6 |
+| Snapshots and replay | 2.9 | 6.5 | 6.0 |
+| The WAL's scan; `main` | 2.0; 1.8 | 2.5; 2.3 | 2.4; 2.2 |
+| In all threads: interpreted code; page faults | 6.0; 3.1 | 7.6; 0.8 | 6.7; 3.4 |
+
+Status, HTTP and logging took another 3 to 4 s in the first two. `bench` takes 1 to 3 cores meanwhile, and 2.3 to 4.9 in `sessions-restart`. That row understates its stall:
+it reports about 6 s, but the last elections come 8 to 10 s after the launch, probably because no write is pending by then.
+
+| Finding | Change | Effect |
+| --- | --- | --- |
+| `HeapPages` began 3 s after the load, and took up to 5 processor seconds during elections and the backlog. Leaderless shards wrote early snapshots | It waits for normal health. Only shards with a leader count toward early snapshots | That time left the first 7 s. The change of the stalls is within the noise |
+| After an outage, each session sends a Resolve and an Append. A Resolve waited for the previous session's Append, but no Append waited for its Resolve, so up to half got `OUT_OF_ORDER` | An Append waits for its session's queued Resolve, and the two classes alternate within an iteration | Calls per commit fell from 1.4 to 1.2 in `old-disk`, and from 1.5 to 1.3 in `wiped-disk`. Stalls: 6.7, 4.0, 5.5 s after 7.3, 6.5, 7.3; and 6.4, 4.1, 3.2 s after 7.6, 4.3, 4.6. The runs did not alternate |
+
+The first version made an Append wait for every earlier fence of its connection. An application's backlog of Resolves would then block its writes.
+
+Five nodes restarted without clients, three times per row, in rotation:
+
+| Options | Last election, s |
+| --- | --- |
+| As before | 2.80, 2.68, 2.44 |
+| C1 alone, the bound | 1.75, 1.90, 2.07 |
+| C2 thresholds 2.5 to 8 times as high | 2.12, 2.20, 2.02 |
+| Higher C1 thresholds; both | 2.21, 2.42, 2.22; 2.13, 2.28, 2.25 |
+| Less inlining in C1; with lower thresholds | 2.59, 2.59, 2.25; 1.96, 2.13, 2.47 |
+| Properties that skip detection in Netty and JNA | 2.49, 2.57, 2.50 |
+| No huge pages | 2.36, 2.39, 2.39 |
+
+**Wrong guess:** that compiler options could rescue `sessions-restart`. With C1 alone, or with C2 at nice 5, its last election still came after 10 s.
+
 ## What remains
 
-In `old-disk` and `wiped-disk`, the restart is over after 2 s. The restarted node then leads 20 to 24 of 40 shards on cold code, under the backlog of the outage, while another node
-starts, and all of the latest first commits were on it. In `wiped-disk`, all its shards served after 3.3 s, but the last commit came at 5.4. In `old-disk`, one shard's term fence committed
-4.2 s after the last election. Neither cause is established.
+- A restarted node with the longest log leads about 20 shards on cold code. Its iterations take 100 to 400 ms, of which apply gets 5 to 10, so its last shard served 1.8 s after the election.
+- Its log in memory begins at its snapshot. In two runs of `old-disk`, a voter that lacked 1 and 8 entries got a whole snapshot, 3.0 and 3.6 s after the election.
+- Every node still loads all states before it votes. Deferring the followers' would save at most 2.3 to 5.2 processor seconds.
