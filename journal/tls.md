@@ -78,3 +78,13 @@ came when leaders moved back to the restarted node, not when it stopped.
 In a class-loading trace, TLS added about 1.2 s to a start. Half of it is Bouncy Castle, which Netty loads to read a key whenever
 that library is on the class path. `PemFile` now wraps PKCS #1 and SEC 1 keys as PKCS #8 for the JDK, so
 neither a node nor a client loads it.
+
+On an idle 8-core machine, `ledger transfer` of `f7941e92` took 754 to 895 ms without TLS. With TLS, in alternating runs:
+
+| provider | ms |
+| --- | --- |
+| ACCP | 2,278, 1,816, 1,963, 1,911, 1,981 |
+| the JDK alone | 1,834, 1,698, 1,942, 1,662, 1,790 |
+
+Loading ACCP was expected to be much of the gap, but is about 170 ms of 1,100. That does not justify a list of the commands that skip it, so all
+still load it. Untried: `ClassListTraining` uses no TLS, so the class archive was not trained on a handshake.
