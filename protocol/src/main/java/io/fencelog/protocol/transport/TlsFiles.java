@@ -17,7 +17,7 @@ public record TlsFiles(Path ca, Path certificate, Path key, Path crl) {
         this(ca, certificate, key, ca.resolveSibling(DEFAULT_CRL_NAME));
     }
 
-    boolean isCrlOptional() {
+    public boolean isCrlOptional() {
         return crl.equals(ca.resolveSibling(DEFAULT_CRL_NAME));
     }
 }
