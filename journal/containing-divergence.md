@@ -62,6 +62,8 @@ snapshot before any hash check, and later served its wrong stored results. The p
 | On a difference, the leader sends its log from storage | Chosen. The receiver's state is then a third, independent vote |
 
 If the majority needs the receiver, or the disputed log is trimmed, the snapshot is installed unconfirmed, and the rules for copies apply.
+So is that of a sole voter. At first the receiver took the voters from the snapshot, which can predate a recovery from one survivor, and waited
+forever in 2 of 40 seeds with generations. The donor now reports that it is the only voter.
 
 A leader holds all entries of its term, and applies the committed ones before it installs a snapshot. So the snapshot's table of terms
 also lists the hash of the results at each term's end, which the former leader can always compare. A follower may stop within a term, and cannot.
