@@ -50,3 +50,9 @@ The same two runs at 46ce581, which also has bundles and the new client:
 
 A pause is at its goal, and a kill misses it. The return got worse. Its longest wait comes 7 s after the restart, about when the warm-up ends and the cold process gets
 its first leader and a fifth of all calls at once. That second had 88 and 66 before. I have not traced the difference.
+
+## On eight cores
+
+In one run of `fleet-kill` the machine was saturated: p50 was 76, and the longest transfer took over 1,500 both before and after the kill. So that row measures the backlog there.
+The four survivors saw the closed connection within 25 of each other, and each needed 19 to 28 to give up its eight shards. Five shards had a leader after about 150,
+two after 230, and one after 290, all without a split vote.

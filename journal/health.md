@@ -61,3 +61,16 @@ and five shards. Each node stalls at random: for 8 to 50 ms about every 2 s (noi
 Severe stalls keep all nodes in their warm-up, where none learned. The chosen rule repairs most of that regression, and the transfers of that column fell
 from 31 to 3; those of the starved one from 54 to 4. Bounded iterations replace none of the three, because these stalls come from outside the loop.
 The heartbeat gaps look redundant with that rule. They stay because only they see a node whose own ticks are all late, which this experiment does not produce.
+
+## A trial with one learned timeout
+
+This trial is not in the product, and ran only in the simulator. One class replaces `TrafficMeter`, `StallHistory` and the decaying maximum of each peer's heartbeat gaps. A gap above half of the failure timeout enters the
+history of stalls whole, also if this node's own ticks were late. I rewrote the experiment, and added the missing case: each node runs for 3 to 8 ms between stalls of 30 to 70 ms,
+of which one in twelve lasts 100 to 350 ms. The table has elections and transfers.
+
+| Design | Noisy | Starved | Starved, idle | Severe | Severe, idle | All ticks late |
+| --- | --- | --- | --- | --- | --- | --- |
+| Two estimators | 0, 0 | 9, 5 | 2, 2 | 9, 13 | 8, 4 | 8, 5 |
+| One | 0, 0 | 9, 5 | 2, 2 | 9, 10 | 5, 6 | 0, 0 |
+
+The trial does not learn a delay that affects only the connection of the heartbeats. `SlownessDetector` stays separate, because it judges this node by round trips far below any timeout.
