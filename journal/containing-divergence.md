@@ -36,6 +36,8 @@ A match lasts only as long as the records, so `post-missing` stores it in the le
 At first `post-missing` paid any number that it could not match, as it must for a skipped credit whose transfer is trimmed. After a trim of either
 shard it therefore paid a disputed credit twice. The ledger now marks disputed ranges, and pays those only on proof. Blocking trims instead would let
 one stopped pair fill two disks, and would not cover abandoned records. The price is that an unpaid number without records stays in the audit.
+The first proof needed a retained credit of an earlier transfer, so 3 of 3,600 seeds left a payee unpaid after a harmless trim. It also suffices that
+the number before the first retained credit is undisputed.
 
 ## Throws in apply
 

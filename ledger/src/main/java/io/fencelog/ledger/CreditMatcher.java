@@ -1,6 +1,7 @@
 package io.fencelog.ledger;
 
 import io.fencelog.api.LogRecord;
+import io.fencelog.api.Never;
 import io.fencelog.api.RecordPage;
 import io.fencelog.api.RequestId;
 import io.fencelog.api.ShardDescription;
@@ -37,6 +38,9 @@ final class CreditMatcher {
     /** Any credit may be among the abandoned records of the target. */
     private boolean targetHasGap;
 
+    /** The number under which the credit of the transfer at {@link #coveredAfterOffset} arrived. */
+    private long firstRetainedNumber = Long.MAX_VALUE;
+
     private record OwedCredit(long transferOffset, RequestId transferId, Credit credit) {}
 
     CreditMatcher(CreditCalls calls, List<MissingCredits> ranges, int shardCount) {
@@ -52,6 +56,8 @@ final class CreditMatcher {
                 .thenCompose(unused -> owedByOffset.isEmpty()
                         ? CompletableFuture.completedFuture(true)
                         : scanShard(targetShard, this::matchCredit))
+                .thenCompose(complete ->
+                        complete ? CompletableFuture.completedFuture(true) : checkTrimmedCreditsAreEarlier())
                 .thenApply(complete -> new CreditMatch(
                         ranges,
                         selectCredits(paidOffsets::contains),
@@ -92,8 +98,25 @@ final class CreditMatcher {
                 && (origin.transferRequestId() == null || owed.transferId().equals(origin.transferRequestId()))) {
             paidOffsets.add(origin.transferOffset());
         }
-        coveredAfterOffset = Math.min(coveredAfterOffset, origin.transferOffset());
+        if (origin.transferOffset() < coveredAfterOffset) {
+            coveredAfterOffset = origin.transferOffset();
+            firstRetainedNumber = credit.pairNumber();
+        }
         return origin.transferOffset() < owedByOffset.firstKey();
+    }
+
+    /**
+     * Completes with whether the last trimmed credit is undisputed and precedes all missing numbers. No trimmed credit can
+     * then belong to one of their transfers.
+     */
+    private CompletableFuture<Boolean> checkTrimmedCreditsAreEarlier() {
+        if (ranges.stream().anyMatch(range -> !range.disputed() || range.firstPairNumber() < firstRetainedNumber)) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return firstRetainedNumber == 1
+                ? CompletableFuture.completedFuture(true)
+                : calls.awaitDelivery(sourceShard, targetShard, firstRetainedNumber - 1)
+                        .thenApply(verdict -> !(verdict instanceof Never));
     }
 
     private List<Credit> selectCredits(LongPredicate offsetCondition) {

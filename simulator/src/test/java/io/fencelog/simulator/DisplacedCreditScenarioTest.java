@@ -3,6 +3,7 @@ package io.fencelog.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.Committed;
+import io.fencelog.ledger.Accounts;
 import io.fencelog.ledger.CreditMatch;
 import io.fencelog.ledger.CreditTotals;
 import io.fencelog.ledger.LedgerOperation;
@@ -12,6 +13,8 @@ import io.fencelog.ledger.LedgerStatus;
 import io.fencelog.ledger.MissingCredits;
 import io.fencelog.node.delivery.DeliveryStatus;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
@@ -74,6 +77,25 @@ class DisplacedCreditScenarioTest extends MessageScenario {
         assertThat(calls.awaitResult(calls.postMissingCredit(new Credit(SHARD, 4, getAccount(1), 21), SHARD_COUNT)))
                 .isEqualTo(LedgerStatus.MALFORMED);
         resumeAndPost(4L);
+    }
+
+    @Test
+    void unpaidCreditIsPostedAlthoughEarlierRecordsAreTrimmed() {
+        callWithRetries(
+                KeyedBatch.createAppend(
+                        KeyId.of(Accounts.getKey(getAccount(1)), "earlier"),
+                        Accounts.getKey(getAccount(1)),
+                        new LedgerOperation.Deposit(getAccount(1), 1).encode(),
+                        "earlier"),
+                1);
+        callWithRetries(new Command.Trim(cluster.getHistory(1).getEndOffset()), 1);
+        SimulatedCreditCalls calls = new SimulatedCreditCalls(simulation);
+        assertThat(calls.awaitResult(calls.describe(1)).trimOffset()).isPositive();
+        commitOnDivergedLeader(REFUSED_AMOUNT, 20);
+        checkPairStopped(1);
+        results.resumeMessages();
+
+        assertThat(results.postMissingCredits(1)).containsExactly(1L);
     }
 
     @ParameterizedTest
