@@ -36,5 +36,5 @@ Storing the donor's blocks as they are could save part of that, and was not trie
 
 ## A snapshot for a few entries
 
-A restarted leader's log cache begins at its own snapshot. In `chaos old-disk`, a voter that was 1 to 8 entries behind it waited over 3 s for a whole snapshot, while the majority needed it.
-The leader now sends such entries from its segments, by the rule that the recovery copy uses. The effect on that scenario was not timed.
+In `chaos old-disk`, a voter that was 1 to 8 entries behind a restarted leader's snapshot waited over 3 s for all of it, while the majority needed it.
+Commit `2965bb05` sent such entries from segments. It was reverted untimed, because [a similar trial](recovery-copy.md#not-kept) replaced an acknowledged tail of a lost history without a report.

@@ -155,23 +155,6 @@ class CatchUpScenarioTest extends Scenario {
     }
 
     @Test
-    void followerJustBehindTheLogCacheGetsEntriesInsteadOfASnapshot() {
-        commitPayments(OVERFLOW_PAYMENT_COUNT);
-        ActiveFault partition = network.partitionNodes(List.of(5));
-        commitPayments(2);
-        getReplica(1).saveSnapshot();
-        events.runFor(500);
-        getReplica(1).evictLog(Integer.MAX_VALUE, true);
-        long baseIndex = getLog(1).getBaseIndex();
-        assertThat(getLog(5).getLastIndex()).isLessThan(baseIndex);
-
-        partition.heal();
-        simulation.waitUntil("follower-applies", () -> getReplica(5).getAppliedIndex() >= baseIndex);
-
-        assertThat(getCount(ReplicaMetrics.Event.SNAPSHOTS_INSTALLED)).isZero();
-    }
-
-    @Test
     void snapshotArrivesInSeveralChunksPerFetch() {
         ActiveFault partition = network.partitionNodes(List.of(5));
         for (int client = 0; client < OVERFLOW_PAYMENT_COUNT; client++) {
