@@ -40,3 +40,12 @@ The 5 s are still exceeded. In the traced trial of seed 9102, one shard's stall 
 1.6 s of recovery, 0.4 s until its leader served, and about 1.3 s until the first acknowledgement. That last part is not traced.
 In seed 9111, loading took up to 3.5 s, 37 leaders were elected in the next second, and packet loss on all links then began. Other shards of that run were not traced.
 On `2282a96e`, seed 9102 took 3.9 s to load, 2.7 s more until 39 of 41 shards had leaders, and 2.3 s more until all committed. The two nodes whose traces were read fetched no snapshot.
+
+## The copy from segments was removed
+
+It had the defect of the leader's variant. If both histories used one term, and their holders crashed before they stored the commit index,
+a donor's stored entries replaced an acknowledged record without a `lost-history` file. Before a snapshot is installed, `TailResolver` commits
+that tail, and the conflict is then reported. The stalls above were measured with the copy, and not again without it.
+
+Entries from the memory of a leader or donor still replace such a tail without a report. Two different entries with one index and term prove
+a lost history, so `RaftLog.merge` could detect that case. It would have to wait until the tail is saved, which was not tried.

@@ -15,9 +15,6 @@ public interface RaftOwner {
      */
     void readAppliedEntries(long previousIndex, int maxBytes, Consumer<List<LogEntry>> callback);
 
-    /** Returns whether a peer that lacks the stored entries after {@code previousIndex} through {@code toIndex} should get those. */
-    boolean isLogCheaperThanSnapshot(long previousIndex, long toIndex);
-
     /** Returns whether the log of {@code donorId} is known to continue the committed entries. Called until it is. */
     boolean verifyDonor(int donorId);
 

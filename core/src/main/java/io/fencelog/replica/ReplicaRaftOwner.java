@@ -27,16 +27,6 @@ record ReplicaRaftOwner(Replica replica, ReplicaContext context, ShardStore stor
         });
     }
 
-    /** A snapshot counts twice, since it is loaded before the receiver votes. The receiver's share of memory bounds the entries. */
-    @Override
-    public boolean isLogCheaperThanSnapshot(long previousIndex, long toIndex) {
-        long snapshotBytes = replica.getSnapshots().getLatest().fileBytes();
-        long shareBytes = context.tuning().logCacheBytes()
-                / Math.max(1, context.host().getMetadata().shardCount());
-        return previousIndex > 0
-                && store.estimateLogBytes(previousIndex, toIndex) < Math.min(2 * snapshotBytes, shareBytes);
-    }
-
     @Override
     public boolean verifyDonor(int donorId) {
         return replica.getCatchUp().verifyDonor(donorId);

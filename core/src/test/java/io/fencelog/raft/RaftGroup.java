@@ -170,11 +170,6 @@ final class RaftGroup {
         }
 
         @Override
-        public boolean isLogCheaperThanSnapshot(long previousIndex, long toIndex) {
-            return false;
-        }
-
-        @Override
         public boolean verifyDonor(int donorId) {
             return raft.getLog().getBaseIndex() == 0;
         }

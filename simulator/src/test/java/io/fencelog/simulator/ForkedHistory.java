@@ -224,7 +224,7 @@ final class ForkedHistory {
         }
     }
 
-    private List<RequestId> commitRecords(String clientId, int recordCount) {
+    List<RequestId> commitRecords(String clientId, int recordCount) {
         SessionId session = new SessionId(clientId, 1);
         List<RequestId> ids = new ArrayList<>();
         for (int sequence = 1; sequence <= recordCount; sequence++) {

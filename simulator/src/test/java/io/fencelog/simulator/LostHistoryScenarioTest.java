@@ -159,6 +159,55 @@ class LostHistoryScenarioTest {
         assertThat(ForkedHistory.readLostIds(holder)).isEqualTo(lostIds);
     }
 
+    /** The peers' evicted entries are smaller than their snapshot, but would replace the holder's tail without a report. */
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void tailOfTheSameTermIsSavedAfterAShortBacklogIsEvicted(boolean hasLeader) {
+        startCluster(Profile.createFixed(1).withStorageOptions(StorageOptions.forHeap(0)), Release.CURRENT);
+        List<SimulatedNode> holders = simulation.cluster.getNodes().subList(0, 2);
+        Runnable crashHolders = () -> holders.forEach(node -> node.crash(SimulatedNode.CrashMode.POWER_LOSS));
+        simulation.cluster.network.observePackets((packet, delivery) -> {
+            if (packet.senderId() == holder.id
+                    && packet.message() instanceof Message.CallReply call
+                    && call.reply() instanceof Reply.Applied applied
+                    && applied.firstOffset() == 303) {
+                simulation.context.events().scheduleMillis(1, crashHolders);
+            }
+        });
+        fork.commitRecords("earlier", 300);
+        List<RequestId> lostIds = fork.injectFaults(
+                new Plan(Scenario.ALL_NODE_IDS, Outage.POWER_LOSS, List.of(1, 0), List.of(1, 2), false, false));
+        crashHolders.run();
+        simulation.context.events().runFor(300);
+        for (SimulatedNode peer : simulation.cluster.getNodes().subList(2, 5)) {
+            Replica replica = peer.findReplica(0).orElseThrow();
+            peer.getProcess().submit(node -> {
+                replica.saveSnapshot();
+                replica.evictLog(Long.MAX_VALUE, true);
+            });
+        }
+        simulation.context.events().runFor(300);
+        SimulatedNode leader = simulation.cluster.findLeader(0).orElseThrow();
+        if (!hasLeader) {
+            leader.crash(SimulatedNode.CrashMode.POWER_LOSS);
+            simulation.context.events().runFor(2000);
+        }
+
+        holder.start();
+        simulation.waitUntil("holder-loaded", () -> holder.findReplica(0).isPresent());
+        Replica loaded = holder.findReplica(0).orElseThrow();
+        assertThat(loaded.getLogStatus().lastTerm())
+                .isGreaterThan(loaded.getCommittedPrefix().term());
+        simulation.context.events().runFor(3000);
+        holders.get(1).start();
+        if (!hasLeader) {
+            leader.start();
+        }
+
+        fork.checkLossReported();
+        assertThat(ForkedHistory.readLostIds(holder)).isEqualTo(lostIds);
+    }
+
     @Test
     void reportSurvivesARestartAndEndsWhenTheFileIsRemoved() throws IOException {
         fork.injectFaults(REBUILT_FROM_SNAPSHOT);

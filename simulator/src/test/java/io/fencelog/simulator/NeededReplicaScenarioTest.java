@@ -3,7 +3,6 @@ package io.fencelog.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.protocol.RaftMessage;
-import io.fencelog.replica.ReplicaMetrics;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -42,18 +41,6 @@ class NeededReplicaScenarioTest extends Scenario {
         assertThat(donorIds).hasSizeGreaterThan(1).containsOnly(donorIds.get(0));
     }
 
-    @Test
-    void recoveryCopiesEvictedEntriesInsteadOfALargerSnapshot() {
-        createBacklog();
-        evictLogs();
-        crashNodes(List.of(1, 4));
-
-        startAndAwaitRecovery();
-
-        simulation.checkWritesResume();
-        assertThat(getCount(ReplicaMetrics.Event.SNAPSHOTS_INSTALLED)).isZero();
-    }
-
     private static boolean hasEntries(RaftMessage.LogChunk chunk) {
         return chunk.shard() == SHARD && !chunk.entries().isEmpty();
     }
@@ -64,17 +51,6 @@ class NeededReplicaScenarioTest extends Scenario {
         crashNodes(List.of(5));
         commitPayments(10);
         events.runFor(200);
-    }
-
-    private void evictLogs() {
-        for (int nodeId : List.of(1, 2, 3, 4)) {
-            cluster.getNode(nodeId).getProcess().submit(node -> {
-                getReplica(nodeId).saveSnapshot();
-                getReplica(nodeId).evictLog(getReplica(nodeId).getCachedBytes(), true);
-            });
-        }
-        events.runFor(200);
-        assertThat(getLog(2).getBaseIndex()).isEqualTo(getLog(1).getLastIndex());
     }
 
     private void startAndAwaitRecovery() {

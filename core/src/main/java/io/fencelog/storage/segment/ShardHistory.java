@@ -249,10 +249,6 @@ public final class ShardHistory {
         return catalog.findRetentionOffset(retentionBytes);
     }
 
-    public long estimateLogBytes(long previousIndex, long toIndex) {
-        return catalog.estimateLogBytes(previousIndex, toIndex);
-    }
-
     public List<ShardStore.HistoryGap> getGaps() {
         return catalog.getGaps();
     }
