@@ -105,7 +105,10 @@ public final class HistoryChecker {
             table.addWrite(write);
             quorumCheck.addWrite(write);
         }));
-        operationCount.addAndGet(history.readEach(shard, Event.Resolve.class, table::addResolve));
+        operationCount.addAndGet(history.readEach(shard, Event.Resolve.class, resolve -> {
+            table.addResolve(resolve);
+            quorumCheck.addResolve(resolve);
+        }));
         operationCount.addAndGet(history.readEach(shard, Event.NodeRead.class, quorumCheck::checkNodeRead));
         operationCount.addAndGet(reads.size());
         unsettledCount.addAndGet(table.countUnsettled());

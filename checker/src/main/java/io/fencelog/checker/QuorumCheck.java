@@ -39,6 +39,13 @@ final class QuorumCheck {
         }
     }
 
+    /** A write that has timed out still waits during the Resolve that permits its resend. */
+    void addResolve(Event.Resolve resolve) {
+        if (resolve.answer().state() == Answer.State.NEVER) {
+            pendingMillis.set(toMillis(resolve.invokeMicros()), toMillis(resolve.completeMicros()) + RESEND_MILLIS);
+        }
+    }
+
     void checkRead(Event.Read read) {
         checkMajority(certainOutage, read.invokeMicros(), read.completeMicros(), read);
     }

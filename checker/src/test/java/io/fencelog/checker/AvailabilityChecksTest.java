@@ -100,6 +100,14 @@ class AvailabilityChecksTest {
     }
 
     @Test
+    void countsAStallUntilTheNeverVerdictOfAnUnknownWrite() throws IOException {
+        history.addWrite(createKey("a", 1), 5, SECOND, 4 * SECOND, Answer.UNKNOWN);
+        history.addEvents(new Event.Resolve(createKey("a", 1), 4 * SECOND, 8 * SECOND, Answer.NEVER));
+        history.commitTransfer(createKey("a", 2), 5, 8 * SECOND, 9 * SECOND);
+        history.assertViolation(Promise.WRITE_AVAILABILITY, "for 8000 ms");
+    }
+
+    @Test
     void acceptsIdleShard() throws IOException {
         history.commitTransfer(createKey("a", 1), 5, 0, 10);
         history.commitTransfer(createKey("a", 2), 5, 30 * SECOND, 31 * SECOND);

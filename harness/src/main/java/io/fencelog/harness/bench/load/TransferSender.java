@@ -97,7 +97,7 @@ final class TransferSender {
                 if (outcome instanceof Verdict verdict) {
                     onVerdict(verdict);
                 } else {
-                    resolveRequest(request.id());
+                    resolveRequest(request.id(), context.clock.getMicros());
                 }
             });
         }
@@ -116,15 +116,15 @@ final class TransferSender {
             }
         }
 
-        private void resolveRequest(RequestId id) {
-            long invokeMicros = context.clock.getMicros();
+        /** All attempts are recorded as one Resolve from {@code invokeMicros}, so that the checker sees the whole wait. */
+        private void resolveRequest(RequestId id, long invokeMicros) {
             slot.getClient().thenCompose(client -> client.resolve(id)).whenComplete((verdict, failure) -> {
                 if (failure == null) {
                     context.recorder.recordResolve(id, invokeMicros, verdict);
                     onVerdict(verdict);
                 } else {
                     context.measurements.recordError(failure);
-                    context.scheduleRetry(() -> resolveRequest(id));
+                    context.scheduleRetry(() -> resolveRequest(id, invokeMicros));
                 }
             });
         }
