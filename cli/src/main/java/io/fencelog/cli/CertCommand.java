@@ -97,16 +97,10 @@ final class CertCommand {
         CertificateAuthority issuer = new CertificateAuthority(authority.directory);
         BigInteger serialNumber = certificate.getSerialNumber(issuer);
         issuer.revokeCertificate(serialNumber);
-        TlsFiles files = issuer.getOwnFiles();
+        Path listFile = issuer.getOwnFiles().crl();
         output.printResult(
-                Map.of(
-                        "ca",
-                        files.ca().toString(),
-                        "crl",
-                        files.crl().toString(),
-                        "serial",
-                        "%X".formatted(serialNumber)),
-                "Revoked serial=%X. Copy %s to every node, beside its tls.ca.".formatted(serialNumber, files.crl()));
+                Map.of("crl", listFile.toString(), "serial", "%X".formatted(serialNumber)),
+                "Revoked serial=%X. Copy %s to every node, beside its tls.ca.".formatted(serialNumber, listFile));
     }
 
     private static Duration toValidity(int dayCount) {

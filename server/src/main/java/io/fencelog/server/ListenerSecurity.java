@@ -4,6 +4,7 @@ import io.fencelog.protocol.transport.TlsContexts;
 import io.fencelog.protocol.transport.TlsFiles;
 import io.fencelog.server.config.ClusterConfig;
 import io.fencelog.server.config.NodeConfig;
+import io.fencelog.server.security.CrlRequirement;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -47,8 +48,17 @@ final class ListenerSecurity {
         if (files == null) {
             return null;
         }
+        CrlRequirement requirement = new CrlRequirement(node.dataDirectory());
+        requirement.checkFile(files);
         TlsContexts tls = TlsContexts.loadForServer(files, node.advertised().host());
-        threads.repeatTask("tls-reload", () -> reloadTls(tls, files), RELOAD_INTERVAL_MILLIS);
+        requirement.recordUse(tls);
+        threads.repeatTask(
+                "tls-reload",
+                () -> {
+                    reloadTls(tls, files);
+                    requirement.recordUse(tls);
+                },
+                RELOAD_INTERVAL_MILLIS);
         warnOfExpiry(tls, files);
         threads.repeatTask("tls-expiry", () -> warnOfExpiry(tls, files), EXPIRY_CHECK_INTERVAL.toMillis());
         return tls;

@@ -65,7 +65,7 @@ public final class TlsContexts {
      */
     public boolean reloadIfChanged() throws IOException {
         try {
-            PemContents contents = readFiles(files);
+            PemContents contents = readFiles(hasCrl() ? files.withRequiredCrl(files.crl()) : files);
             boolean changed = !contents.equals(current.contents());
             if (changed) {
                 LoadedContexts next = loadContexts(contents);
@@ -85,6 +85,16 @@ public final class TlsContexts {
         return getExpiry().isBefore(Instant.now())
                 ? "the certificate, or one on its path to the CA, expired at " + getExpiry()
                 : reloadFailure;
+    }
+
+    /** Returns whether {@link TlsFiles#crl} is in use. A reload then fails without that file, so its revocations stay. */
+    public boolean hasCrl() {
+        return current.contents().crl() != null;
+    }
+
+    /** Returns the subject of the certificate in use, as an RFC 2253 name. */
+    public String getSubject() {
+        return current.subject();
     }
 
     /** Returns when the certificate in use expires, or for a node the first certificate on the path to its CA. */
@@ -134,7 +144,13 @@ public final class TlsContexts {
                 verifyHandshake(client, server, ownHost);
                 expiry = authorities.verifyChain(List.copyOf(chain));
             }
-            return new LoadedContexts(pem, authorities, client, server, expiry);
+            return new LoadedContexts(
+                    pem,
+                    authorities,
+                    client,
+                    server,
+                    chain.get(0).getSubjectX500Principal().getName(),
+                    expiry);
         } catch (IllegalArgumentException | GeneralSecurityException | IOException e) {
             throw new IOException("cannot load " + files + ": " + e.getMessage(), e);
         }
@@ -170,7 +186,7 @@ public final class TlsContexts {
                 readFile("ca", files.ca()),
                 readFile("certificate", files.certificate()),
                 readFile("key", files.key()),
-                files.isCrlOptional() && Files.notExists(files.crl()) ? null : readFile("crl", files.crl()));
+                !files.isCrlRequired() && Files.notExists(files.crl()) ? null : readFile("crl", files.crl()));
     }
 
     private static String readFile(String field, Path file) throws IOException {
@@ -195,5 +211,6 @@ public final class TlsContexts {
             TrustedAuthorities authorities,
             SslContext client,
             SslContext server,
+            String subject,
             Instant expiry) {}
 }

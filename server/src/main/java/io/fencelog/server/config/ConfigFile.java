@@ -125,9 +125,7 @@ public final class ConfigFile {
     private Optional<TlsFiles> readTls(YamlSection parent) {
         return parent.findSection("tls", TLS_KEYS).map(tls -> {
             TlsFiles files = new TlsFiles(readPath(tls, "ca"), readPath(tls, "certificate"), readPath(tls, "key"));
-            return tls.hasKey("crl")
-                    ? new TlsFiles(files.ca(), files.certificate(), files.key(), readPath(tls, "crl"))
-                    : files;
+            return tls.hasKey("crl") ? files.withRequiredCrl(readPath(tls, "crl")) : files;
         });
     }
 
@@ -188,17 +186,17 @@ public final class ConfigFile {
         section.put("dataDirectory", formatPath(node.dataDirectory()));
         TlsFiles tls = node.tls();
         if (tls != null) {
-            section.put(
-                    "tls",
-                    new TreeMap<>(Map.of(
-                            "ca",
-                            formatPath(tls.ca()),
-                            "certificate",
-                            formatPath(tls.certificate()),
-                            "key",
-                            formatPath(tls.key()),
-                            "crl",
-                            formatPath(tls.crl()))));
+            Map<String, Object> paths = new TreeMap<>(Map.of(
+                    "ca",
+                    formatPath(tls.ca()),
+                    "certificate",
+                    formatPath(tls.certificate()),
+                    "key",
+                    formatPath(tls.key())));
+            if (tls.isCrlRequired()) {
+                paths.put("crl", formatPath(tls.crl()));
+            }
+            section.put("tls", paths);
         }
         return section;
     }

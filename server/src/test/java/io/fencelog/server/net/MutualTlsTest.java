@@ -181,9 +181,21 @@ class MutualTlsTest {
     }
 
     @Test
+    void keepsRevocationsWhenTheListDisappears() throws IOException {
+        TlsFiles revoked = issueNode(authority, "node-2", VALID);
+        authority.revokeCertificate(authority.readSerialNumber("node-2"));
+        nodeTls.reloadIfChanged();
+
+        Files.delete(nodeFiles.crl());
+
+        assertThatThrownBy(nodeTls::reloadIfChanged).hasMessageContaining("cannot read PEM file tls.crl=");
+        assertThat(nodeTls.findProblem()).contains("tls.crl=");
+        assertRefusedOnBothPorts(revoked);
+    }
+
+    @Test
     void refusesMissingRevocationListThatWasConfigured() {
-        TlsFiles files =
-                new TlsFiles(nodeFiles.ca(), nodeFiles.certificate(), nodeFiles.key(), directory.resolve("other.crl"));
+        TlsFiles files = nodeFiles.withRequiredCrl(nodeFiles.crl());
 
         assertThatThrownBy(() -> TlsContexts.load(files)).hasMessageContaining("cannot read PEM file tls.crl=");
     }
