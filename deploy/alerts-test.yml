@@ -404,6 +404,38 @@ tests:
             exp_annotations:
               summary: The last backup of fencelog-backup.1f is over 26 hours old
               runbook: docs/monitoring.md#fencelogbackupoverdue
+  - name: FencelogBackupOverdue fires if only another shard advances
+    interval: 1m
+    input_series:
+      - series: 'fencelog_consumer_lag_records{job="fencelog",instance="n1",shard="3",consumer="fencelog-backup.1f"}'
+        values: 100+10x1700
+      - series: 'fencelog_consumer_lag_records{job="fencelog",instance="n1",shard="4",consumer="fencelog-backup.1f"}'
+        values: 100+10x1000 100+10x700
+    alert_rule_test:
+      - eval_time: 27h
+        alertname: FencelogBackupOverdue
+        exp_alerts:
+          - exp_labels: {severity: warning, job: fencelog, consumer: fencelog-backup.1f}
+            exp_annotations:
+              summary: The last backup of fencelog-backup.1f is over 26 hours old
+              runbook: docs/monitoring.md#fencelogbackupoverdue
+  - name: FencelogBackupOverdue fires if only a restarted replica has a lower lag
+    interval: 1m
+    input_series:
+      - series: 'fencelog_consumer_lag_records{job="fencelog",instance="n1",shard="3",consumer="fencelog-backup.1f"}'
+        values: 100+10x1700
+      - series: 'fencelog_consumer_lag_records{job="fencelog",instance="n2",shard="3",consumer="fencelog-backup.1f"}'
+        values: 100+10x1700
+      - series: 'fencelog_consumer_lag_records{job="fencelog",instance="n3",shard="3",consumer="fencelog-backup.1f"}'
+        values: 100+10x1000 5000 10120+10x698
+    alert_rule_test:
+      - eval_time: 27h
+        alertname: FencelogBackupOverdue
+        exp_alerts:
+          - exp_labels: {severity: warning, job: fencelog, consumer: fencelog-backup.1f}
+            exp_annotations:
+              summary: The last backup of fencelog-backup.1f is over 26 hours old
+              runbook: docs/monitoring.md#fencelogbackupoverdue
   - name: FencelogConsumerLagging fires
     interval: 1m
     input_series:
