@@ -26,6 +26,9 @@ final class BackupCuts {
     private final ReadQueue reads;
     private final Map<Long, Long> expiryMillisByHold = new HashMap<>();
 
+    /** Ends all overlapping holds together, so that no caller can keep the messages out of the log by renewing them. */
+    private long releaseDeadlineMillis;
+
     BackupCuts(Replica replica, ReplicaContext context, ProposalQueue proposals, ReadQueue reads) {
         this.replica = replica;
         this.context = context;
@@ -39,10 +42,11 @@ final class BackupCuts {
             return new Reply.Failure(
                     ErrorCode.OVERLOADED, "the shard has reached its limit of " + MAX_HOLDS + " cuts in progress");
         }
+        if (expiryMillisByHold.isEmpty()) {
+            releaseDeadlineMillis = context.getNowMillis() + BackupRequest.HoldMessages.MAX_HOLD_MILLIS;
+        }
         long holdId = context.raft().random().nextLong();
-        expiryMillisByHold.put(
-                holdId,
-                context.getNowMillis() + Math.min(request.holdMillis(), BackupRequest.HoldMessages.MAX_HOLD_MILLIS));
+        expiryMillisByHold.put(holdId, Math.min(context.getNowMillis() + request.holdMillis(), releaseDeadlineMillis));
         proposals.setMessagesHeld(true);
         return new Reply.Value(BackupLayouts.encode(new BackupRequest.Hold(holdId)));
     }

@@ -76,12 +76,14 @@ final class ChunkDonor {
                         && read.request.getClass() == fetch.request().getClass())
                 .findAny()
                 .orElse(null);
-        if (fetch.maxBytes() == 0 && previous == null) {
+        if (fetch.maxBytes() != 0) {
+            if (previous == null || !previous.isStarted) {
+                replaceRead(previous, receiverId, fetch);
+            }
+        } else if (previous == null) {
             sendReply(receiverId, fetch, false, Chunk.UNAVAILABLE);
-        } else if (fetch.maxBytes() == 0 && previous != null) {
+        } else {
             previous.deadlineMillis = context.getNowMillis() + MAX_WAIT_MILLIS;
-        } else if (previous == null || !previous.isStarted) {
-            replaceRead(previous, receiverId, fetch);
         }
     }
 

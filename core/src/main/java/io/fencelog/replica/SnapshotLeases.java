@@ -10,8 +10,13 @@ import java.util.function.Consumer;
 
 /** Keeps each snapshot file that is being sent. All of its receivers share one lease, which their reads renew. */
 final class SnapshotLeases {
+    /** Bounds the disk space of replaced snapshots. The receivers of an evicted one start again. */
+    private static final int MAX_LEASES = 8;
+
     private final Replica replica;
     private final ReplicaContext context;
+
+    /** The least recently read comes first. */
     private final List<Lease> leases = new ArrayList<>();
 
     private final class Lease {
@@ -40,6 +45,8 @@ final class SnapshotLeases {
             callback.accept(Chunk.of(replica.getTerm(), 0, null, new byte[0]));
             return;
         }
+        leases.remove(lease);
+        leases.add(lease);
         lease.expiryMillis = Math.max(lease.expiryMillis, context.getNowMillis() + leaseMillis);
         lease.pin.read(fetch.position(), maxBytes, bytes -> {
             long position = fetch.position() + bytes.length;
@@ -82,9 +89,10 @@ final class SnapshotLeases {
                 return lease;
             }
         }
-        Lease lease = new Lease();
-        leases.add(lease);
-        return lease;
+        if (leases.size() == MAX_LEASES) {
+            closeLease(leases.get(0));
+        }
+        return new Lease();
     }
 
     private void closeLease(Lease lease) {

@@ -15,13 +15,16 @@ import io.fencelog.backup.BackupVerifier;
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.ledger.LedgerStateMachine;
 import io.fencelog.node.GenerationPlanner;
+import io.fencelog.protocol.BackupLayouts;
 import io.fencelog.protocol.BackupRequest;
+import io.fencelog.protocol.Chunk;
 import io.fencelog.protocol.ChunkRequest.FetchHistory;
 import io.fencelog.protocol.ChunkRequest.FetchSnapshot;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.Request;
 import io.fencelog.protocol.Setting;
 import io.fencelog.storage.disk.MemoryDisk;
 import io.fencelog.storage.file.DiskScheduler;
@@ -78,6 +81,39 @@ class BackupScenarioTest extends MessageScenario {
         events.runFor(20);
         assertThat(countCredits(1)).isZero();
         awaitCredits(1, 1, 300);
+    }
+
+    @Test
+    void deliversCreditsDespiteOverlappingHolds() {
+        Request hold = new BackupRequest.HoldMessages(BackupRequest.HoldMessages.MAX_HOLD_MILLIS);
+        assertThat(callWithRetries(hold, 1)).isInstanceOf(Reply.Value.class);
+        commitTransfers(1, 1);
+
+        for (int count = 0; count < 45; count++) {
+            assertThat(callWithRetries(hold, 1)).isInstanceOf(Reply.Value.class);
+            events.runFor(100);
+        }
+
+        assertThat(countCredits(1)).isEqualTo(1);
+    }
+
+    @Test
+    void evictsTheLeastRecentlyReadOfNineSnapshots() {
+        startCluster(Profile.createFixed(1));
+        for (int client = 0; client < 200; client++) {
+            callWithRetries(new Command.GrantEpoch("c".repeat(50) + client, 0, "nonce"), SHARD);
+        }
+        List<Request> nextFetches = new ArrayList<>();
+        while (nextFetches.size() < 9) {
+            commitPayments(1);
+            long minIndex =
+                    getReplica(cluster.findLeader(SHARD).orElseThrow().id).getAppliedIndex();
+            nextFetches.add(fetchChunk(new FetchSnapshot(0, minIndex, 0, 0)).findNextRequest());
+            assertThat(fetchChunk(nextFetches.get(0)).isEmpty()).isFalse();
+        }
+
+        assertThat(fetchChunk(nextFetches.get(1)).isEmpty()).isTrue();
+        assertThat(fetchChunk(nextFetches.get(2)).isEmpty()).isFalse();
     }
 
     @Test
@@ -350,5 +386,9 @@ class BackupScenarioTest extends MessageScenario {
     private BackupProcess startBackup(boolean keepCheckpoint, long acceptedGeneration) throws IOException {
         return new BackupProcess(
                 simulation, directory, new BackupOptions(keepCheckpoint, acceptedGeneration, FILE_BYTES));
+    }
+
+    private Chunk fetchChunk(Request request) {
+        return BackupLayouts.decode(Chunk.class, ((Reply.Value) callWithRetries(request, SHARD)).bytes());
     }
 }
