@@ -88,3 +88,39 @@ On an idle 8-core machine, `ledger transfer` of `f7941e92` took 754 to 895 ms wi
 
 Loading ACCP was expected to be much of the gap, but is about 170 ms of 1,100. That does not justify a list of the commands that skip it, so all
 still load it. Untried: `ClassListTraining` uses no TLS, so the class archive was not trained on a handshake.
+
+## The revocation list
+
+Release 0.4.0 appended the list to `ca.pem`, which the JDK's `CertificateFactory` then could not read. The first fix moved it to an optional
+file beside the CA, and failed open: deleting that file restored every revoked certificate within 2 s.
+
+| option | result |
+| --- | --- |
+| always require the file, and let `create-ca` write an empty list | Stateless, but every existing node, and every user of another CA, would fail to start after the upgrade |
+| require it once a process has read it | Fails open at the next restart |
+| keep a copy in the data directory, and start from it | The node starts, but two files can disagree, and nobody repairs the cause |
+| require it once the node has read it, recorded by an empty file | Chosen. The start fails as it does for any other unusable TLS file |
+
+A wiped node forgets this, so a configured `tls.crl` is always required. An older list that replaces a newer one still applies as it is: another
+CA may lift a hold, and prunes expired entries.
+
+## The role `consumer`
+
+A consumer needed the role `client` to save a checkpoint, and could then deposit money. The first version of the new role took backups by changing
+any checkpoint `fencelog-backup.*`, so one consumer could release the records that another's archive lacked.
+
+| option | result |
+| --- | --- |
+| name the checkpoint after whoever runs the backup | A run by an administrator leaves the consumer's checkpoint behind, which stops all trims |
+| put a hash of the identity into the directory's ID | No limit on the identity's length, but `consumer list` shows no owner, and hashes can collide |
+| store the creator's identity in the directory, and put it into the name | Chosen. The name never changes, and the check needs no replicated state |
+
+A cut holds messages back, so the role can delay credits. Each hold was limited to 4 s, but overlapping ones had no limit; now they end together.
+The role is trusted not to overload the cluster, like every other.
+
+## Alerts on backups
+
+A nightly backup lags by a day of records, so `FencelogConsumerLagging` ignores its checkpoint. The cluster stores no time for a checkpoint, and adding
+one would change the replicated state. So a recording rule takes the time at which the lag last fell. Its first version took the latest
+time of any shard and replica: a backup that failed on 39 shards, or the restart of one node, reset it. It now takes the oldest shard, by the median
+of its replicas. `FencelogShardLeaderless` asks the followers too, because one unscraped leader used to fire it.

@@ -1,6 +1,7 @@
 package io.fencelog.cli;
 
 import io.fencelog.backup.Backup;
+import io.fencelog.backup.BackupCheckpoints;
 import io.fencelog.backup.BackupDirectory;
 import io.fencelog.backup.BackupInventory;
 import io.fencelog.backup.BackupOptions;
@@ -9,9 +10,13 @@ import io.fencelog.backup.BackupVerifier;
 import io.fencelog.client.FencelogTransport;
 import io.fencelog.ledger.LedgerStateMachine;
 import io.fencelog.protocol.Generation;
+import io.fencelog.protocol.transport.TlsContexts;
+import io.fencelog.protocol.transport.TlsFiles;
 import io.fencelog.server.StateMachines;
 import io.fencelog.server.http.JsonIntegers;
 import io.fencelog.server.recovery.OnlineBackup;
+import io.fencelog.server.security.Caller;
+import io.fencelog.server.security.CallerRole;
 import io.fencelog.storage.disk.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -65,7 +70,8 @@ final class BackupCommand {
         BackupOptions options = new BackupOptions(
                 keepCheckpoint,
                 Objects.requireNonNullElse(generation, Generation.UNSPECIFIED),
-                BackupOptions.DEFAULT.fileBytes());
+                BackupOptions.DEFAULT.fileBytes(),
+                findOwner(cluster.getTls()));
         try (FencelogTransport transport = cluster.connectTransport();
                 OnlineBackup backup = new OnlineBackup(transport.getMetadata(), transport::call, directory, options)) {
             Runtime.getRuntime().addShutdownHook(new Thread(() -> backup.cancel(cluster.timeout)));
@@ -202,6 +208,13 @@ final class BackupCommand {
                 throw new IllegalStateException("cannot write to standard output");
             }
         });
+    }
+
+    private static String findOwner(@Nullable TlsFiles tls) throws IOException {
+        Caller caller = tls == null
+                ? Caller.UNAUTHENTICATED
+                : Caller.parseSubject(TlsContexts.load(tls).getSubject());
+        return caller.role() == CallerRole.CONSUMER ? caller.identity() : BackupCheckpoints.NO_OWNER;
     }
 
     private static String joinLines(List<String> summary, List<String> notes, List<String> problems) {

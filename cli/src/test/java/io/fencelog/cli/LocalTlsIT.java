@@ -35,6 +35,16 @@ class LocalTlsIT {
                             .runCommand(1, "fencelog ledger deposit 1 5" + asReader)
                             .errorOutput())
                     .contains("auditor");
+
+            installation.runCommand("fencelog cert create --ca-dir local/certs --role consumer --name archiver");
+            installation.runCommand("fencelog backup create --to backups" + asReader.replace("auditor", "archiver"));
+            assertThat(installation.runCommand("fencelog backup list backups").output())
+                    .contains("consumer=fencelog-backup.archiver.");
+            assertThat(installation
+                            .runCommand("fencelog cert revoke --ca-dir local/certs --name archiver --json")
+                            .parseJson()
+                            .propertyNames())
+                    .containsExactlyInAnyOrder("crl", "serial");
         }
     }
 

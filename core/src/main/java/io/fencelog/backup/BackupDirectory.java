@@ -1,12 +1,11 @@
 package io.fencelog.backup;
 
 import io.fencelog.protocol.ClusterMetadata;
-import io.fencelog.protocol.Command;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.file.DamagedFileException;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -16,14 +15,13 @@ import java.util.stream.Collectors;
 
 /** The backups of one cluster instance, as they were when the directory was opened. Reading needs no lock, because complete files never change. */
 public final class BackupDirectory {
-    /** Starts the name of the consumer checkpoint of each directory. */
-    static final String CONSUMER_PREFIX = Command.SetCheckpoint.BACKUP_PREFIX;
-
     private final Disk disk;
     private final BackupFile instanceFile;
     private final List<BackupFile> files;
     private final NavigableMap<Long, BackupFile> manifests = new TreeMap<>();
     private final Map<List<Long>, ShardFiles> filesByShardAndGeneration = new ConcurrentHashMap<>();
+
+    private String owner = BackupCheckpoints.NO_OWNER;
 
     /** Receives the parts of a file in order. A {@link DamagedFileException} is reported as damage to that file. */
     @FunctionalInterface
@@ -59,19 +57,25 @@ public final class BackupDirectory {
                 disk.listFiles().stream()
                         .flatMap(name -> BackupFile.parseName(name).stream())
                         .toList());
-        directory.readFrames(directory.instanceFile, frame -> {});
+        directory.readFrames(
+                directory.instanceFile, frame -> directory.owner = new String(frame, StandardCharsets.US_ASCII));
         return directory;
     }
 
-    /** Opens a locked directory for a backup of {@code instanceId}. An empty one gets {@code newDirectoryId}. */
-    static BackupDirectory prepare(Disk disk, long instanceId, long newDirectoryId) throws IOException {
+    /** Opens a locked directory for a backup of {@code instanceId}. An empty one gets {@code newDirectoryId} and {@code newOwner}. */
+    static BackupDirectory prepare(Disk disk, long instanceId, long newDirectoryId, String newOwner)
+            throws IOException {
         Map<Boolean, List<String>> namesByPartial = disk.listFiles().stream()
                 .collect(Collectors.partitioningBy(
                         name -> name.matches(BackupFileWriter.PARTIAL_PREFIX + "[a-z]+_\\d+")));
         List<String> names = namesByPartial.getOrDefault(false, List.of());
         if (names.isEmpty()) {
             disk.restrictAccess(List.of());
-            new BackupFileWriter(disk, instanceId, BackupFile.Kind.INSTANCE, 0).finishFile(instanceId, newDirectoryId);
+            BackupFileWriter writer = new BackupFileWriter(disk, instanceId, BackupFile.Kind.INSTANCE, 0);
+            if (!newOwner.equals(BackupCheckpoints.NO_OWNER)) {
+                writer.appendFrame(newOwner.getBytes(StandardCharsets.US_ASCII));
+            }
+            writer.finishFile(instanceId, newDirectoryId);
         } else if (names.stream().allMatch(name -> BackupFile.parseName(name).isEmpty())) {
             throw new BackupException(
                     "backupDirectory=" + disk + " holds other files and no backup; use an empty directory");
@@ -116,8 +120,7 @@ public final class BackupDirectory {
 
     /** Returns the name of the checkpoint that keeps the records which this directory lacks. */
     public String getConsumerName() {
-        return CONSUMER_PREFIX
-                + HexFormat.of().toHexDigits(instanceFile.fields().get(1));
+        return BackupCheckpoints.formatName(owner, instanceFile.fields().get(1));
     }
 
     public long getTotalBytes() {

@@ -47,7 +47,7 @@ public final class BackupJob {
                     "the cluster has no instanceId yet; a backup needs release 0.4.0 or later on every node");
         }
         BackupDirectory directory =
-                BackupDirectory.prepare(disk, instanceId, source.random().nextLong(Long.MAX_VALUE));
+                BackupDirectory.prepare(disk, instanceId, source.random().nextLong(Long.MAX_VALUE), options.owner());
         previous = directory.getBackupNumbers().isEmpty()
                 ? null
                 : directory.readLatestBackup().getManifest();

@@ -50,7 +50,7 @@ final class ShardRestorer implements ReplayTarget {
         }
         // No backup of the original cluster would ever move its checkpoint here, so it would block every trim.
         List<Command> deletions = state.describe().checkpoints().keySet().stream()
-                .filter(consumer -> consumer.startsWith(BackupDirectory.CONSUMER_PREFIX))
+                .filter(BackupCheckpoints::isBackupName)
                 .<Command>map(consumer -> new Command.SetCheckpoint(consumer, Command.SetCheckpoint.DELETE))
                 .toList();
         Membership membership = new Membership(metadata.version(), metadata.getPlacement(shard), List.of());

@@ -53,7 +53,7 @@ class BackupFuzzTest {
     @FuzzTest(maxDuration = "30s")
     void readsFileOnlyIfUnchanged(FuzzedDataProvider input) throws IOException {
         MemoryDisk disk = new MemoryDisk();
-        BackupDirectory directory = BackupDirectory.prepare(disk, INSTANCE_ID, 1);
+        BackupDirectory directory = BackupDirectory.prepare(disk, INSTANCE_ID, 1, BackupCheckpoints.NO_OWNER);
         BackupFileWriter writer = directory.startFile(BackupFile.Kind.STATE, 0);
         writer.appendFrame(new byte[20]);
         writer.appendFrame(new byte[3]);

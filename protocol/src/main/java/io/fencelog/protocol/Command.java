@@ -138,9 +138,6 @@ public sealed interface Command extends Request {
         /** The {@code offset} that deletes the checkpoint. */
         public static final long DELETE = -1;
 
-        /** Starts the consumer name of each backup directory. */
-        public static final String BACKUP_PREFIX = "fencelog-backup.";
-
         /** The {@code readIndex} of a sender that has read nothing. It may raise a checkpoint that was never reset. */
         public static final long NO_READ = 0;
 

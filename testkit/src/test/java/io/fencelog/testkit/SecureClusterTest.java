@@ -6,15 +6,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fencelog.api.Committed;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.FencelogException;
+import io.fencelog.backup.BackupCheckpoints;
 import io.fencelog.backup.BackupOptions;
 import io.fencelog.client.ClientBuilder;
 import io.fencelog.client.FencelogClient;
 import io.fencelog.client.FencelogTransport;
 import io.fencelog.client.PreparedAppend;
 import io.fencelog.protocol.BackupRequest;
+import io.fencelog.protocol.ChunkRequest.FetchHistory;
 import io.fencelog.protocol.ChunkRequest.FetchSnapshot;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.Reply;
@@ -31,6 +34,7 @@ import io.fencelog.server.security.AuditLog;
 import io.fencelog.server.security.Caller;
 import io.fencelog.server.security.CallerRole;
 import io.fencelog.server.security.CertificateAuthority;
+import io.fencelog.server.security.CrlRequirement;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.ssl.JdkSslContext;
@@ -38,7 +42,9 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -50,6 +56,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(120)
 class SecureClusterTest {
@@ -118,27 +126,61 @@ class SecureClusterTest {
     }
 
     @Test
-    void letsAConsumerButNoClientTakeABackup(@TempDir Path backupDirectory) throws IOException {
+    void refusesABackupWithClientCertificate(@TempDir Path backupDirectory) throws IOException {
+        assertThatThrownBy(() -> takeBackup("fencelog-backup", CallerRole.CLIENT, backupDirectory))
+                .hasMessageContaining("FORBIDDEN");
         try (FencelogTransport client = createBuilder("fencelog-backup", CallerRole.CLIENT, cluster.getServers())
-                        .connectTransport();
-                OnlineBackup backup =
-                        new OnlineBackup(client.getMetadata(), client::call, backupDirectory, BackupOptions.DEFAULT)) {
-            assertThatThrownBy(backup::awaitManifest).hasMessageContainingAll("FORBIDDEN", "FetchHistory");
-            assertForbidden(() -> client.call(0, new FetchSnapshot(0, 0, 0, 0)).join());
-            assertForbidden(
-                    () -> client.call(0, new BackupRequest.HoldMessages(1)).join());
+                .connectTransport()) {
+            assertThat(List.of(
+                            new FetchHistory(0, 1, 1, 0),
+                            new FetchSnapshot(0, 0, 0, 0),
+                            new BackupRequest.HoldMessages(1)))
+                    .allSatisfy(request ->
+                            assertForbidden(() -> client.call(0, request).join()));
         }
-        try (FencelogTransport consumer = createBuilder("archiver", CallerRole.CONSUMER, cluster.getServers())
-                        .connectTransport();
-                OnlineBackup backup = new OnlineBackup(
-                        consumer.getMetadata(), consumer::call, backupDirectory, BackupOptions.DEFAULT)) {
-            assertThat(backup.awaitManifest().number()).isEqualTo(1);
-        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"operator, ADMIN", "archiver, CONSUMER"})
+    void auditsABackupThatNoOtherConsumerCanContinue(String identity, CallerRole role, @TempDir Path backupDirectory)
+            throws IOException {
+        assertThat(takeBackup(identity, role, backupDirectory)).isEqualTo(1);
+        assertThatThrownBy(() -> takeBackup("reports", CallerRole.CONSUMER, backupDirectory))
+                .hasMessageContainingAll("FORBIDDEN", "the consumer that created its backup directory");
+        assertThat(takeBackup("other-operator", CallerRole.ADMIN, backupDirectory))
+                .isEqualTo(2);
+        assertThat(takeBackup(identity, role, backupDirectory)).isEqualTo(3);
+
         assertThat(cluster.getConfig().nodes())
                 .anySatisfy(node -> assertThat(node.dataDirectory().resolve(AuditLog.FILE_NAME))
                         .content()
-                        .containsPattern("identity=archiver .* Backup HoldMessages")
-                        .doesNotContainPattern("identity=archiver .*Fetch"));
+                        .containsPattern("identity=" + identity + " .* Backup HoldMessages")
+                        .doesNotContainPattern("identity=" + identity + " .*Fetch"));
+    }
+
+    @Test
+    void refusesToRestartWithoutItsRevocationList(@TempDir Path caDirectory) throws IOException {
+        CertificateAuthority issuer = CertificateAuthority.create(caDirectory, "other-ca", VALIDITY);
+        TlsFiles tls = issuer.issueCertificate(new Caller("node", CallerRole.NODE), List.of("127.0.0.1"), VALIDITY);
+        try (EmbeddedCluster single = EmbeddedCluster.builder()
+                .nodes(1)
+                .shards(1)
+                .configure(config -> config.withNodes(List.of(config.getNode(1).withTls(tls))))
+                .start()) {
+            issuer.revokeCertificate(BigInteger.TEN);
+            Polling.waitUntil(
+                    Duration.ofSeconds(30),
+                    () -> "the node to use the list",
+                    () -> Files.exists(
+                            single.getConfig().getNode(1).dataDirectory().resolve(CrlRequirement.FILE_NAME)));
+            single.stopNode(1);
+            Path savedList = Files.move(tls.crl(), caDirectory.resolve("saved.crl"));
+
+            assertThatThrownBy(() -> single.startNode(1)).hasMessageContaining("has used a revocation list");
+
+            Files.move(savedList, tls.crl());
+            single.startNode(1);
+        }
     }
 
     @Test
@@ -161,6 +203,21 @@ class SecureClusterTest {
                 }
             }
             assertThat(request.send().join()).isInstanceOf(Committed.class);
+        }
+    }
+
+    /** Returns the number of the backup. */
+    private static long takeBackup(String identity, CallerRole role, Path backupDirectory) throws IOException {
+        BackupOptions options = new BackupOptions(
+                false,
+                Generation.UNSPECIFIED,
+                4096,
+                role == CallerRole.CONSUMER ? identity : BackupCheckpoints.NO_OWNER);
+        try (FencelogTransport transport =
+                        createBuilder(identity, role, cluster.getServers()).connectTransport();
+                OnlineBackup backup =
+                        new OnlineBackup(transport.getMetadata(), transport::call, backupDirectory, options)) {
+            return backup.awaitManifest().number();
         }
     }
 

@@ -1,5 +1,6 @@
 package io.fencelog.server.security;
 
+import io.fencelog.backup.BackupCheckpoints;
 import io.fencelog.protocol.BackupRequest;
 import io.fencelog.protocol.ChunkRequest.FetchSnapshot;
 import io.fencelog.protocol.Command;
@@ -25,7 +26,15 @@ public final class AccessPolicy {
         if (caller.role() == CallerRole.NODE || caller.role() == CallerRole.ADMIN || isRead(request)) {
             return null;
         }
-        if (caller.role() == CallerRole.CONSUMER && isPartOfBackup(request)) {
+        if (request instanceof Command.SetCheckpoint checkpoint
+                && BackupCheckpoints.isBackupName(checkpoint.consumer())) {
+            return caller.role() == CallerRole.CONSUMER
+                            && BackupCheckpoints.isOwnedBy(checkpoint.consumer(), caller.identity())
+                    ? null
+                    : "checkpoint=%s requires role=admin, or the consumer that created its backup directory; identity=%s has role=%s"
+                            .formatted(checkpoint.consumer(), caller.identity(), caller.role());
+        }
+        if (caller.role() == CallerRole.CONSUMER && request instanceof BackupRequest) {
             return null;
         }
         String ownedName = findOwnedName(request);
@@ -97,12 +106,6 @@ public final class AccessPolicy {
                 // It waits for the message, and fences nothing.
                 || (request instanceof Command.Resolve resolve
                         && resolve.session().isMessageStream());
-    }
-
-    private static boolean isPartOfBackup(Request request) {
-        return request instanceof BackupRequest
-                || (request instanceof Command.SetCheckpoint checkpoint
-                        && checkpoint.consumer().startsWith(Command.SetCheckpoint.BACKUP_PREFIX));
     }
 
     /** Returns the client ID or consumer name on whose behalf the request acts. */

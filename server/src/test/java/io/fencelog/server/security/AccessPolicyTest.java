@@ -69,6 +69,26 @@ class AccessPolicyTest {
     }
 
     @ParameterizedTest
+    @CsvSource({
+        "CONSUMER, archiver, fencelog-backup.archiver.1f, true",
+        "CONSUMER, reports, fencelog-backup.archiver.1f, false",
+        "CONSUMER, archiver, fencelog-backup.archiver.eu.1f, false",
+        "CONSUMER, archiver, fencelog-backup.1f, false",
+        "CONSUMER, 1f, fencelog-backup.1f, false",
+        "CONSUMER, fencelog-backup, fencelog-backup.1f, false",
+        "CLIENT, fencelog-backup, fencelog-backup.1f, false",
+        "CLIENT, archiver, fencelog-backup.archiver.1f, false",
+        "READER, archiver, fencelog-backup.archiver.1f, false",
+        "ADMIN, operator, fencelog-backup.archiver.1f, true"
+    })
+    void bindsABackupCheckpointToItsConsumer(CallerRole role, String identity, String name, boolean allowed) {
+        assertThat(List.of(
+                        new Command.SetCheckpoint(name, 1),
+                        new Command.SetCheckpoint(name, Command.SetCheckpoint.DELETE)))
+                .allMatch(request -> (AccessPolicy.findDenial(new Caller(identity, role), request) == null) == allowed);
+    }
+
+    @ParameterizedTest
     @EnumSource(CallerRole.class)
     void letsEveryRoleWaitForAMessage(CallerRole role) {
         RequestId message = RequestId.parse("shard:7:900000000000000003:15");
