@@ -47,5 +47,4 @@ It had the defect of the leader's variant. If both histories used one term, and 
 a donor's stored entries replaced an acknowledged record without a `lost-history` file. Before a snapshot is installed, `TailResolver` commits
 that tail, and the conflict is then reported. The stalls above were measured with the copy, and not again without it.
 
-Entries from the memory of a leader or donor still replace such a tail without a report. Two different entries with one index and term prove
-a lost history, so `RaftLog.merge` could detect that case. It would have to wait until the tail is saved, which was not tried.
+Entries from memory had the same defect, which [is fixed separately](forked-tails.md).

@@ -53,13 +53,20 @@ final class Follower implements Role {
     void onAppendEntries(RaftMessage.AppendEntries append) {
         replyDue |= append.replyRequired() || append.readRound() > readRound;
         readRound = Math.max(readRound, append.readRound());
-        if (log.hasCommittedConflict(append.entries())) {
+        if (append.replyRequired()
+                && append.previousChecksum() == EntryDigest.NO_CHECKSUM
+                && append.previousIndex() <= append.commitIndex()) {
+            // That entry is in the leader's snapshot, so only a comparison of committed entries can verify it.
+            log.restoreCommitIndex(append.previousIndex(), append.previousTerm());
+        }
+        if (log.findConflictIndex(append.entries()) <= log.getCommitIndex()) {
             context.conflicts().add(leaderId, context.getTerm());
         } else if (verifyPrefix(append.previousIndex(), append.previousTerm(), append.previousChecksum())) {
             List<EntrySlice> entries = selectEntries(append);
-            context.mergeEntries(entries);
-            verifiedIndex = Math.max(verifiedIndex, append.previousIndex() + entries.size());
-            log.commitThrough(Math.min(append.commitIndex(), verifiedIndex));
+            if (context.tryMergeEntries(entries, context.getTerm())) {
+                verifiedIndex = Math.max(verifiedIndex, append.previousIndex() + entries.size());
+                log.commitThrough(Math.min(append.commitIndex(), verifiedIndex));
+            }
         }
     }
 
@@ -78,6 +85,7 @@ final class Follower implements Role {
 
     void onSnapshotRequired(RaftMessage.SnapshotRequired required) {
         replyDue = true;
+        log.restoreCommitIndex(required.baseIndex(), required.baseTerm());
         if (!verifyPrefix(required.baseIndex(), required.baseTerm(), EntryDigest.NO_CHECKSUM)
                 && required.baseIndex() > log.getCommitIndex()
                 && !isInConflict()) {
@@ -168,9 +176,10 @@ final class Follower implements Role {
             return false;
         }
         if (log.contains(index, term, checksum)) {
-            // A match must not rest on an evicted entry, whose checksum is only in storage.
-            if ((index < log.getBaseIndex() || (verifiedIndex == 0 && !log.canCompareChecksum(index, checksum)))
-                    && !context.owner().verifyDonor(leaderId)) {
+            // A new match must not rest on the term alone. Without a checksum, committed entries are compared from
+            // storage, and any other entry waits for the checksum in the leader's retry.
+            if ((index < log.getBaseIndex() || (index > verifiedIndex && !log.canCompareChecksum(index, checksum)))
+                    && (index > log.getCommitIndex() || !context.owner().verifyDonor(leaderId))) {
                 replyDue = false;
                 return false;
             }
@@ -183,7 +192,8 @@ final class Follower implements Role {
         }
         // If only the checksum differs, another leader wrote all of this log's entries of that term.
         long maxTerm = log.contains(index, term) ? term - 1 : term;
-        long hintIndex = Math.max(log.getCommitIndex(), log.findLastIndexWithTermAtMost(index - 1, maxTerm));
+        long hintIndex = Math.max(
+                Math.max(log.getCommitIndex(), verifiedIndex), log.findLastIndexWithTermAtMost(index - 1, maxTerm));
         sendReply(false, hintIndex, log.getTerm(hintIndex));
         return false;
     }

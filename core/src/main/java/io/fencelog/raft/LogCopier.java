@@ -28,8 +28,8 @@ final class LogCopier {
     private final PeerProbes probes;
     private final Fetcher<RaftMessage.LogFetch> fetcher;
 
-    /** An answer that waits for {@link RaftOwner#verifyDonor}. */
-    private RaftMessage.@Nullable LogChunk unverifiedChunk;
+    /** An answer that waits for {@link RaftOwner#verifyDonor} or {@link RaftOwner#trySaveForkedEntries}. */
+    private RaftMessage.@Nullable LogChunk deferredChunk;
 
     LogCopier(ShardContext context, PeerProbes probes) {
         this.context = context;
@@ -71,8 +71,8 @@ final class LogCopier {
 
     /** Starts to fetch from the best donor, unless a fetch is pending or no peer is ahead. */
     void startFetch() {
-        RaftMessage.LogChunk chunk = unverifiedChunk;
-        unverifiedChunk = null;
+        RaftMessage.LogChunk chunk = deferredChunk;
+        deferredChunk = null;
         if (chunk != null) {
             onLogChunk(chunk);
         }
@@ -102,7 +102,7 @@ final class LogCopier {
         }
         int donorId = fetcher.getDonorId();
         if (chunk.previousIndex() == RaftMessage.LogChunk.ALREADY_SENT) {
-            if (unverifiedChunk == null) {
+            if (deferredChunk == null) {
                 fetchAfter(donorId, fetch.previousIndex(), fetch.lastIndex(), fetch.lastTerm());
             } else {
                 fetcher.restartTimeout(0);
@@ -115,21 +115,38 @@ final class LogCopier {
         } else if (chunk.entries().isEmpty() || chunk.previousIndex() < log.getCommitIndex()) {
             abandonDonor(donorId);
         } else if (!log.canCompareChecksum(chunk.previousIndex(), chunk.previousChecksum())
-                && !context.owner().verifyDonor(donorId)) {
-            unverifiedChunk = chunk;
+                && !verifyEvictedPrefix(donorId, chunk)) {
+            deferredChunk = chunk;
         } else if (log.contains(chunk.previousIndex(), chunk.previousTerm(), chunk.previousChecksum())) {
-            fetcher.finishFetch();
-            context.mergeEntries(chunk.entries().stream().map(EntrySlice::of).toList());
-            long copiedIndex = chunk.previousIndex() + chunk.entries().size();
-            if (copiedIndex < fetch.lastIndex()) {
-                fetchAfter(donorId, copiedIndex, fetch.lastIndex(), fetch.lastTerm());
-            }
+            mergeChunk(donorId, fetch, chunk);
         } else if (chunk.previousIndex() > log.getCommitIndex()) {
             fetchAfter(donorId, log.getCommitIndex(), fetch.lastIndex(), fetch.lastTerm());
         } else {
             // No entry of the donor after the conflict can commit, however up to date its log looks.
             context.conflicts().add(donorId, fetch.lastTerm());
             fetcher.finishFetch();
+        }
+    }
+
+    /**
+     * One of the two replicas has the entry before {@code chunk} in a snapshot, so that entry is committed. A donor gives
+     * no digest of an entry that it has not committed, but the comparison also reads the checksum of this log's base.
+     */
+    private boolean verifyEvictedPrefix(int donorId, RaftMessage.LogChunk chunk) {
+        log.restoreCommitIndex(chunk.previousIndex(), chunk.previousTerm());
+        return context.owner().verifyDonor(donorId);
+    }
+
+    private void mergeChunk(int donorId, RaftMessage.LogFetch fetch, RaftMessage.LogChunk chunk) {
+        if (!context.tryMergeEntries(
+                chunk.entries().stream().map(EntrySlice::of).toList(), fetch.lastTerm())) {
+            deferredChunk = chunk;
+            return;
+        }
+        fetcher.finishFetch();
+        long copiedIndex = chunk.previousIndex() + chunk.entries().size();
+        if (copiedIndex < fetch.lastIndex()) {
+            fetchAfter(donorId, copiedIndex, fetch.lastIndex(), fetch.lastTerm());
         }
     }
 

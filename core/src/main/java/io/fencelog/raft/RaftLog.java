@@ -38,6 +38,9 @@ public final class RaftLog {
 
     private long baseTerm;
 
+    /** {@link EntryDigest#NO_CHECKSUM} from a {@link #reset} until {@link #restoreChecksum}. */
+    private int baseChecksum;
+
     private long commitIndex;
     private long durableIndex;
 
@@ -50,6 +53,7 @@ public final class RaftLog {
     public void reset(LogBase base) {
         entries.reset(base.index());
         baseTerm = base.term();
+        baseChecksum = EntryDigest.NO_CHECKSUM;
         commitIndex = getBaseIndex();
         durableIndex = getBaseIndex();
         membership = base.membership();
@@ -105,6 +109,13 @@ public final class RaftLog {
         }
     }
 
+    /** Keeps the checksum of the stored entry at {@code index}, if that is the base. */
+    public void restoreChecksum(long index, int checksum) {
+        if (index == getBaseIndex()) {
+            baseChecksum = checksum;
+        }
+    }
+
     void markDurable(long durableWriteId) {
         while (durableIndex < getLastIndex() && writeIds[getSlot(durableIndex + 1)] <= durableWriteId) {
             durableIndex++;
@@ -115,6 +126,7 @@ public final class RaftLog {
     public void evict(long bytes, long appliedIndex) {
         long maxIndex = Math.min(appliedIndex, durableIndex);
         long index = findEndIndex(getBaseIndex(), maxIndex, bytes);
+        baseChecksum = getDigest(index).checksum();
         baseTerm = getTerm(index);
         entries.removeThrough(index);
         if (memberships.size() > 1) {
@@ -127,14 +139,15 @@ public final class RaftLog {
         return index < getBaseIndex() ? term <= baseTerm : index <= getLastIndex() && getTerm(index) == term;
     }
 
-    /** Also compares {@code checksum}, unless it is {@link EntryDigest#NO_CHECKSUM} or the entry is evicted. */
+    /** Also compares {@code checksum}, unless it is {@link EntryDigest#NO_CHECKSUM} or memory lacks that of the entry. */
     boolean contains(long index, long term, int checksum) {
         return contains(index, term)
                 && (!canCompareChecksum(index, checksum) || getDigest(index).checksum() == checksum);
     }
 
     boolean canCompareChecksum(long index, int checksum) {
-        return checksum != EntryDigest.NO_CHECKSUM && index > getBaseIndex();
+        return checksum != EntryDigest.NO_CHECKSUM
+                && (index > getBaseIndex() || (index == getBaseIndex() && baseChecksum != EntryDigest.NO_CHECKSUM));
     }
 
     boolean contains(EntrySlice entry) {
@@ -143,14 +156,20 @@ public final class RaftLog {
                         || entries.getSlice(entry.index()).hasSameData(entry));
     }
 
-    /** Returns whether a {@link #merge} of {@code newEntries} would replace a committed entry. */
-    boolean hasCommittedConflict(List<EntrySlice> newEntries) {
-        for (int i = 0; i < newEntries.size() && newEntries.get(i).index() <= commitIndex; i++) {
+    /** Returns the first index at which a {@link #merge} of {@code newEntries} would replace an entry, or {@link Long#MAX_VALUE}. */
+    long findConflictIndex(List<EntrySlice> newEntries) {
+        for (int i = 0; i < newEntries.size() && newEntries.get(i).index() <= getLastIndex(); i++) {
             if (!contains(newEntries.get(i))) {
-                return true;
+                return newEntries.get(i).index();
             }
         }
-        return false;
+        return Long.MAX_VALUE;
+    }
+
+    /** Returns whether an entry at or after {@code fromIndex}, which exceeds the base index, has {@code term}. */
+    boolean hasTermFrom(long fromIndex, long term) {
+        long index = findLastIndexWithTermAtMost(getLastIndex(), term);
+        return index >= fromIndex && getTerm(index) == term;
     }
 
     /** Returns as much of the digest of the entry at {@code index} as memory holds. */
@@ -158,7 +177,7 @@ public final class RaftLog {
         if (index > getBaseIndex()) {
             return index > getLastIndex() ? EntryDigest.ABSENT : EntryDigest.of(getEntry(index));
         }
-        return index == getBaseIndex() ? new EntryDigest(baseTerm, EntryDigest.NO_CHECKSUM) : EntryDigest.UNKNOWN;
+        return index == getBaseIndex() ? new EntryDigest(baseTerm, baseChecksum) : EntryDigest.UNKNOWN;
     }
 
     /** Returns the last index through {@code maxIndex} with a term of at most {@code term}, or one below the base. */
@@ -195,7 +214,7 @@ public final class RaftLog {
     }
 
     /** Returns copies of {@link #getSlices}. */
-    List<LogEntry> getEntries(long previousIndex, long toIndex, long maxBytes) {
+    public List<LogEntry> getEntries(long previousIndex, long toIndex, long maxBytes) {
         return getSlices(previousIndex, toIndex, maxBytes).stream()
                 .map(EntrySlice::toEntry)
                 .toList();

@@ -18,6 +18,9 @@ public interface RaftOwner {
     /** Returns whether the log of {@code donorId} is known to continue the committed entries. Called until it is. */
     boolean verifyDonor(int donorId);
 
+    /** Returns whether the uncommitted entries from {@code fromIndex} on are saved as lost history. Called until they are. */
+    boolean trySaveForkedEntries(long fromIndex);
+
     /** Returns whether a peer has reported another state hash than this replica's, and no majority has decided. */
     boolean isStateDisputed();
 

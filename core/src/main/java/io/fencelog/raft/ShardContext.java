@@ -33,8 +33,19 @@ record ShardContext(
         return state.getTerm();
     }
 
-    /** Stores a peer's {@code entries}, as {@link RaftLog#merge} describes. */
-    void mergeEntries(List<EntrySlice> entries) {
+    /**
+     * Stores a peer's {@code entries}, as {@link RaftLog#merge} describes. Returns false, and stores none, while the entries
+     * that they would replace are of a lost history and not yet saved.
+     *
+     * @param peerLastTerm the term of the last entry in the peer's log
+     */
+    boolean tryMergeEntries(List<EntrySlice> entries, long peerLastTerm) {
+        long conflictIndex = log.findConflictIndex(entries);
+        if (conflictIndex <= log.getLastIndex()
+                && isForkedAt(conflictIndex, entries, peerLastTerm)
+                && !owner.trySaveForkedEntries(conflictIndex)) {
+            return false;
+        }
         for (EntrySlice entry : entries) {
             state.markIfLate(entry, log);
         }
@@ -42,6 +53,18 @@ record ShardContext(
         if (truncatedCount > 0) {
             owner.onTruncated(truncatedCount);
         }
+        return true;
+    }
+
+    /**
+     * Two logs that both hold entries of a term are equal through the first of those (Raft section 5.3). So a term that occurs
+     * in both after a conflict had two leaders, and this log's entries may have committed under one of them.
+     */
+    private boolean isForkedAt(long conflictIndex, List<EntrySlice> entries, long peerLastTerm) {
+        return log.hasTermFrom(conflictIndex, peerLastTerm)
+                || entries.stream()
+                        .anyMatch(entry ->
+                                entry.index() >= conflictIndex && log.hasTermFrom(conflictIndex, entry.term()));
     }
 
     /**

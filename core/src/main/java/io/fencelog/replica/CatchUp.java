@@ -14,6 +14,7 @@ final class CatchUp {
     private final LostRecords lostRecords;
     private final KeyReceiver keys;
     private final EntryDigests digests;
+    private final TailSaver tailSaver;
     private final ConflictResolver conflicts;
 
     private @Nullable SnapshotReceiver receiver;
@@ -28,7 +29,8 @@ final class CatchUp {
         history = new HistoryReceiver(replica, context, store, lostRecords);
         keys = new KeyReceiver(replica, context);
         digests = new EntryDigests(replica, context, store);
-        conflicts = new ConflictResolver(replica, context, digests);
+        tailSaver = new TailSaver(replica, context);
+        conflicts = new ConflictResolver(replica, context, digests, tailSaver);
     }
 
     void onMessage(int senderId, CatchUpMessage message) {
@@ -112,6 +114,10 @@ final class CatchUp {
 
     long countMissingRecords() {
         return countMissingRecords(replica.getState().getTrimOffset(), Long.MAX_VALUE);
+    }
+
+    TailSaver getTailSaver() {
+        return tailSaver;
     }
 
     ChunkDonor getDonor() {

@@ -24,6 +24,7 @@ final class ConflictResolver {
     private final Raft raft;
     private final ReplicaContext context;
     private final EntryDigests digests;
+    private final TailSaver tailSaver;
     private @Nullable PendingFetch pending;
     private long sendMillis;
     private int verifiedPeerId;
@@ -40,10 +41,11 @@ final class ConflictResolver {
             CatchUpMessage.DigestFetch fetch,
             long startMillis) {}
 
-    ConflictResolver(Replica replica, ReplicaContext context, EntryDigests digests) {
+    ConflictResolver(Replica replica, ReplicaContext context, EntryDigests digests, TailSaver tailSaver) {
         this.replica = replica;
         this.context = context;
         this.digests = digests;
+        this.tailSaver = tailSaver;
         raft = replica.getRaft();
     }
 
@@ -108,7 +110,7 @@ final class ConflictResolver {
             raft.getConflicts().add(answered.peerId(), reply.lastTerm());
             search = new LogComparison(answered.commitIndex());
         }
-        if (!reply.authoritative() || replica.getAppliedIndex() < answered.commitIndex()) {
+        if (!reply.authoritative() || replica.getAppliedIndex() < answered.commitIndex() || !trySaveTail()) {
             resumeMillis = context.getNowMillis() + RESEND_MILLIS;
         } else if (search.isFinished()) {
             saveAndReset(answered, search.getFirstConflictIndex());
@@ -127,13 +129,17 @@ final class ConflictResolver {
         resumeMillis = Long.MAX_VALUE;
         context.host().saveLostHistory(replica.getShard(), fromIndex, answered.commitIndex(), saved -> {
             resumeMillis = context.getNowMillis() + RETRY_MILLIS;
-            if (saved && isUnchangedSince(answered)) {
-                // Only faults beyond the tolerated ones cause a conflict. The majority that confirmed the leader shares
-                // the
-                // history before fromIndex, and the file holds the rest.
+            if (saved && isUnchangedSince(answered) && trySaveTail()) {
+                // Only faults beyond the tolerated ones cause a conflict. The majority that confirmed the leader
+                // shares the history before fromIndex, and the files hold the rest.
                 context.host().resetReplica(replica);
             }
         });
+    }
+
+    /** The entries after the commit index continue the lost history, and may have committed without this replica's knowledge. */
+    private boolean trySaveTail() {
+        return tailSaver.trySaveForkedEntries(getCommitIndex() + 1);
     }
 
     private boolean isUnchangedSince(PendingFetch fetch) {

@@ -62,7 +62,11 @@ final class EntryDigests {
             pendingReadCount++;
             store.readLog(index, 1, entries -> {
                 pendingReadCount--;
-                callback.accept(entries.isEmpty() ? cached : EntryDigest.of(entries.get(0)));
+                EntryDigest digest = entries.isEmpty() ? cached : EntryDigest.of(entries.get(0));
+                if (!entries.isEmpty()) {
+                    log.restoreChecksum(index, digest.checksum());
+                }
+                callback.accept(digest);
             });
         }
     }

@@ -33,6 +33,11 @@ record ReplicaRaftOwner(Replica replica, ReplicaContext context, ShardStore stor
     }
 
     @Override
+    public boolean trySaveForkedEntries(long fromIndex) {
+        return replica.getCatchUp().getTailSaver().trySaveForkedEntries(fromIndex);
+    }
+
+    @Override
     public boolean isStateDisputed() {
         return context.host().getStateVerifier().isDisputed(replica.getShard());
     }

@@ -162,7 +162,7 @@ final class SnapshotReceiver extends ChunkReceiver {
             enterStep(Step.FINISHED);
             return;
         }
-        tail = new TailResolver(replica, context.host(), loadedState.state.getTerms(), fetcher, donorId);
+        tail = new TailResolver(replica, loadedState.state.getTerms(), fetcher, donorId);
         enterStep(Step.APPLYING_TAIL);
         prepareInstall();
     }

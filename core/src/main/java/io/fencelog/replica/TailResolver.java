@@ -10,10 +10,7 @@ import io.fencelog.raft.RaftLog;
 import io.fencelog.replica.state.CommittedTerms;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Commits the entries after a replica's commit index that a received snapshot covers. The replica may be one of the
@@ -23,10 +20,8 @@ import org.slf4j.LoggerFactory;
  * saved to a file if the donor does not store them.
  */
 final class TailResolver {
-    private static final Logger LOG = LoggerFactory.getLogger(TailResolver.class);
-
     private final Replica replica;
-    private final ReplicaHost host;
+    private final TailSaver saver;
     private final RaftLog log;
     private final CommittedTerms terms;
     private final Fetcher<CatchUpMessage> fetcher;
@@ -35,31 +30,33 @@ final class TailResolver {
     /** While the log holds this entry, it and its successors are known to be uncommitted, or are saved. */
     private @Nullable LogEntry firstDiscardable;
 
-    private boolean isSaving;
-
     /** The caller resends the fetches of {@code fetcher}, and times them out. */
-    TailResolver(
-            Replica replica, ReplicaHost host, CommittedTerms terms, Fetcher<CatchUpMessage> fetcher, int donorId) {
+    TailResolver(Replica replica, CommittedTerms terms, Fetcher<CatchUpMessage> fetcher, int donorId) {
         this.replica = replica;
-        this.host = host;
         this.terms = terms;
         this.fetcher = fetcher;
         this.donorId = donorId;
         log = replica.getRaft().getLog();
+        saver = replica.getCatchUp().getTailSaver();
     }
 
     /** Returns whether all entries after the commit index may be discarded. If not, a later call continues. */
     boolean tryResolveTail() {
-        if (isSaving || fetcher.getPending() != null) {
+        if (fetcher.getPending() != null) {
             return false;
         }
         commitThrough(findLastIndex(terms::isCommitted));
+        long commitIndex = log.getCommitIndex();
+        if (findLastIndex(entry -> terms.hasTermAfter(commitIndex, entry.term())) > commitIndex) {
+            // This log holds a later entry of a term without the committed ones, so that term had two leaders.
+            return saver.trySaveForkedEntries(commitIndex + 1);
+        }
         long undecidedIndex = findLastUndecidedIndex();
-        if (undecidedIndex <= log.getCommitIndex()) {
+        if (undecidedIndex <= commitIndex) {
             return true;
         }
         // Most tails committed whole. Otherwise the search bisects.
-        long index = firstDiscardable == null ? undecidedIndex : (log.getCommitIndex() + undecidedIndex + 1) / 2;
+        long index = firstDiscardable == null ? undecidedIndex : (commitIndex + undecidedIndex + 1) / 2;
         fetcher.startFetch(
                 List.of(donorId),
                 nonce -> new CatchUpMessage.DigestFetch(replica.getShard(), nonce, replica.getTerm(), index, false));
@@ -78,7 +75,11 @@ final class TailResolver {
         }
         LogEntry entry = log.getEntry(fetch.index());
         if (!reply.digest().isKnown()) {
-            saveEntriesThrough(undecidedIndex);
+            long fromIndex = log.getCommitIndex() + 1;
+            if (saver.trySaveEntries(
+                    fromIndex, undecidedIndex, "donor=" + donorId + " cannot tell whether they committed")) {
+                firstDiscardable = log.getEntry(fromIndex);
+            }
         } else if (reply.digest().matches(EntryDigest.of(entry))) {
             commitThrough(entry.index());
         } else {
@@ -91,25 +92,6 @@ final class TailResolver {
             replica.restoreCommitIndex(index, log.getEntry(index).term());
             replica.requestFlush();
         }
-    }
-
-    private void saveEntriesThrough(long toIndex) {
-        List<LogEntry> entries = LongStream.rangeClosed(log.getCommitIndex() + 1, toIndex)
-                .mapToObj(log::getEntry)
-                .toList();
-        isSaving = true;
-        host.saveUnappliedEntries(replica.getShard(), entries, isSaved -> {
-            isSaving = false;
-            if (isSaved) {
-                LOG.warn(
-                        "shard={}: donor={} cannot tell whether the entries from index={} through index={} committed; any requests in them are saved to a file",
-                        replica.getShard(),
-                        donorId,
-                        entries.get(0).index(),
-                        toIndex);
-                firstDiscardable = entries.get(0);
-            }
-        });
     }
 
     private long findLastUndecidedIndex() {

@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 /** Writes the {@link LostHistoryFile}s of a data directory, and tracks which of them are still there. Event loop only. */
 public final class LostHistory {
     private static final int LIST_INTERVAL_MILLIS = 1000;
+    private static final String TEMPORARY_PREFIX = "lost-history-incomplete_";
 
     private final StorageContext context;
     private List<LostHistoryFile> files;
@@ -71,16 +72,17 @@ public final class LostHistory {
     private void copyFrom(
             LostHistoryFile target, ShardStore store, long index, long internalCount, Consumer<Boolean> callback) {
         store.exportHistory(index, target.toIndex(), 0, context.options.ioBytes(), exported -> {
-            List<byte[]> chunks = exported.chunk().length == 0 ? List.of() : List.of(exported.chunk());
+            byte[] chunk = exported.chunk();
             context.snapshotWriter.execute(() -> {
-                long count = internalCount + countInternalEntries(target, chunks);
+                String temporaryName = TEMPORARY_PREFIX + target.shard();
+                long count = internalCount + countInternalEntries(target, chunk);
                 boolean isNeeded = count <= target.toIndex() - target.fromIndex();
-                boolean isWritten = isNeeded && writeChunks(target, chunks, index == target.fromIndex());
-                if (isWritten && !chunks.isEmpty()) {
+                boolean isWritten = isNeeded && writeChunk(temporaryName, target, chunk, index == target.fromIndex());
+                if (isWritten && chunk.length > 0) {
                     context.snapshotWriter.postCompletion(
                             () -> copyFrom(target, store, exported.nextIndex(), count, callback));
                 } else {
-                    context.disk.delete(getTemporaryName(target));
+                    context.disk.delete(temporaryName);
                     refreshFiles(() -> callback.accept(isWritten || !isNeeded));
                 }
             });
@@ -98,20 +100,24 @@ public final class LostHistory {
     private boolean writeFile(int shard, List<AppliedEntry> entries, long savedMillis) throws IOException {
         long fromIndex = entries.get(0).entry().index();
         LostHistoryFile target = new LostHistoryFile(shard, fromIndex, fromIndex + entries.size() - 1, savedMillis);
-        List<byte[]> chunks = entries.stream()
-                .map(applied -> ChunkEncoder.encodeChunk(context.header, shard, List.of(applied)))
-                .toList();
-        return writeChunks(target, chunks, true) && writeChunks(target, List.of(), false);
+        // A save of applied entries may be between two of its chunks.
+        String temporaryName = TEMPORARY_PREFIX + shard + "_unapplied";
+        for (AppliedEntry applied : entries) {
+            byte[] chunk = ChunkEncoder.encodeChunk(context.header, shard, List.of(applied));
+            if (!writeChunk(temporaryName, target, chunk, applied.entry().index() == fromIndex)) {
+                return false;
+            }
+        }
+        return writeChunk(temporaryName, target, new byte[0], false);
     }
 
-    private long countInternalEntries(LostHistoryFile target, List<byte[]> chunks) throws IOException {
-        long count = 0;
-        for (byte[] chunk : chunks) {
-            count += HistoryChunk.decode(context.header, target.shard(), chunk).stream()
-                    .filter(applied -> applied.entry().index() >= target.fromIndex() && isInternal(applied))
-                    .count();
+    private long countInternalEntries(LostHistoryFile target, byte[] chunk) throws IOException {
+        if (chunk.length == 0) {
+            return 0;
         }
-        return count;
+        return HistoryChunk.decode(context.header, target.shard(), chunk).stream()
+                .filter(applied -> applied.entry().index() >= target.fromIndex() && isInternal(applied))
+                .count();
     }
 
     private static boolean isInternal(AppliedEntry applied) {
@@ -123,13 +129,9 @@ public final class LostHistory {
         return isInternal;
     }
 
-    private static String getTemporaryName(LostHistoryFile target) {
-        return "lost-history-incomplete_" + target.shard();
-    }
-
-    /** Appends to the shard's temporary file. An empty {@code chunks} completes it. The disk reserve stays free. */
-    private boolean writeChunks(LostHistoryFile target, List<byte[]> chunks, boolean isFirst) throws IOException {
-        String temporaryName = getTemporaryName(target);
+    /** Appends to a temporary file. An empty {@code chunk} completes it as {@code target}. The disk reserve stays free. */
+    private boolean writeChunk(String temporaryName, LostHistoryFile target, byte[] chunk, boolean isFirst)
+            throws IOException {
         boolean hasSpace =
                 context.disk.getFreeBytes() > ReserveLevel.APPENDS.computeMinFreeBytes(context.options.reserveBytes());
         if (isFirst || !hasSpace) {
@@ -139,16 +141,14 @@ public final class LostHistory {
             return false;
         }
         try (DiskFile file = context.disk.open(temporaryName, Disk.Mode.WRITE)) {
-            for (byte[] chunk : chunks.isEmpty() ? List.of(new byte[0]) : chunks) {
-                file.write(
-                        LittleEndian.wrap(new byte[Integer.BYTES + chunk.length])
-                                .putInt(chunk.length)
-                                .put(chunk)
-                                .flip(),
-                        file.getSize());
-            }
-            file.sync();
-            if (chunks.isEmpty()) {
+            file.write(
+                    LittleEndian.wrap(new byte[Integer.BYTES + chunk.length])
+                            .putInt(chunk.length)
+                            .put(chunk)
+                            .flip(),
+                    file.getSize());
+            if (chunk.length == 0) {
+                file.sync();
                 context.disk.rename(temporaryName, target.getName());
                 context.disk.syncDirectory();
             }

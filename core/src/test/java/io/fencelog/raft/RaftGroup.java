@@ -85,6 +85,7 @@ final class RaftGroup {
     /** A replica with its disk, which is the list of its writes. */
     final class Member implements RaftStore, RaftOwner, Peers {
         final List<Object> writes = new ArrayList<>();
+        final List<Long> forkIndexes = new ArrayList<>();
         Raft raft;
         int durableCount;
         boolean diskHung;
@@ -172,6 +173,12 @@ final class RaftGroup {
         @Override
         public boolean verifyDonor(int donorId) {
             return raft.getLog().getBaseIndex() == 0;
+        }
+
+        @Override
+        public boolean trySaveForkedEntries(long fromIndex) {
+            forkIndexes.add(fromIndex);
+            return false;
         }
 
         @Override

@@ -2,6 +2,8 @@ package io.fencelog.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.protocol.EntryDigest;
+import io.fencelog.protocol.EntrySlice;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.Membership;
 import io.fencelog.protocol.RaftMessage;
@@ -40,6 +42,58 @@ class RaftTest {
         assertThat(group.tryElect(1)).isFalse();
         assertThat(group.tryElect(4)).isTrue();
         assertThat(group.get(1).raft.getLog().getEntry(staleIndex).kind()).isEqualTo(LogEntry.Kind.BARRIER);
+    }
+
+    @Test
+    void ordinaryStaleTailIsReplacedWithoutASave() {
+        group.connectOnly(1, 2);
+        long staleIndex = group.propose(1);
+        group.connectOnly(3, 4, 5);
+        assertThat(group.tryElect(3)).isTrue();
+
+        group.connectOnly(2, 3, 4, 5);
+        group.run(500);
+
+        assertThat(group.get(2).getCommitIndex()).isGreaterThanOrEqualTo(staleIndex);
+        assertThat(group.get(2).forkIndexes).isEmpty();
+    }
+
+    /** The leader's log reaches the reused term only after these entries. */
+    @Test
+    void tailOfTheLeadersTermIsKeptAgainstEntriesOfAnEarlierTerm() {
+        RaftGroup.Member follower = group.get(2);
+        RaftLog log = follower.raft.getLog();
+        long term = follower.raft.getTerm();
+        long index = log.getLastIndex();
+        int checksum = log.getDigest(index).checksum();
+
+        for (long entryTerm : List.of(term + 1, term)) {
+            EntrySlice entry = EntrySlice.of(new LogEntry(index + 1, entryTerm, LogEntry.Kind.BARRIER, new byte[8]));
+            follower.raft.onMessage(
+                    3, new RaftMessage.AppendEntries(0, term + 1, index, term, checksum, 0, 0, true, List.of(entry)));
+        }
+
+        assertThat(follower.forkIndexes).containsExactly(index + 1);
+        assertThat(log.getLastTerm()).isEqualTo(term + 1);
+    }
+
+    /** The message with the conflicting entries may be lost, or wait for a save, while pipelined ones follow it. */
+    @Test
+    void unverifiedTailIsNotCommittedOnItsTermAlone() {
+        group.connectOnly(1, 2);
+        long tailIndex = group.propose(1);
+        RaftGroup.Member follower = group.get(2);
+        long term = follower.raft.getTerm();
+        int checksum = follower.raft.getLog().getDigest(tailIndex - 1).checksum();
+
+        follower.raft.onMessage(
+                3, new RaftMessage.AppendEntries(0, term + 1, tailIndex - 1, term, checksum, 0, 0, true, List.of()));
+        follower.raft.onMessage(
+                3,
+                new RaftMessage.AppendEntries(
+                        0, term + 1, tailIndex, term, EntryDigest.NO_CHECKSUM, tailIndex, 0, false, List.of()));
+
+        assertThat(follower.getCommitIndex()).isLessThan(tailIndex);
     }
 
     @Test

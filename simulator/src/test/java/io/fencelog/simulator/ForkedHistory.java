@@ -6,6 +6,8 @@ import io.fencelog.client.core.ClientOptions;
 import io.fencelog.node.Node;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.CommandCursor;
+import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.RecordPages;
 import io.fencelog.protocol.Reply;
@@ -22,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Exceeds the tolerated faults on five nodes with one data shard. Three nodes commit records; two of them fail and the
@@ -88,6 +91,12 @@ final class ForkedHistory {
 
     /** Runs {@code plan}, and returns the requests that only the first history holds. All faults are healed on return. */
     List<RequestId> injectFaults(Plan plan) {
+        return injectFaults(
+                plan, () -> commitRecords("first", plan.recordCounts().get(0)));
+    }
+
+    /** Like {@link #injectFaults(Plan)}, but {@code firstHistory} commits the first history and returns its requests. */
+    List<RequestId> injectFaults(Plan plan, Supplier<List<RequestId>> firstHistory) {
         commitRecords("shared", 3);
         simulation.checkConvergence();
         simulation.context.events().runFor(COMMIT_MARK_MILLIS);
@@ -96,7 +105,7 @@ final class ForkedHistory {
         SimulatedNode rolledBack = cluster.getNode(plan.nodeIds().get(2));
         MemoryDisk oldDisk = rolledBack.disk.getFiles().copy(true);
         restartNodes(plan.nodeIds().subList(0, 3), plan.restartCounts().get(0));
-        List<RequestId> firstIds = commitRecords("first", plan.recordCounts().get(0));
+        List<RequestId> firstIds = firstHistory.get();
         evictLogs(plan, plan.nodeIds().subList(0, 3));
 
         ActiveFault secondOutage = startOutage(plan.nodeIds().subList(0, 2), plan.outage());
@@ -143,12 +152,25 @@ final class ForkedHistory {
         List<RequestId> ids = new ArrayList<>();
         try {
             for (LostHistoryFile file : LostHistoryFile.listFiles(node.disk.getFiles())) {
-                file.readEntries(node.disk.getFiles(), entry -> addIds(entry, ids));
+                file.readEntries(node.disk.getFiles(), entry -> addBatchIds(entry.entry(), ids));
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         return ids;
+    }
+
+    /** Includes the records that were not applied, as {@code inspect} does. */
+    private static void addBatchIds(LogEntry entry, List<RequestId> ids) {
+        for (CommandCursor commands = new CommandCursor(entry); commands.next(); ) {
+            if (commands.getType() == CommandCursor.BATCH_TYPE) {
+                RecordBatch batch = new RecordBatch().wrap(commands.getData(), commands.getBodyIndex());
+                while (batch.next()) {
+                    SessionId session = batch.decodeSession();
+                    ids.add(new RequestId(session.clientId(), SHARD, session.epoch(), batch.getSequence()));
+                }
+            }
+        }
     }
 
     private static void addIds(AppliedEntry entry, List<RequestId> ids) {
@@ -217,7 +239,7 @@ final class ForkedHistory {
         }
     }
 
-    private void restartNodes(List<Integer> nodeIds, int restartCount) {
+    void restartNodes(List<Integer> nodeIds, int restartCount) {
         for (int restart = 0; restart < restartCount; restart++) {
             startOutage(nodeIds, Outage.POWER_LOSS).heal();
             sendCall(new Request.Describe());

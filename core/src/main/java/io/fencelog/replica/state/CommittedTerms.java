@@ -37,6 +37,12 @@ public final class CommittedTerms {
         return row >= 0 && entry.index() <= lastIndexes.getLong(row);
     }
 
+    /** Returns whether an entry of {@code term} committed after {@code index}. */
+    public boolean hasTermAfter(long index, long term) {
+        int row = Collections.binarySearch(terms, term);
+        return row >= 0 && lastIndexes.getLong(row) > index;
+    }
+
     /** Returns whether {@code entry} precedes the table, so that it may have committed although {@link #isCommitted} is false. */
     public boolean isUndecided(LogEntry entry) {
         return entry.term() < terms.getLong(0) && entry.index() < lastIndexes.getLong(0);
