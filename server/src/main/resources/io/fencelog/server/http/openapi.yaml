@@ -1310,13 +1310,14 @@ components:
             lastIndex: {type: integer, format: int64, minimum: 0}
             runs:
               type: array
-              description: The entries from commitIndex on, divided where their term or membership changes
+              description: The entries from commitIndex on, divided where any of term, voters and late changes
               items:
                 type: object
                 properties:
                   term: {type: integer, format: int64, minimum: 0}
                   lastIndex: {type: integer, format: int64, minimum: 0}
                   voters: {type: array, items: {type: integer, format: int64, minimum: 1}}
+                  late: {type: boolean, description: Whether the replica stored these entries in a later term}
         keys:
           type: object
           properties:
