@@ -64,7 +64,7 @@ The heartbeat gaps look redundant with that rule. They stay because only they se
 
 ## A trial with one learned timeout
 
-This trial is not in the product, and ran only in the simulator. One class replaces `TrafficMeter`, `StallHistory` and the decaying maximum of each peer's heartbeat gaps. A gap above half of the failure timeout enters the
+This trial is not in the product (`experiments/one-failure-detector.patch`), and ran only in the simulator. One class replaces `TrafficMeter`, `StallHistory` and the decaying maximum of each peer's heartbeat gaps. A gap above half of the failure timeout enters the
 history of stalls whole, also if this node's own ticks were late. I rewrote the experiment, and added the missing case: each node runs for 3 to 8 ms between stalls of 30 to 70 ms,
 of which one in twelve lasts 100 to 350 ms. The table has elections and transfers.
 

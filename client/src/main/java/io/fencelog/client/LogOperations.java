@@ -198,11 +198,12 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
      * Waits until a message that the request {@code sender} sent is applied, and returns its record on the destination. The
      * verdict is never only if the message was skipped. Fails with {@code UNAVAILABLE} at the deadline, which does not affect
      * the delivery, and with {@code HISTORY_LOST} if the source has lost the message with its history. The ID of an
-     * idempotency key names no history, so after a loss, repeat the keyed request for its current {@code pairNumber}.
+     * idempotency key names no history, so it counts as generation 0. After {@code HISTORY_LOST}, repeat the keyed request, and
+     * pass its current {@code pairNumber} to {@link #awaitDelivery(int, int, long)}.
      */
     public final CompletableFuture<Verdict> awaitDelivery(RequestId sender, int destinationShard, long pairNumber) {
-        return awaitDelivery(
-                sender.shard(), new Request.AwaitDelivery(destinationShard, pairNumber, Generation.ofRequest(sender)));
+        long generation = KeyId.isKeyEpoch(sender.epoch()) ? 0 : Generation.of(sender.epoch());
+        return awaitDelivery(sender.shard(), new Request.AwaitDelivery(destinationShard, pairNumber, generation));
     }
 
     /** Waits for the message that has {@code pairNumber} in the current history of {@code sourceShard}. */

@@ -3,6 +3,7 @@ package io.fencelog.ledger.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fencelog.protocol.KeyId;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.FencelogException;
 import io.fencelog.api.RequestId;
@@ -41,11 +42,14 @@ class CreditRecoveryTest {
                 assertThat(ledger.getBalance(INTACT_ACCOUNT).join()).isEqualTo(1000 + 1 + 2 * 20 - 300 + 4);
                 assertThat(client.describeMessages(1).join().get(0).orphanedCount())
                         .isEqualTo(2);
-                assertThatThrownBy(client.awaitDelivery(lostTransferId, 1, 2)::join)
+                // The transfer above has taken pair number 2 again.
+                for (RequestId sender : List.of(lostTransferId, KeyId.of(Accounts.getKey(RECOVERED_ACCOUNT), "lost").toRequestId(0))) {
+                assertThatThrownBy(client.awaitDelivery(sender, 1, 2)::join)
                         .cause()
                         .isInstanceOfSatisfying(
                                 FencelogException.class,
                                 exception -> assertThat(exception.getCode()).isEqualTo(ErrorCode.HISTORY_LOST));
+                }
                 assertThat(LedgerAudit.run(client).join().violations()).isNotEmpty();
             }
         }

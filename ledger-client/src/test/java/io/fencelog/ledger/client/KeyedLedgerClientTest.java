@@ -3,6 +3,7 @@ package io.fencelog.ledger.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fencelog.api.Committed;
 import io.fencelog.api.LogRecord;
 import io.fencelog.client.FencelogClient;
 import io.fencelog.client.FencelogTransport;
@@ -27,6 +28,7 @@ class KeyedLedgerClientTest {
             LedgerOutcome.Posted posted = (LedgerOutcome.Posted)
                     ledger.transferAndCredit("rent", 5, 2, 40).join();
             assertThat(ledger.lookUp("rent", 5).join()).contains(posted);
+            assertThat(transport.awaitDelivery(posted.requestId(), 1, 1).join()).isInstanceOf(Committed.class);
             LogRecord record =
                     transport.read(0, posted.offset(), 1).join().records().get(0);
             assertThat(List.of(record.requestId(), record.idempotencyKey()))
