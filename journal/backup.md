@@ -58,3 +58,10 @@ One thread would take their sum. Reaching 300 MB/s needs several segment writers
 
 A manifest's checksum covered every record file that started at or before the cut. After a trim to the end of a shard, a later backup could add such a
 file, and the earlier backup then counted as damaged. The set now holds only files with retained records or with entries to replay.
+
+## Writing a file in one pass
+
+The writer kept no descriptor, so that an abandoned file needed no closing, and it fsynced every 1 MiB to spare a node on the same disk. A mounted bucket
+either refuses to reopen an object, or uploads all of it at each close and fsync: 1.8 GB for a file of 35 MB. Now a file is opened once and fsynced once, and the
+directory closes and deletes the unfinished ones. The small fsyncs were given up because the trials above had cleared them as the cause of slow commits. No real bucket was tested;
+`BackupFileWriterTest` checks the sequence of calls.

@@ -20,6 +20,7 @@ public final class BackupDirectory {
     private final List<BackupFile> files;
     private final NavigableMap<Long, BackupFile> manifests = new TreeMap<>();
     private final Map<List<Long>, ShardFiles> filesByShardAndGeneration = new ConcurrentHashMap<>();
+    private final Map<String, BackupFileWriter> writersByKindAndShard = new ConcurrentHashMap<>();
 
     private String owner = BackupCheckpoints.NO_OWNER;
 
@@ -137,8 +138,21 @@ public final class BackupDirectory {
                 List.of((long) shard, generation), unused -> new ShardFiles(shard, generation));
     }
 
+    /** Discards the shard's previous file of this {@code kind} if that is unfinished. */
     BackupFileWriter startFile(BackupFile.Kind kind, int shard) {
-        return new BackupFileWriter(disk, getInstanceId(), kind, shard);
+        String key = kind.getPrefix() + shard;
+        BackupFileWriter previous = writersByKindAndShard.remove(key);
+        if (previous != null) {
+            previous.discardPartialFile();
+        }
+        BackupFileWriter writer = new BackupFileWriter(disk, getInstanceId(), kind, shard);
+        writersByKindAndShard.put(key, writer);
+        return writer;
+    }
+
+    /** Requires that nothing writes any more. */
+    void discardPartialFiles() {
+        writersByKindAndShard.values().forEach(BackupFileWriter::discardPartialFile);
     }
 
     BackupManifest writeManifest(

@@ -9,25 +9,31 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.zip.CRC32C;
 
-/** Writes a {@link BackupFile} under a temporary name. It keeps no descriptor between calls, so it needs no closing. */
+/**
+ * Writes a {@link BackupFile} under a temporary name, sequentially, through one descriptor and with one fsync. A mounted bucket
+ * cannot reopen an object for appending, and uploads all of it at each fsync.
+ */
 final class BackupFileWriter {
     static final String PARTIAL_PREFIX = "partial_";
-
-    /** Bounds the burst of one fsync, which would delay the commits of a node on the same disk. */
-    private static final int MAX_UNSYNCED_BYTES = 1 << 20;
 
     private final Disk disk;
     private final BackupFile.Kind kind;
     private final String partialName;
+    private final DiskFile file;
     private final CRC32C checksum = new CRC32C();
     private long fileBytes;
-    private long syncedBytes;
+    private boolean isFinished;
 
-    /** At most one file of a {@code kind} is written for a {@code shard} at a time. */
+    /** Requires that no partial file of this {@code kind} and {@code shard} exists. */
     BackupFileWriter(Disk disk, long instanceId, BackupFile.Kind kind, int shard) {
         this.disk = disk;
         this.kind = kind;
         partialName = PARTIAL_PREFIX + kind.getPrefix() + shard;
+        try {
+            file = disk.open(partialName, Disk.Mode.WRITE);
+        } catch (IOException e) {
+            throw createFailure(e);
+        }
         appendBytes(LittleEndian.wrap(new byte[BackupFile.HEADER_BYTES])
                 .putInt(BackupFile.MAGIC)
                 .putInt(BackupFile.FORMAT_VERSION)
@@ -48,31 +54,49 @@ final class BackupFileWriter {
     BackupFile finishFile(Long... fields) {
         BackupFile finished =
                 new BackupFile(kind, List.of(fields), fileBytes, BackupFile.finishChecksum(checksum, List.of(fields)));
-        try (DiskFile file = disk.open(partialName, Disk.Mode.WRITE)) {
-            file.truncate(fileBytes);
+        try {
             file.sync();
+            file.close();
             disk.rename(partialName, finished.toString());
             disk.syncDirectory();
         } catch (IOException e) {
-            throw createFailure(e);
+            throw closeAfterFailure(e);
         }
+        isFinished = true;
         return finished;
     }
 
+    /** Closes and deletes the file, unless it is finished. */
+    void discardPartialFile() {
+        if (!isFinished) {
+            try {
+                file.close();
+                disk.delete(partialName);
+            } catch (IOException e) {
+                throw createFailure(e);
+            }
+        }
+    }
+
     private void appendBytes(ByteBuffer... buffers) {
-        try (DiskFile file = disk.open(partialName, Disk.Mode.WRITE)) {
+        try {
             for (ByteBuffer buffer : buffers) {
                 file.write(buffer.duplicate(), fileBytes);
                 fileBytes += buffer.remaining();
                 checksum.update(buffer);
             }
-            if (fileBytes - syncedBytes >= MAX_UNSYNCED_BYTES) {
-                file.sync();
-                syncedBytes = fileBytes;
-            }
         } catch (IOException e) {
-            throw createFailure(e);
+            throw closeAfterFailure(e);
         }
+    }
+
+    private BackupException closeAfterFailure(IOException cause) {
+        try {
+            file.close();
+        } catch (IOException e) {
+            cause.addSuppressed(e);
+        }
+        return createFailure(cause);
     }
 
     private BackupException createFailure(IOException cause) {

@@ -65,7 +65,8 @@ public final class BackupJob {
                 .thenAccept(prepared -> shards = prepared)
                 .thenCompose(unused -> runOnAllShards(ShardBackup::saveCheckpoint))
                 .thenCompose(unused -> context.repeatStep(this::copyThroughNewCut))
-                .thenApply(unused -> writeManifest());
+                .thenApply(unused -> writeManifest())
+                .whenComplete((manifest, failure) -> context.directory().discardPartialFiles());
         return keepCheckpoint
                 ? written.thenCompose(manifest -> runOnAllShards(ShardBackup::saveCheckpoint))
                         .thenCompose(unused -> written)
