@@ -3,12 +3,12 @@ package io.fencelog.ledger.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.fencelog.protocol.KeyId;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.FencelogException;
 import io.fencelog.api.RequestId;
 import io.fencelog.client.FencelogClient;
 import io.fencelog.ledger.Accounts;
+import io.fencelog.protocol.KeyId;
 import io.fencelog.testkit.EmbeddedCluster;
 import io.fencelog.testkit.Polling;
 import java.time.Duration;
@@ -43,12 +43,14 @@ class CreditRecoveryTest {
                 assertThat(client.describeMessages(1).join().get(0).orphanedCount())
                         .isEqualTo(2);
                 // The transfer above has taken pair number 2 again.
-                for (RequestId sender : List.of(lostTransferId, KeyId.of(Accounts.getKey(RECOVERED_ACCOUNT), "lost").toRequestId(0))) {
-                assertThatThrownBy(client.awaitDelivery(sender, 1, 2)::join)
-                        .cause()
-                        .isInstanceOfSatisfying(
-                                FencelogException.class,
-                                exception -> assertThat(exception.getCode()).isEqualTo(ErrorCode.HISTORY_LOST));
+                for (RequestId sender : List.of(
+                        lostTransferId,
+                        KeyId.of(Accounts.getKey(RECOVERED_ACCOUNT), "lost").toRequestId(0))) {
+                    assertThatThrownBy(client.awaitDelivery(sender, 1, 2)::join)
+                            .cause()
+                            .isInstanceOfSatisfying(
+                                    FencelogException.class,
+                                    exception -> assertThat(exception.getCode()).isEqualTo(ErrorCode.HISTORY_LOST));
                 }
                 assertThat(LedgerAudit.run(client).join().violations()).isNotEmpty();
             }

@@ -44,7 +44,8 @@ record Settlement(
         String idempotencyKey = exchange.findIdempotencyKey();
         if (idempotencyKey == null) {
             if (!exchange.body().hasField("requestId")) {
-                throw new IllegalArgumentException("missing field \"requestId\", field \"idempotencyKey\" or header " + IdempotencyHeader.NAME);
+                throw new IllegalArgumentException(
+                        "missing field \"requestId\", field \"idempotencyKey\" or header " + IdempotencyHeader.NAME);
             }
             return append(exchange, exchange.body().getRequestId(), key, payload);
         }
