@@ -37,7 +37,8 @@ At first `post-missing` paid any number that it could not match, as it must for 
 shard it therefore paid a disputed credit twice. The ledger now marks disputed ranges, and pays those only on proof. Blocking trims instead would let
 one stopped pair fill two disks, and would not cover abandoned records. The price is that an unpaid number without records stays in the audit.
 The first proof needed a retained credit of an earlier transfer, so 3 of 3,600 seeds left a payee unpaid after a harmless trim. It also suffices that
-the number before the first retained credit is undisputed.
+the number before the first retained credit is undisputed. Its running hash proves that each trimmed credit of that stream is the transfer with
+the same number. A credit of an earlier stream belongs to a transfer before that stream's end. Either way it belongs to no missing number.
 
 ## Throws in apply
 
@@ -69,6 +70,32 @@ forever in 2 of 40 seeds with generations. The donor now reports that it is the 
 
 A leader holds all entries of its term, and applies the committed ones before it installs a snapshot. So the snapshot's table of terms
 also lists the hash of the results at each term's end, which the former leader can always compare. A follower may stop within a term, and cannot.
+
+## Ties
+
+An unconfirmed install still let one error halt a correct replica of three: by a tie with the donor and its copy, or by two other hashes once the copy
+had diverged again. A wrong donor with a correct third replica gives the same votes as the reverse, so no rule halts only the wrong side.
+
+| Option | Result |
+| --- | --- |
+| Never install unconfirmed | Not built. After a trim, a shard that needs the receiver would never write again |
+| Copies abstain | Not built. A donor that diverges after two copies were made would confirm itself, and halt both |
+| Halt the copy, so that it is recomputed | A wiped replica did not decide the tie in either direction. It has no entry for the stored log to continue, so it gets a snapshot again |
+| Copies count only against copies, and a tie halts none | 3 of the first 3,000 seeds ended in a tie. In seed 2684 the wrong replica led indefinitely, which the halt had prevented |
+| The same, and the smaller side's node is `degraded` | Chosen. Its leaders move, so one state serves, and it still stores and votes. The larger side may be wrong, as before. The smaller can still lead briefly after an election, or while no peer is normal, and donate records |
+
+## A follower's unchecked results
+
+A follower stores results for up to one check interval before they are compared. A snapshot replaces the hash that covers them, and so does a restart,
+whose replay computes correct results but keeps the stored ones. [This test](../experiments/unchecked-follower-results.patch) shows both. It is not fixed:
+a follower stops at any index, and the votes cover only the indexes of checks and the ends of terms. None of these options was built.
+
+| Option | Why not |
+| --- | --- |
+| Store the results' hash with each entry, and compare the donor's | No vote covers a donor's segments, which may be imported or unchecked themselves, so one error could halt a correct receiver. A trim removes the evidence, but not the receiver's keys. It misses the restart |
+| Discard the unchecked records, and fetch them again | The follower may be one of the majority that acknowledged them |
+| Send the log through the next check before the snapshot | Every snapshot would list every check, a trim removes that log, and it misses the restart |
+| Send the leader's hash with each commit index, and compare before storing | Covers both cases under a leader. It adds to every row of a bundle, and delays a follower's apply, for a fault outside the fault model |
 
 ## What remains
 

@@ -36,8 +36,8 @@ replicas halted for good (`DivergenceScenarioTest.copiesOfAWrongStateOutvoteNoCo
 
 The mark is a node value that is written before the snapshot is installed, so a restart does not turn a copy into a vote. The cost is
 ties: if one of three replicas is wrong while another is an unconfirmed copy, the hashes cannot tell which side is right.
-At first a tie halted no replica, and in 3 of 800 random seeds a wrong replica then ran indefinitely. The smaller side now halts, but
-the halt is not stored. That gives no more wrong answers than letting it run, and no snapshot can overwrite its state.
+At first a tie halted no replica, and in 3 of 800 random seeds a wrong replica then ran indefinitely. Then the smaller side halted until a restart,
+which let one error halt a correct replica. A tie [halts none again](containing-divergence.md#ties).
 
 **What remains.** A diverged replica can donate stored results before it halts.
 

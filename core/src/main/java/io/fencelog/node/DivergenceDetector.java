@@ -46,6 +46,7 @@ final class DivergenceDetector implements StateVerifier {
     private final Map<Integer, PeerMessage.HashReport> latestReportsByPeer = new HashMap<>();
     private final Map<Integer, OpenHashChecks> checksByShard = new HashMap<>();
     private final Map<Integer, String> problemsByShard = new TreeMap<>();
+    private boolean hasMinorityReplica;
 
     DivergenceDetector(int ownId, ReplicaSet replicas, PeerNetwork network, Storage storage) {
         this.ownId = ownId;
@@ -103,6 +104,7 @@ final class DivergenceDetector implements StateVerifier {
             return;
         }
         problemsByShard.clear();
+        hasMinorityReplica = false;
         checksByShard.keySet().removeIf(shard -> replicas.find(shard) == null);
         SortedMap<Integer, HashVote> votesByShard = new TreeMap<>();
         for (Replica replica : replicas.getAll()) {
@@ -134,6 +136,11 @@ final class DivergenceDetector implements StateVerifier {
         return problemsByShard.values();
     }
 
+    /** Returns whether most voters differ from a replica of this node, but cannot outvote it because some are copies. */
+    boolean hasMinorityReplica() {
+        return hasMinorityReplica;
+    }
+
     private OpenHashChecks getChecks(Replica replica) {
         HashCheck ownCheck = replica.getState().getHashCheck();
         return checksByShard.compute(
@@ -144,32 +151,36 @@ final class DivergenceDetector implements StateVerifier {
 
     /** Includes a replica that has halted for another reason, because its stored results may be wrong too. */
     private void compareWithVoters(Replica replica, OpenHashChecks checks) {
-        StateDigest disputed = null;
+        HashVote disputed = null;
         for (Map<Integer, HashVote> votesByNode : checks.getVotes()) {
             HashVote ownVote = votesByNode.get(ownId);
             if (ownVote == null) {
                 continue;
             }
-            if (checks.rejected || tryDecideCheck(replica, checks, ownVote.digest(), votesByNode)) {
+            if (checks.rejected || tryDecideCheck(replica, checks, ownVote, votesByNode)) {
                 break;
             }
             if (checks.ownCheck.differsFromLoggedHash()
                     || votesByNode.values().stream()
                             .anyMatch(vote -> !vote.digest().equals(ownVote.digest()))) {
-                disputed = ownVote.digest();
+                disputed = ownVote;
             }
         }
         if (disputed != null && replica.getHaltReason() == null) {
             problemsByShard.put(
                     replica.getShard(),
-                    "the replicas of shard=%d have different states, and no majority has confirmed this node's %s"
-                            .formatted(replica.getShard(), describeDigest(disputed)));
+                    "the replicas of shard=%d have different states, and no majority has confirmed this node's %s%s"
+                            .formatted(
+                                    replica.getShard(),
+                                    disputed.copied() ? "copied " : "",
+                                    describeDigest(disputed.digest())));
         }
     }
 
     /** Returns whether the votes for one check have confirmed or halted {@code replica}. */
     private boolean tryDecideCheck(
-            Replica replica, OpenHashChecks checks, StateDigest digest, Map<Integer, HashVote> votesByNode) {
+            Replica replica, OpenHashChecks checks, HashVote ownVote, Map<Integer, HashVote> votesByNode) {
+        StateDigest digest = ownVote.digest();
         int shard = replica.getShard();
         Membership membership = replica.getMembership();
         SortedMap<Integer, String> otherHashesByNode = new TreeMap<>();
@@ -184,37 +195,26 @@ final class DivergenceDetector implements StateVerifier {
                 }
             }
         }
-        if (votes.isOutvoted(digest.stateHash())) {
-            haltReplica(
-                    replica,
-                    digest,
-                    otherHashesByNode,
-                    "check that the state machine is deterministic, then restart this node on an empty directory");
+        if (votes.isOutvoted(ownVote)) {
+            haltReplica(replica, digest, otherHashesByNode);
             // Without a majority that agrees, every replica may halt, and a restart must be able to repair the shard.
             if (votes.isAnyHashConfirmed()) {
                 outvoted.addShard(shard);
             }
-        } else if (votes.isTied(digest.stateHash()) && otherHashesByNode.size() >= membership.getMajority()) {
-            // Two states must not both serve. The halt also keeps a snapshot from replacing the only evidence.
-            haltReplica(
-                    replica,
-                    digest,
-                    otherHashesByNode,
-                    "some of those are copies of one another, so this replica may be the correct one:"
-                            + " keep its directory until the results are compared");
         } else if (votes.isConfirmed(digest.stateHash())) {
             unconfirmedCopies.setMember(shard, false);
             checks.confirmThrough(digest);
         } else {
+            hasMinorityReplica |= otherHashesByNode.size() >= membership.getMajority();
             return false;
         }
         return true;
     }
 
-    private void haltReplica(
-            Replica replica, StateDigest digest, Map<Integer, String> otherHashesByNode, String advice) {
-        String reason = "shard=%d halted: %s differs from the majority's, which are by node %s; %s"
-                .formatted(replica.getShard(), describeDigest(digest), otherHashesByNode, advice);
+    private void haltReplica(Replica replica, StateDigest digest, Map<Integer, String> otherHashesByNode) {
+        String reason = "shard=%d halted: %s differs from the majority's, which are by node %s;"
+                        .formatted(replica.getShard(), describeDigest(digest), otherHashesByNode)
+                + " check that the state machine is deterministic, then restart this node on an empty directory";
         LOG.error("{}", reason);
         getChecks(replica).rejected = true;
         replica.halt(reason);

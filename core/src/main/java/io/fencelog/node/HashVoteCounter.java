@@ -25,14 +25,15 @@ final class HashVoteCounter {
         return isMajority(countVotes(stateHash));
     }
 
-    /** Returns whether other hashes, which need not be equal, have a majority. */
-    boolean isOutvoted(long stateHash) {
-        return isMajority(countReportedVotes() - countVotes(stateHash));
-    }
-
-    /** Returns whether every voter has reported, and {@code stateHash} has exactly half of the votes. */
-    boolean isTied(long stateHash) {
-        return unreportedCount == 0 && 2 * countVotes(stateHash) == countReportedVotes();
+    /**
+     * Returns whether other hashes, which need not be equal, have a majority. Copies count only against another copy, so a
+     * replica that computed its state is outvoted only by two or more that computed theirs.
+     */
+    boolean isOutvoted(HashVote vote) {
+        return isMajority(independentCountsByHash.keySet().stream()
+                .filter(stateHash -> stateHash != vote.digest().stateHash())
+                .mapToInt(vote.copied() ? this::countVotes : independentCountsByHash::get)
+                .sum());
     }
 
     boolean isAnyHashConfirmed() {

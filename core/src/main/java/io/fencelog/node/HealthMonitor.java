@@ -23,6 +23,7 @@ final class HealthMonitor {
     private final PeerTable peers;
     private final LoopMeter loop;
     private final SlownessDetector slowness;
+    private final DivergenceDetector divergence;
     private final Storage storage;
     private final Interval replicaCheckInterval = new Interval(100);
 
@@ -51,6 +52,7 @@ final class HealthMonitor {
             PeerTable peers,
             LoopMeter loop,
             SlownessDetector slowness,
+            DivergenceDetector divergence,
             Storage storage) {
         this.localNodeId = localNodeId;
         this.tuning = tuning;
@@ -60,6 +62,7 @@ final class HealthMonitor {
         this.peers = peers;
         this.loop = loop;
         this.slowness = slowness;
+        this.divergence = divergence;
         this.storage = storage;
     }
 
@@ -118,7 +121,7 @@ final class HealthMonitor {
         if (stopping || leaderless || getIsolationMillis() > 0 || slowness.getProblem() != null) {
             return Health.UNREADY;
         }
-        if (diskProblem != null) {
+        if (diskProblem != null || divergence.hasMinorityReplica()) {
             return Health.DEGRADED;
         }
         // After a stall, the node has a backlog of entries to store and apply.

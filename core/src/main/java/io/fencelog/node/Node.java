@@ -126,7 +126,16 @@ public final class Node {
         stateLimit = new StateLimit(nodeId, tuning.maxStateBytes(), replicas, peers);
         metadataStore = new MetadataStore(environment.storage(), seedMetadata);
         health = new HealthMonitor(
-                nodeId, tuning, metadataStore, replicas, clock, peers, loop, slowness, environment.storage());
+                nodeId,
+                tuning,
+                metadataStore,
+                replicas,
+                clock,
+                peers,
+                loop,
+                slowness,
+                divergence,
+                environment.storage());
         enrollment = new Enrollment(
                 nodeId,
                 metadataStore,

@@ -11,7 +11,7 @@ public enum Health {
     STARTING,
     /** Stops, is stalled, isolated or slower than its peers, or has no leader for most of its shards. */
     UNREADY,
-    /** Can forward calls, but its disk is full or slow. */
+    /** Can forward calls, but its disk is full or slow, or most voters of a shard have another state hash. */
     DEGRADED,
     /** Works, but still catches up, or has recently been in a worse state. */
     WARMING_UP,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fencelog.api.Committed;
 import io.fencelog.ledger.Accounts;
 import io.fencelog.ledger.CreditMatch;
+import io.fencelog.ledger.CreditOrigin;
 import io.fencelog.ledger.CreditTotals;
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.ledger.LedgerOperation.Credit;
@@ -20,6 +21,7 @@ import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -114,6 +116,32 @@ class DisplacedCreditScenarioTest extends MessageScenario {
         assertThat(calls.awaitResult(calls.postMissingCredit(new Credit(SHARD, 2, getAccount(1), 20), SHARD_COUNT)))
                 .isEqualTo(LedgerStatus.DISPUTED);
         assertThat(cluster.getHistory(1).getEndOffset()).isEqualTo(recordCount);
+    }
+
+    /** The credits of pair numbers 3 and 4 arrive as 2 and 3. The trim keeps them both, or only the last. */
+    @ParameterizedTest
+    @CsvSource({"2, OK", "1, DISPUTED"})
+    void trimOfEarlierCreditsBlocksPaymentOnlyIfOneIsDisputed(int retainedCount, LedgerStatus expectedStatus) {
+        commitAmounts(2);
+        events.runFor(2000);
+        commitOnDivergedLeader(REFUSED_AMOUNT, 20, 20);
+        checkPairStopped(2);
+        results.resumeMessages();
+        events.runFor(3000);
+        SimulatedCreditCalls calls = new SimulatedCreditCalls(simulation);
+        RecordHistory history = cluster.getHistory(1);
+        long[] creditOffsets = LongStream.range(0, history.getEndOffset())
+                .filter(offset -> CreditOrigin.of(history.getRecord(offset)).isPresent())
+                .toArray();
+        long trimOffset = creditOffsets[creditOffsets.length - retainedCount];
+        callWithRetries(new Command.Trim(trimOffset), 1);
+        assertThat(calls.awaitResult(calls.describe(1)).trimOffset()).isEqualTo(trimOffset);
+
+        assertThat(calls.awaitResult(calls.postMissingCredit(new Credit(SHARD, 3, getAccount(1), 20), SHARD_COUNT)))
+                .isNotEqualTo(LedgerStatus.OK);
+        assertThat(calls.awaitResult(
+                        calls.postMissingCredit(new Credit(SHARD, 2, getAccount(1), REFUSED_AMOUNT), SHARD_COUNT)))
+                .isEqualTo(expectedStatus);
     }
 
     @Test

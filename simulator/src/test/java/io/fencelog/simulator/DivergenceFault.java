@@ -1,10 +1,12 @@
 package io.fencelog.simulator;
 
+import io.fencelog.node.NodeStatus;
+import io.fencelog.protocol.Health;
 import io.fencelog.replica.Replica;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Makes one replica at a time diverge, requires that it halts, and then restarts its node on an empty directory. */
+/** Makes one replica at a time diverge, requires that it halts or, in a tie, stops leading, and then restarts its node on an empty directory. */
 final class DivergenceFault {
     private final Simulation simulation;
     private final DataLossFaults dataLoss;
@@ -31,8 +33,13 @@ final class DivergenceFault {
             simulation.pollUntil(
                     "diverged-replica-halts",
                     () -> findDivergedReplica()
-                            .filter(replica -> replica.getHaltReason() == null)
+                            .filter(replica -> !isContained(simulation.cluster, divergedNode, replica))
                             .isEmpty());
+        }
+        if (findDivergedReplica()
+                .filter(replica -> replica.getHaltReason() == null)
+                .isPresent()) {
+            dataLoss.wipeDisk(divergedNode).heal();
         }
         if (findDivergedReplica().isPresent()) {
             simulation.context.coverage().count(RareState.DIVERGED_REPLICA_HALTED);
@@ -40,6 +47,26 @@ final class DivergenceFault {
         }
         dataLoss.repairDivergedNodes();
         divergedNode = null;
+    }
+
+    /** Returns whether {@code replica} has halted, or has stopped leading while at most one other voter has computed its state. */
+    static boolean isContained(SimulatedCluster cluster, SimulatedNode node, Replica replica) {
+        if (replica.getHaltReason() != null) {
+            return true;
+        }
+        String copiedProblem = "shard=%d have different states, and no majority has confirmed this node's copied"
+                .formatted(replica.getShard());
+        long computedCount = replica.getMembership().voters().stream()
+                .filter(nodeId -> nodeId != node.id)
+                .map(cluster::getNode)
+                .filter(peer -> !peer.isRunning()
+                        || !getStatus(peer).problems().toString().contains(copiedProblem))
+                .count();
+        return computedCount <= 1 && getStatus(node).health() == Health.DEGRADED && !replica.isLeading();
+    }
+
+    private static NodeStatus getStatus(SimulatedNode node) {
+        return node.getProcess().getNode().getStatus();
     }
 
     private Optional<Replica> findDivergedReplica() {

@@ -9,6 +9,7 @@ import io.fencelog.protocol.Chunk;
 import io.fencelog.protocol.ChunkRequest.FetchHistory;
 import io.fencelog.protocol.ChunkRequest.FetchSnapshot;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.Health;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.StateDigest;
@@ -254,20 +255,41 @@ class DivergenceScenarioTest extends Scenario {
         wipeNodes(List.of(1));
     }
 
-    @Test
-    void tieHaltsTheSmallerSideOnlyUntilARestart() {
+    /** The votes are the same whether the donor and its copy are wrong, or the third replica is. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tieHaltsNoReplicaAndDegradesTheSmallerSide(boolean isDonorWrong) {
         startCluster(Profile.createFixed(1).withNodes(3, 3));
+        List<Integer> nodeIds = List.of(1, 2, 3);
+        List<Integer> wrongIds = isDonorWrong ? List.of(1, 3) : List.of(2);
         ActiveFault silence = installUnconfirmedSnapshots(List.of(3), List.of(2));
-        DivergentMachine.injectError(getReplica(2), 1);
+        wrongIds.forEach(nodeId -> DivergentMachine.injectError(getReplica(nodeId), 1));
         writeAndCompareHashes();
         silence.heal();
         writeAndCompareHashes();
 
-        assertThat(getReplica(2).getHaltReason()).contains("may be the correct one");
-        crashNodes(List.of(2));
-        startNodes(List.of(2));
+        assertThat(findHaltedNodeIds()).isEmpty();
+        assertThat(nodeIds)
+                .filteredOn(nodeId -> getStatus(nodeId).health() == Health.DEGRADED)
+                .containsExactly(2);
+        assertThat(nodeIds)
+                .allMatch(nodeId -> getStatus(nodeId).problems().toString().contains("have different states"))
+                .filteredOn(nodeId -> getStatus(nodeId).problems().toString().contains("copied"))
+                .containsExactly(3);
+        crashNodes(wrongIds);
+    }
+
+    @Test
+    void copyWithAThirdHashOutvotesNoCorrectReplica() {
+        startCluster(Profile.createFixed(1).withNodes(3, 3));
+        ActiveFault silence = installUnconfirmedSnapshots(List.of(3), List.of(2));
+        List.of(1, 3).forEach(nodeId -> DivergentMachine.injectError(getReplica(nodeId), nodeId));
         writeAndCompareHashes();
-        assertThat(getReplica(2).getHaltReason()).isNull();
+        silence.heal();
+        events.runFor(3000);
+
+        assertThat(findHaltedNodeIds()).containsExactly(3);
+        crashNodes(List.of(1, 3));
     }
 
     @Test
@@ -352,7 +374,8 @@ class DivergenceScenarioTest extends Scenario {
     }
 
     private List<Integer> findHaltedNodeIds() {
-        return ALL_NODE_IDS.stream()
+        return cluster.getNodes().stream()
+                .map(node -> node.id)
                 .filter(nodeId -> getReplica(nodeId).getHaltReason() != null)
                 .toList();
     }

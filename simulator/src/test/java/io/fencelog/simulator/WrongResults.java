@@ -82,7 +82,8 @@ final class WrongResults {
     }
 
     void replaceOutvotedNode(SimulatedNode node) {
-        simulation.pollUntil("diverged-replica-halts", () -> divergedReplica.getHaltReason() != null);
+        simulation.pollUntil(
+                "diverged-replica-halts", () -> DivergenceFault.isContained(cluster, node, divergedReplica));
         node.replaceDirectory(node.disk.getFiles().createEmptyDirectory());
         node.start();
         cluster.getHistory(source).setResultsChecked(true);
