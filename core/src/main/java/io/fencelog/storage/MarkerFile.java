@@ -113,7 +113,7 @@ final class MarkerFile {
                                 <= disk.readInodeStatus(Identity.getFileName(0)).modifiedNanos());
     }
 
-    private static long computeInodeId(InodeStatus inode, long timestamp) {
+    static long computeInodeId(InodeStatus inode, long timestamp) {
         return inode.number() * 0x9E3779B97F4A7C15L + timestamp;
     }
 

@@ -14,6 +14,11 @@ public record Chunk(long term, long index, byte[] encodedNext, byte[] bytes) {
     /** The answer of a donor that cannot tell whether it has the data. */
     public static final Chunk UNAVAILABLE = of(0, 0, null, new byte[0]);
 
+    /** Throws {@link IllegalArgumentException} for an invalid {@code encodedNext}, while a receiver can still refuse the message. */
+    public Chunk {
+        decodeRequest(encodedNext);
+    }
+
     public static Chunk of(long term, long index, @Nullable ChunkRequest next, byte[] bytes) {
         return new Chunk(
                 term, index, next == null || bytes.length == 0 ? new byte[0] : BackupLayouts.encode(next), bytes);
@@ -25,6 +30,10 @@ public record Chunk(long term, long index, byte[] encodedNext, byte[] bytes) {
 
     /** Returns the request for the following chunk, or null at the end of the data. */
     public @Nullable ChunkRequest findNextRequest() {
-        return encodedNext.length == 0 ? null : BackupLayouts.decode(ChunkRequest.class, encodedNext);
+        return decodeRequest(encodedNext);
+    }
+
+    private static @Nullable ChunkRequest decodeRequest(byte[] encoded) {
+        return encoded.length == 0 ? null : BackupLayouts.decode(ChunkRequest.class, encoded);
     }
 }

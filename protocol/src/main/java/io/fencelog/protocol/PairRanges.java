@@ -1,5 +1,6 @@
 package io.fencelog.protocol;
 
+import io.fencelog.api.Limits;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,16 +15,21 @@ import java.util.stream.Stream;
  * @param received the messages that the shard has applied, so without the skipped ones
  */
 public record PairRanges(long lostGeneration, List<MessageRange> sent, List<MessageRange> received) {
+    private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
     private static final int RANGE_BYTES = 3 * Long.BYTES;
 
     /** Bounds the records and key lookups that one range of orphans causes. */
     private static final int MAX_ORPHANS_PER_RANGE = 256;
 
-    /** Decodes the answer to {@link Request.DescribePair}. */
+    /** Decodes the answer to {@link Request.DescribePair}, or throws {@link IllegalArgumentException}. */
     public static PairRanges decode(Reply reply) {
         ByteBuffer input = LittleEndian.wrap(((Reply.Value) reply).bytes());
+        int rangeCount = Math.max(2, (input.remaining() - HEADER_BYTES) / RANGE_BYTES);
+        int expectedBytes = HEADER_BYTES + rangeCount * RANGE_BYTES;
+        Limits.checkRange("length of the pair ranges", input.remaining(), expectedBytes, expectedBytes);
         long lostGeneration = input.getLong();
         int sentRangeCount = input.getInt();
+        Limits.checkRange("sentRangeCount", sentRangeCount, 1, rangeCount - 1);
         List<MessageRange> ranges = new ArrayList<>();
         while (input.hasRemaining()) {
             ranges.add(new MessageRange(input.getLong(), input.getLong(), input.getLong()));
@@ -33,7 +39,7 @@ public record PairRanges(long lostGeneration, List<MessageRange> sent, List<Mess
     }
 
     public Reply encode() {
-        byte[] bytes = new byte[Long.BYTES + Integer.BYTES + (sent.size() + received.size()) * RANGE_BYTES];
+        byte[] bytes = new byte[HEADER_BYTES + (sent.size() + received.size()) * RANGE_BYTES];
         ByteBuffer output = LittleEndian.wrap(bytes).putLong(lostGeneration).putInt(sent.size());
         Stream.concat(sent.stream(), received.stream())
                 .forEach(range -> output.putLong(range.generation())

@@ -6,7 +6,10 @@ import java.io.DataInput;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class LongTable {
     static final int SLOT_COUNT = 1024;
     private static final int MAX_PAGE_ENTRIES = SLOT_COUNT / 8 * 7;
+    private static final int MAX_DEPTH = 30;
     private static final int ENTRY_BYTES = 2 * Long.BYTES;
 
     /** Most probes end within this many slots, which span at most two cache lines. */
@@ -186,19 +190,30 @@ public final class LongTable {
         return hash;
     }
 
+    /** Allocates the directory last, so that an invalid depth causes an exception and not an {@link OutOfMemoryError}. */
     private static LongTable restorePages(DataInput input) throws IOException {
-        LongTable table = new LongTable(input.readLong(), input.readByte());
+        LongTable table = new LongTable(input.readLong(), 0);
+        int depth = input.readByte();
+        Limits.checkRange("table depth", depth, 0, MAX_DEPTH);
         SlotCodec codec = new SlotCodec();
-        for (int index = 0; index < table.directory.length; ) {
+        List<long[]> pages = new ArrayList<>();
+        for (int index = 0; index < 1 << depth; ) {
             long[] page = table.createPage(input.readByte());
+            // The page's range of the directory must be aligned.
+            Limits.checkRange(
+                    "page depth", page[DEPTH], Math.max(0, depth - Integer.numberOfTrailingZeros(index)), depth);
             page[ENTRY_COUNT] = codec.readSlots(input, page);
-            table.pageCount++;
+            Limits.checkRange("page entryCount", page[ENTRY_COUNT], 0, MAX_PAGE_ENTRIES);
             table.size += page[ENTRY_COUNT];
             table.contentHash += hashEntries(page);
-            int endIndex = index + (table.directory.length >> page[DEPTH]);
-            Arrays.fill(table.directory, index, endIndex, page);
-            index = endIndex;
+            table.depth = Math.max(table.depth, (int) page[DEPTH]);
+            pages.add(page);
+            index += 1 << (depth - page[DEPTH]);
         }
+        table.pageCount = pages.size();
+        table.directory = pages.stream()
+                .flatMap(page -> Collections.nCopies(1 << (table.depth - page[DEPTH]), page).stream())
+                .toArray(long[][]::new);
         return table;
     }
 

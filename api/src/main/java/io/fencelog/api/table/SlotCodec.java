@@ -53,8 +53,7 @@ final class SlotCodec {
         words.get(bitmap);
         getColumn(keyLows, keyHighs, entryCount);
         getColumn(valueLows, valueHighs, entryCount);
-        scatterEntries(page);
-        return entryCount;
+        return scatterEntries(page);
     }
 
     private int gatherEntries(long[] page) {
@@ -74,7 +73,7 @@ final class SlotCodec {
         return entryCount;
     }
 
-    private void scatterEntries(long[] page) {
+    private int scatterEntries(long[] page) {
         int entryIndex = 0;
         for (int index = 0; index < SLOT_COUNT; index++) {
             int occupiedBit = (bitmap[index >>> 5] >>> (index & 31)) & 1;
@@ -85,6 +84,7 @@ final class SlotCodec {
                     (((long) valueHighs[entryIndex] << Integer.SIZE) | (valueLows[entryIndex] & 0xFFFFFFFFL)) & mask;
             entryIndex += occupiedBit;
         }
+        return entryIndex;
     }
 
     private void putColumn(int[] lows, int[] highs, int entryCount) {

@@ -148,6 +148,20 @@ class LongTableTest {
     }
 
     @Test
+    void refusesDepthsThatThePagesDoNotFill() throws IOException {
+        byte[] emptyTable = openSnapshot(new LongTable().snapshot()).readAllBytes();
+        int depthIndex = 2 * Long.BYTES;
+
+        emptyTable[depthIndex] = 62;
+        assertThatThrownBy(() -> LongTable.restore(new DataInputStream(new ByteArrayInputStream(emptyTable))))
+                .hasMessageContaining("table depth=62");
+        emptyTable[depthIndex] = 0;
+        emptyTable[depthIndex + 1] = 64;
+        assertThatThrownBy(() -> LongTable.restore(new DataInputStream(new ByteArrayInputStream(emptyTable))))
+                .hasMessageContaining("page depth=64");
+    }
+
+    @Test
     void contentHashChangesWhenValueMovesBetweenKeys() {
         LongTable table = new LongTable();
         table.put(1, 10);

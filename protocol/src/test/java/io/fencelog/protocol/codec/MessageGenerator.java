@@ -1,5 +1,7 @@
 package io.fencelog.protocol.codec;
 
+import io.fencelog.protocol.Chunk;
+import io.fencelog.protocol.ChunkRequest;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.EntrySlice;
 import io.fencelog.protocol.LogEntry;
@@ -115,6 +117,10 @@ final class MessageGenerator {
     private Object generateRecord(Class<?> type) {
         if (type == Request.Replay.class) {
             return new Request.Replay((Request) generateValue(Command.class));
+        }
+        if (type == Chunk.class) {
+            ChunkRequest next = (ChunkRequest) generateValue(ChunkRequest.class);
+            return Chunk.of(random.nextLong(), random.nextLong(), random.nextBoolean() ? next : null, generateBytes());
         }
         if (type == EntrySlice.class) {
             return EntrySlice.of((LogEntry) generateRecord(LogEntry.class));
