@@ -67,3 +67,16 @@ elections came about 6 s after the processes started. The longest delay of a nod
 The first window is granted blindly, and a socket delivers in order. So a burst for one shard delays the same client's other shards by the time that the node needs for 1 MiB.
 A client whose own thread is the bottleneck starts its calls in order of arrival, whatever their shards.
 A healthy call now reads the clock once instead of twice and allocates one object less; that was not timed.
+
+## The tail of `paused-leader`
+
+The full-size scenario sometimes missed its 50,000 uncommitted records in all five attempts: it reached 13,362 on 8 cores, and 3,821 on 32 cores
+with a load average of 86. A tail cannot exceed the budget, and the budget grows only while the loop's and the WAL's mean delay is below 4 ms.
+3,821 records are the base budget. So the node did what it should, and the scenario depended on an idle machine.
+
+| Option | Verdict |
+| --- | --- |
+| Do not count calls that only wait for followers | Not built: a slow node would again apply a backlog of seconds before its next commit |
+| Send through the followers, whose budgets add up | Not built: five base budgets hold under 20,000 records |
+| A tuning key for the base | Not built: the recovery would run without the default flow control too |
+| An injected fault that hides the delay from one node, until its pause | Chosen. The first attempt reached 50,086 at a load average of 68 |
