@@ -14,7 +14,6 @@ import io.fencelog.protocol.SessionId;
 import io.fencelog.simulator.RecoveryOperator.Access;
 import java.util.List;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,7 +102,7 @@ class ClosedShardScenarioTest {
     }
 
     private void startCluster(Release release) {
-        simulation = new Simulation(Profile.createFixed(1), new SplittableRandom(1), release);
+        simulation = new Simulation(Profile.createFixed(1), Scenario.createRandom(), release);
         checker = new GenerationChecker(simulation);
         operator = new RecoveryOperator(simulation);
         operator.awaitConvergence();

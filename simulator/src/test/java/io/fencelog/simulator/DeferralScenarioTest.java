@@ -118,7 +118,11 @@ class DeferralScenarioTest extends KeyScenario {
         if (isCrash) {
             crashNodes(List.of(1));
         } else {
+            // Each further entry takes a round trip, so the transfer starts before the last one.
+            ActiveFault delay =
+                    network.delayPackets(packet -> packet.message() instanceof RaftMessage.AppendEntries ? 20 : 0);
             callWithRetries(new Request.TransferLeader(2), SHARD);
+            delay.heal();
         }
 
         assertThat(payments)

@@ -28,7 +28,6 @@ import io.fencelog.storage.disk.RestoreTool;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -259,8 +258,30 @@ class GenerationScenarioTest {
                 .hasMessageContaining("needs no recovery");
     }
 
+    @Test
+    void leaderThatHasJustLostItsMajorityRefusesTheRecoveryUntilItStepsDown() {
+        startCluster(Profile.createFixed(1));
+        simulation.context.events().runFor(simulation.context.profile().tuning().warmUpMillis() * 2L);
+        // A plan waits for the next second.
+        simulation.context.events().runFor(Generation.getWaitMillis(operator.clock.getWallMillis()) + 950);
+        int leaderId = cluster.findLeader(SHARD).orElseThrow().id;
+        List<SimulatedNode> lostNodes =
+                cluster.getNodes().stream().filter(node -> node.id != leaderId).toList();
+        lostNodes.forEach(node -> node.crash(SimulatedNode.CrashMode.POWER_LOSS));
+        GenerationPlanner.Decision decision =
+                createDecision(lostNodes.stream().map(node -> node.id).toArray(Integer[]::new));
+
+        GenerationPlanner.Plan refused = operator.startGeneration(Access.ONLINE, decision);
+        assertThat(operator.findOpenLeader(SHARD)).isPresent();
+        assertThat(simulation.context.events().runUntil(() -> operator.isPlanComplete(refused), 2000))
+                .isFalse();
+
+        GenerationPlanner.Plan repeated = operator.startGeneration(Access.ONLINE, decision);
+        simulation.waitUntil("generation-starts", () -> operator.isPlanComplete(repeated));
+    }
+
     private void startCluster(Profile profile) {
-        simulation = new Simulation(profile, new SplittableRandom(1));
+        simulation = new Simulation(profile, Scenario.createRandom());
         cluster = simulation.cluster;
         checker = new GenerationChecker(simulation);
         operator = new RecoveryOperator(simulation);

@@ -219,20 +219,18 @@ final class GenerationSchedule {
                 .collect(Collectors.toSet());
         for (int count = 0; count < MAX_COMMAND_COUNT; count++) {
             RecoveryOperator.Access access = context.drawElement(List.of(RecoveryOperator.Access.values()));
-            Trace.LOG.info(
-                    "{}: {}",
+            GenerationPlanner.Plan plan = operator.startGeneration(
                     access,
-                    operator.startGeneration(
-                            access,
-                            new GenerationPlanner.Decision(
-                                    Set.of(), stoppedIds, wholeCopy && (count == 0 || incompleteShards.isEmpty()))));
+                    new GenerationPlanner.Decision(
+                            Set.of(), stoppedIds, wholeCopy && (count == 0 || incompleteShards.isEmpty())));
+            Trace.LOG.info("{}: {}", access, plan);
             SimulatedNode node = context.drawElement(cluster.getNodes());
             if (count == 0 && node.isRunning() && context.drawChance(0.3)) {
                 context.events().runFor(context.drawDelay(200));
                 node.crash(SimulatedNode.CrashMode.POWER_LOSS);
                 node.start();
             }
-            if (context.events().runUntil(operator::areAllShardsOpen, 2 * Simulation.WRITE_RESUME_MILLIS)) {
+            if (context.events().runUntil(() -> operator.isPlanComplete(plan), 2 * Simulation.WRITE_RESUME_MILLIS)) {
                 return;
             }
         }

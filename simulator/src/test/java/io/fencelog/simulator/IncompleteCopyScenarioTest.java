@@ -8,7 +8,6 @@ import io.fencelog.replica.Replica;
 import io.fencelog.simulator.RecoveryOperator.Access;
 import io.fencelog.storage.disk.MemoryDisk;
 import java.util.Set;
-import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -17,7 +16,7 @@ class IncompleteCopyScenarioTest {
     private static final int KEY_COUNT = 5;
     private static final int SHARD = 0;
 
-    private final Simulation simulation = new Simulation(Profile.createFixed(1), new SplittableRandom(1));
+    private final Simulation simulation = new Simulation(Profile.createFixed(1), Scenario.createRandom());
     private final SimulatedCluster cluster = simulation.cluster;
     private final EventQueue events = simulation.context.events();
     private final GenerationChecker checker = new GenerationChecker(simulation);

@@ -15,7 +15,6 @@ import io.fencelog.storage.StorageOptions;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,7 +35,7 @@ class LostHistoryScenarioTest {
     }
 
     private void startCluster(Profile profile, Release release) {
-        simulation = new Simulation(profile, new SplittableRandom(1), release);
+        simulation = new Simulation(profile, Scenario.createRandom(), release);
         fork = new ForkedHistory(simulation);
         holder = simulation.cluster.getNode(1);
     }

@@ -7,7 +7,6 @@ import io.fencelog.node.GenerationPlanner;
 import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.Reply;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.TreeSet;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,7 +17,7 @@ class OperatorClockScenarioTest {
     @ParameterizedTest
     @ValueSource(longs = {20_000, 300_000})
     void lostKeyIsNotNewWhenTheClockOfTheOperatorIsBehind(long lagMillis) {
-        Simulation simulation = new Simulation(Profile.createFixed(1), new SplittableRandom(1));
+        Simulation simulation = new Simulation(Profile.createFixed(1), Scenario.createRandom());
         GenerationChecker checker = new GenerationChecker(simulation);
         RecoveryOperator operator = new RecoveryOperator(simulation);
         operator.awaitConvergence();

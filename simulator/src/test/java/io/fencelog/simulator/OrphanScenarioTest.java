@@ -17,7 +17,6 @@ import io.fencelog.replica.state.RecoveryStage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -186,7 +185,7 @@ class OrphanScenarioTest {
     }
 
     private void startCluster(Release release) {
-        simulation = new Simulation(Profile.createFixed(2).withNodes(9, 3), new SplittableRandom(1), release);
+        simulation = new Simulation(Profile.createFixed(2).withNodes(9, 3), Scenario.createRandom(), release);
         cluster = simulation.cluster;
         checker = new GenerationChecker(simulation);
         operator = new RecoveryOperator(simulation);

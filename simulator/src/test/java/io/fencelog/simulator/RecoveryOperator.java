@@ -6,6 +6,7 @@ import io.fencelog.node.Node;
 import io.fencelog.node.NodeStatus;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
@@ -81,6 +82,14 @@ final class RecoveryOperator {
     boolean areAllShardsOpen() {
         return cluster.getMetadata().placement().keySet().stream()
                 .allMatch(shard -> findOpenLeader(shard).isPresent());
+    }
+
+    /** A leader that has yet to notice the loss of its majority is open too, but has refused the plan. */
+    boolean isPlanComplete(GenerationPlanner.Plan plan) {
+        return areAllShardsOpen()
+                && plan.chosen().stream()
+                        .map(chosen -> findOpenLeader(chosen.shard()).orElseThrow())
+                        .allMatch(leader -> Generation.of(leader.getTerm()) >= plan.generation());
     }
 
     /** Runs {@code keys reconcile} on the closed shards. */

@@ -65,7 +65,7 @@ abstract class Scenario {
     }
 
     final void startCluster(Profile profile, Release release) {
-        simulation = new Simulation(profile, new SplittableRandom(Long.getLong("simulator.scenarioSeed", 1)), release);
+        simulation = new Simulation(profile, createRandom(), release);
         cluster = simulation.cluster;
         network = cluster.network;
         events = simulation.context.events();
@@ -80,6 +80,10 @@ abstract class Scenario {
         events.runFor(500);
         assertThat(getReplica(cluster.getMetadata().getPlacement(SHARD).get(0)).isServing())
                 .isTrue();
+    }
+
+    static SplittableRandom createRandom() {
+        return new SplittableRandom(Long.getLong("simulator.scenarioSeed", 1));
     }
 
     final Replica getReplica(int nodeId) {

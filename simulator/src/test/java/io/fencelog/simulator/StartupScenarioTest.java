@@ -9,7 +9,6 @@ import io.fencelog.protocol.Setting;
 import io.fencelog.raft.DiskTrust;
 import io.fencelog.storage.disk.MemoryDisk;
 import java.util.List;
-import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 /** How long a node that needs time to load its replicas waits for its peers. Node 3 completes a majority. */
@@ -26,7 +25,7 @@ class StartupScenarioTest extends Scenario {
 
     @Test
     void foundersWaitForSilentPeersOnceForAllShards() {
-        Simulation founding = new Simulation(Profile.createFixed(1), new SplittableRandom(1));
+        Simulation founding = new Simulation(Profile.createFixed(1), Scenario.createRandom());
         founding.cluster.getNode(5).crash(SimulatedNode.CrashMode.POWER_LOSS);
 
         founding.checkWritesResume();
