@@ -68,6 +68,7 @@ class ReadErrorTest {
         node.listFiles("open").forEach(name -> node.disk.failReads(name, 0, Integer.MAX_VALUE, true));
 
         node.runUntil(() -> !node.getStore().getGaps().isEmpty());
+        assertThat(node.storage.getScheduler().isDue(DiskWork.HISTORY_FETCH)).isFalse();
     }
 
     private void restartAndWrite() throws IOException {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fencelog.api.HistoryLostException;
 import io.fencelog.api.LogRecord;
+import io.fencelog.api.Sharding;
 import io.fencelog.api.StateMachine;
 import io.fencelog.backup.Backup;
 import io.fencelog.backup.BackupDirectory;
@@ -35,6 +36,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -135,10 +137,23 @@ class BackupScenarioTest extends MessageScenario {
     @Test
     void survivesFailoversDuringHistoryAndSnapshot() throws IOException {
         commitPayments(40);
-        Set<Class<?>> failedAt = new HashSet<>();
+        // These grants make the snapshot longer than one chunk.
+        IntStream.range(0, 200)
+                .mapToObj(index -> "client-" + index)
+                .filter(clientId ->
+                        Sharding.getHomeShard(clientId, cluster.getMetadata().shardCount()) == SHARD)
+                .forEach(clientId -> callWithRetries(new Command.GrantEpoch(clientId, 0, "n".repeat(200)), SHARD));
+        events.runFor(500);
+        ALL_NODE_IDS.forEach(nodeId -> getReplica(nodeId).saveSnapshot());
+        events.runFor(500);
+        commitPayments(5);
+        Set<String> failedAt = new HashSet<>();
         BackupProcess process = startBackup(false, Generation.UNSPECIFIED);
         process.setCallDelays((shard, request) -> {
-            if (shard == SHARD && request instanceof BackupRequest && failedAt.add(request.getClass())) {
+            String step = request instanceof FetchSnapshot fetch && fetch.position() > 0
+                    ? "leased FetchSnapshot"
+                    : request.getClass().getSimpleName();
+            if (shard == SHARD && request instanceof BackupRequest && failedAt.add(step)) {
                 SimulatedNode leader = cluster.findLeader(SHARD).orElseThrow();
                 leader.crash(SimulatedNode.CrashMode.KILL);
                 events.scheduleMillis(300, leader::start);
@@ -146,7 +161,7 @@ class BackupScenarioTest extends MessageScenario {
             return 0;
         });
         process.awaitBackup();
-        assertThat(failedAt).contains(FetchHistory.class, FetchSnapshot.class, BackupRequest.TakeCut.class);
+        assertThat(failedAt).contains("FetchHistory", "FetchSnapshot", "leased FetchSnapshot", "TakeCut");
     }
 
     @ParameterizedTest

@@ -8,6 +8,7 @@ import io.fencelog.api.Outcome;
 import io.fencelog.api.RecordPage;
 import io.fencelog.api.RequestId;
 import io.fencelog.api.ShardDescription;
+import io.fencelog.api.Sharding;
 import io.fencelog.api.Unknown;
 import io.fencelog.api.internal.Futures;
 import io.fencelog.backup.BackupDirectory;
@@ -28,6 +29,7 @@ import io.fencelog.ledger.client.LedgerAudit;
 import io.fencelog.protocol.BackupRequest;
 import io.fencelog.protocol.ChunkRequest.FetchHistory;
 import io.fencelog.protocol.ChunkRequest.FetchSnapshot;
+import io.fencelog.protocol.Command;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
@@ -43,6 +45,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -50,6 +53,7 @@ import java.util.stream.Stream;
 final class BackupAndRestore implements Scenario {
     private static final int RESTORED_NODE_COUNT = 3;
     private static final int TRANSFER_COUNT = 50;
+    private static final int GRANT_COUNT = 1024;
     private static final int PAGE_RECORDS = 10_000;
 
     private record KeyedTransfer(Transfer transfer, Outcome outcome) {}
@@ -59,10 +63,11 @@ final class BackupAndRestore implements Scenario {
         Path directory = context.cluster.getDirectory().resolve("backup");
         RecordedClient client = new RecordedClient(context);
         List<KeyedTransfer> earlierKeys = sendKeyedTransfers(context);
-        takeBackup(context, directory, FetchSnapshot.class);
-        takeBackup(context, directory, FetchHistory.class);
+        enlargeSnapshot(context);
+        takeBackup(context, directory, request -> request instanceof FetchSnapshot fetch && fetch.position() > 0);
+        takeBackup(context, directory, FetchHistory.class::isInstance);
         Futures.await(client.sendTransfers(TRANSFER_COUNT));
-        List<BackupManifest.ShardCut> cuts = takeBackup(context, directory, BackupRequest.TakeCut.class);
+        List<BackupManifest.ShardCut> cuts = takeBackup(context, directory, BackupRequest.TakeCut.class::isInstance);
         Futures.await(client.sendTransfers(TRANSFER_COUNT));
         List<KeyedTransfer> laterKeys = sendKeyedTransfers(context);
 
@@ -121,21 +126,33 @@ final class BackupAndRestore implements Scenario {
         }
     }
 
-    /** Kills the leader of {@link #SHARD} just before the backup sends it the first request of {@code triggerType}. */
+    /** Makes the snapshot of {@link #SHARD} exceed one chunk at any scale, so that a kill can interrupt its copy. */
+    private static void enlargeSnapshot(ScenarioContext context) {
+        String nonce = "n".repeat(Command.GrantEpoch.MAX_NONCE_LENGTH);
+        int shardCount = context.transport.getShardCount();
+        Stream.generate(context::allocateClientId)
+                .filter(clientId -> Sharding.getHomeShard(clientId, shardCount) == SHARD)
+                .limit(GRANT_COUNT)
+                .map(clientId -> context.transport.call(SHARD, new Command.GrantEpoch(clientId, 0, nonce)))
+                .toList()
+                .forEach(Futures::await);
+    }
+
+    /** Kills the leader of {@link #SHARD} just before the backup sends it the first request that matches {@code trigger}. */
     private static List<BackupManifest.ShardCut> takeBackup(
-            ScenarioContext context, Path directory, Class<? extends BackupRequest> triggerType) throws IOException {
+            ScenarioContext context, Path directory, Predicate<Request> trigger) throws IOException {
         FencelogTransport transport = context.transport;
         List<ShardDescription> acknowledged =
                 Futures.await(Futures.collectShards(transport.getShardCount(), transport::describe));
         CompletableFuture<Boolean> triggered = new CompletableFuture<>();
         CompletableFuture<ActiveFault> kill = new CompletableFuture<>();
         BiFunction<Integer, Request, CompletableFuture<Reply>> calls =
-                (shard, request) -> shard == SHARD && triggerType.isInstance(request) && triggered.complete(true)
+                (shard, request) -> shard == SHARD && trigger.test(request) && triggered.complete(true)
                         ? kill.thenCompose(fault -> transport.call(shard, request))
                         : transport.call(shard, request);
         List<BackupManifest.ShardCut> cuts;
         try (OnlineBackup backup = new OnlineBackup(transport.getMetadata(), calls, directory, BackupOptions.DEFAULT)) {
-            ScenarioContext.awaitResult("the backup's first " + triggerType.getSimpleName(), triggered);
+            ScenarioContext.awaitResult("the request that interrupts the backup", triggered);
             kill.complete(context.injectFault(Fault.Action.KILL, context.view.awaitLeader(SHARD)));
             cuts = backup.awaitManifest().cuts();
         }

@@ -178,6 +178,11 @@ class MutualTlsTest {
         assertThatThrownBy(nodeTls::reloadIfChanged).hasMessageContaining("X509 CRL is incomplete");
         Files.writeString(nodeFiles.crl(), "");
         assertThatThrownBy(nodeTls::reloadIfChanged).hasMessageContaining("tls.crl has no PEM block");
+
+        Files.writeString(nodeFiles.crl(), contents);
+        Files.writeString(
+                nodeFiles.ca(), Files.readString(nodeFiles.ca()) + contents.substring(0, contents.length() - 50));
+        assertThatThrownBy(nodeTls::reloadIfChanged).hasMessageContaining("X509 CRL is incomplete");
     }
 
     @Test
