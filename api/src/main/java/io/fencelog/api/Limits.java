@@ -1,6 +1,6 @@
 package io.fencelog.api;
 
-import io.fencelog.api.internal.Texts;
+import io.fencelog.api.internal.text.Texts;
 import java.util.regex.Pattern;
 
 /** Size and syntax limits that every interface enforces. */

@@ -1,6 +1,6 @@
 package io.fencelog.api;
 
-import io.fencelog.api.internal.Texts;
+import io.fencelog.api.internal.text.Texts;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;

@@ -1,6 +1,6 @@
 package io.fencelog.cli;
 
-import io.fencelog.api.internal.Texts;
+import io.fencelog.api.internal.text.Texts;
 import io.fencelog.replica.ReplicaStatus;
 import io.fencelog.server.status.StatusReport;
 import java.util.ArrayList;

@@ -1,6 +1,7 @@
 package io.fencelog.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
@@ -49,6 +50,11 @@ class ArchitectureTest {
         for (int index = 1; index < LAYERS.size(); index++) {
             forbidDependencies(LAYERS.get(index), LAYERS.subList(0, index));
         }
+    }
+
+    @Test
+    void packagesFormNoCycle() {
+        slices().matching("io.fencelog.(**)").should().beFreeOfCycles().check(CLASSES);
     }
 
     @Test

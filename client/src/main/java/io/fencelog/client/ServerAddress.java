@@ -1,7 +1,7 @@
 package io.fencelog.client;
 
 import io.fencelog.api.Limits;
-import io.fencelog.api.internal.Texts;
+import io.fencelog.api.internal.text.Texts;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

@@ -1,5 +1,6 @@
 package io.fencelog.backup;
 
+import io.fencelog.storage.segment.HistoryGap;
 import io.fencelog.protocol.Generation;
 import io.fencelog.replica.state.AbandonedRecords;
 import io.fencelog.storage.ShardStore;
@@ -124,7 +125,7 @@ public final class BackupInventory {
             previousIndex = cut.index();
             trimCause = backup.getManifest().keepsCheckpoint() ? Cause.CHECKPOINT_MOVED : Cause.TRIMMED;
         }
-        for (ShardStore.HistoryGap gap : abandoned.gaps()) {
+        for (HistoryGap gap : abandoned.gaps()) {
             addGaps(
                     gapsByCause,
                     Cause.ABANDONED,

@@ -1,5 +1,6 @@
 package io.fencelog.backup;
 
+import io.fencelog.storage.snapshot.SnapshotLoader;
 import io.fencelog.api.StateMachine;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.storage.ShardStore;
@@ -127,7 +128,7 @@ public final class BackupVerifier {
         }
 
         @Override
-        public boolean loadSnapshot(ShardStore.SnapshotLoader loader) throws IOException {
+        public boolean loadSnapshot(SnapshotLoader loader) throws IOException {
             SnapshotFile.load(name -> snapshot, header, FileName.of(FileName.Kind.SNAPSHOT, shard, 0, 0), loader);
             return true;
         }

@@ -1,5 +1,6 @@
 package io.fencelog.backup;
 
+import io.fencelog.storage.snapshot.SnapshotLoader;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.replica.state.ShardState;
 import io.fencelog.storage.ShardStore;
@@ -20,7 +21,7 @@ interface ReplayTarget {
     void receiveSnapshot(long position, byte[] pages) throws IOException;
 
     /** Passes the received snapshot to {@code loader}, and throws or returns false if that fails. */
-    boolean loadSnapshot(ShardStore.SnapshotLoader loader) throws IOException;
+    boolean loadSnapshot(SnapshotLoader loader) throws IOException;
 
     /** Precedes the first chunk of the snapshot's {@code keyCount} keys. */
     default void expectKeys(long keyCount) throws IOException {}

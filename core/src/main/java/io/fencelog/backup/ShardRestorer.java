@@ -1,5 +1,6 @@
 package io.fencelog.backup;
 
+import io.fencelog.storage.snapshot.SnapshotLoader;
 import io.fencelog.api.StateMachine;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.ClusterMetadata;
@@ -81,7 +82,7 @@ final class ShardRestorer implements ReplayTarget {
     }
 
     @Override
-    public boolean loadSnapshot(ShardStore.SnapshotLoader loader) throws IOException {
+    public boolean loadSnapshot(SnapshotLoader loader) throws IOException {
         if (!storage.<Boolean>awaitResult(callback -> store.loadReceivedSnapshot(loader, callback))) {
             return false;
         }

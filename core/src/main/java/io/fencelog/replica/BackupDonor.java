@@ -1,5 +1,6 @@
 package io.fencelog.replica;
 
+import io.fencelog.storage.segment.HistoryGap;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.BackupLayouts;
 import io.fencelog.protocol.BackupRequest;
@@ -10,7 +11,6 @@ import io.fencelog.protocol.ChunkRequest.FetchKeys;
 import io.fencelog.protocol.ChunkRequest.FetchSnapshot;
 import io.fencelog.protocol.Reply;
 import io.fencelog.storage.ShardStore;
-import io.fencelog.storage.ShardStore.HistoryGap;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;

@@ -1,5 +1,6 @@
 package io.fencelog.replica;
 
+import io.fencelog.storage.segment.HistoryGap;
 import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.storage.ShardStore;
 import org.jspecify.annotations.Nullable;
@@ -137,7 +138,7 @@ final class CatchUp {
 
     private long countMissingRecords(long fromOffset, long endOffset) {
         long missingCount = 0;
-        for (ShardStore.HistoryGap gap : store.getGaps()) {
+        for (HistoryGap gap : store.getGaps()) {
             missingCount += Math.max(0, Math.min(endOffset, gap.endOffset()) - Math.max(fromOffset, gap.fromOffset()));
         }
         return missingCount;

@@ -1,5 +1,6 @@
 package io.fencelog.replica;
 
+import io.fencelog.storage.snapshot.SnapshotInfo;
 import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.Chunk;
 import io.fencelog.protocol.ChunkRequest;
@@ -190,7 +191,7 @@ final class ChunkDonor {
     }
 
     private boolean tryPrepareSnapshot(Read read) {
-        ShardStore.SnapshotInfo latest = store.getSnapshot();
+        SnapshotInfo latest = store.getSnapshot();
         if (latest == null || latest.index() < read.minSnapshotIndex) {
             // A snapshot that failed for lack of space is attempted again only by the next request.
             if (!read.isSnapshotRequested && !replica.getSnapshots().isSaving()) {

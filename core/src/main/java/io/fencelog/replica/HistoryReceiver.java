@@ -1,10 +1,10 @@
 package io.fencelog.replica;
 
+import io.fencelog.storage.segment.HistoryGap;
 import io.fencelog.protocol.Chunk;
 import io.fencelog.protocol.ChunkRequest;
 import io.fencelog.protocol.ChunkRequest.FetchHistory;
 import io.fencelog.storage.ShardStore;
-import io.fencelog.storage.ShardStore.HistoryGap;
 import io.fencelog.storage.file.DiskWork;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,5 +1,6 @@
 package io.fencelog.replica;
 
+import io.fencelog.storage.segment.HistoryGap;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.BackupRequest;
 import io.fencelog.protocol.Command;
@@ -151,7 +152,7 @@ final class LeaderService {
     }
 
     private void abandonRecords(Command.AbandonRecords command, Consumer<Reply> callback) {
-        Reply.Failure refusal = replica.getCatchUp().getLostRecords().findRefusal(ShardStore.HistoryGap.of(command));
+        Reply.Failure refusal = replica.getCatchUp().getLostRecords().findRefusal(HistoryGap.of(command));
         if (refusal == null) {
             proposals.add(command, callback);
         } else {

@@ -1,5 +1,6 @@
 package io.fencelog.replica;
 
+import io.fencelog.storage.segment.HistoryGap;
 import io.fencelog.protocol.Generation;
 import io.fencelog.raft.LogStatus;
 import io.fencelog.raft.Survivor;
@@ -32,7 +33,7 @@ public record ReplicaStatus(
         long endOffset,
         long snapshotIndex,
         long missingRecords,
-        List<ShardStore.HistoryGap> lostRecords,
+        List<HistoryGap> lostRecords,
         long stateHash,
         int formatVersion,
         List<Integer> voters,

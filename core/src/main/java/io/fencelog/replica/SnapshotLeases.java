@@ -1,5 +1,7 @@
 package io.fencelog.replica;
 
+import io.fencelog.storage.snapshot.SnapshotInfo;
+import io.fencelog.storage.snapshot.SnapshotPin;
 import io.fencelog.protocol.Chunk;
 import io.fencelog.protocol.ChunkRequest;
 import io.fencelog.protocol.ChunkRequest.FetchSnapshot;
@@ -23,8 +25,8 @@ final class SnapshotLeases {
         /** Random, because the files of two replicas, or of two boots, may differ at one index. */
         final long id = context.raft().random().nextLong();
 
-        final ShardStore.SnapshotPin pin = replica.getStore().pinSnapshot();
-        final ShardStore.SnapshotInfo info = pin.getInfo();
+        final SnapshotPin pin = replica.getStore().pinSnapshot();
+        final SnapshotInfo info = pin.getInfo();
         long expiryMillis = Long.MIN_VALUE;
     }
 

@@ -1,5 +1,6 @@
 package io.fencelog.replica;
 
+import io.fencelog.storage.snapshot.SnapshotInfo;
 import io.fencelog.api.StateMachine;
 import io.fencelog.api.internal.MachineFailures;
 import io.fencelog.api.table.CorruptStateException;
@@ -72,8 +73,8 @@ public final class SnapshotSaver {
     }
 
     /** Returns the latest snapshot, or one of index and size 0. */
-    public ShardStore.SnapshotInfo getLatest() {
-        return Objects.requireNonNullElseGet(store.getSnapshot(), () -> new ShardStore.SnapshotInfo(0, 0));
+    public SnapshotInfo getLatest() {
+        return Objects.requireNonNullElseGet(store.getSnapshot(), () -> new SnapshotInfo(0, 0));
     }
 
     /** Returns the heap size that the state machine reports or, if it reports none, an estimate from its snapshot. */

@@ -1,5 +1,10 @@
 package io.fencelog.storage;
 
+import io.fencelog.storage.segment.HistoryGap;
+import io.fencelog.storage.snapshot.SnapshotInfo;
+import io.fencelog.storage.segment.ExportedHistory;
+import io.fencelog.storage.snapshot.SnapshotPin;
+import io.fencelog.storage.snapshot.SnapshotLoader;
 import io.fencelog.api.StateMachine;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.LogEntry;

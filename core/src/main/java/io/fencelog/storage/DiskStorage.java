@@ -1,5 +1,7 @@
 package io.fencelog.storage;
 
+import io.fencelog.storage.file.StorageExecutors;
+import io.fencelog.storage.file.StorageOptions;
 import io.fencelog.protocol.TimeSource;
 import io.fencelog.raft.DiskTrust;
 import io.fencelog.raft.HardState;

@@ -1,5 +1,10 @@
 package io.fencelog.storage;
 
+import io.fencelog.storage.segment.HistoryGap;
+import io.fencelog.storage.snapshot.SnapshotInfo;
+import io.fencelog.storage.segment.ExportedHistory;
+import io.fencelog.storage.snapshot.SnapshotPin;
+import io.fencelog.storage.snapshot.SnapshotLoader;
 import io.fencelog.api.StateMachine;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.Command;
@@ -101,36 +106,6 @@ public interface ShardStore extends RaftStore {
      */
     long installReceivedSnapshot();
 
-    /** Reads the state in a snapshot whose checksum has been verified. */
-    @FunctionalInterface
-    interface SnapshotLoader {
-        void load(LogBase base, InputStream state) throws IOException;
-    }
-
-    /** A reference that defers the deletion of one snapshot file. */
-    interface SnapshotPin extends AutoCloseable {
-        SnapshotInfo getInfo();
-
-        /** Reads up to {@code maxBytes} of the file; the array is empty if the file is damaged. */
-        void read(long position, int maxBytes, Consumer<byte[]> callback);
-
-        @Override
-        void close();
-    }
-
     /** The Raft state at start-up. {@code tail} holds the entries after the last replayed one. */
     record RecoveredLog(HardState hardState, List<LogEntry> tail) {}
-
-    /** A chunk for {@link #importHistory}, which may be empty, and the index after its last entry. */
-    record ExportedHistory(byte[] chunk, long nextIndex) {}
-
-    /** A snapshot file. */
-    record SnapshotInfo(long index, long fileBytes) {}
-
-    /** Missing entries from {@code fromIndex} through {@code toIndex}; {@code endOffset} is exclusive. */
-    record HistoryGap(long fromIndex, long toIndex, long fromOffset, long endOffset) {
-        public static HistoryGap of(Command.AbandonRecords command) {
-            return new HistoryGap(command.fromIndex(), command.toIndex(), command.fromOffset(), command.endOffset());
-        }
-    }
 }

@@ -1,5 +1,6 @@
 package io.fencelog.storage;
 
+import io.fencelog.storage.file.StorageOptions;
 import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.Membership;

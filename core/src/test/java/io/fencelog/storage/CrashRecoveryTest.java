@@ -2,6 +2,7 @@ package io.fencelog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.storage.file.StorageOptions;
 import java.io.IOException;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;

@@ -2,6 +2,8 @@ package io.fencelog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.storage.segment.HistoryGap;
+import io.fencelog.storage.file.StorageOptions;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.SessionId;
 import io.fencelog.raft.DiskTrust;
@@ -92,7 +94,7 @@ final class CrashWorkload {
         store.setTrimOffset(decisions.trimOffset);
         long offset = decisions.trimOffset;
         while (offset < TestEntries.getEndOffset(appliedIndexes.get(shard))) {
-            List<ShardStore.HistoryGap> gaps = store.getGaps();
+            List<HistoryGap> gaps = store.getGaps();
             List<AppliedEntry> entries = fixture.readFrom(store, offset);
             for (AppliedEntry applied : entries) {
                 int index = (int) applied.entry().index();
@@ -103,7 +105,7 @@ final class CrashWorkload {
             }
             if (entries.isEmpty()) {
                 long missingOffset = offset;
-                ShardStore.HistoryGap gap = gaps.stream()
+                HistoryGap gap = gaps.stream()
                         .filter(candidate -> candidate.endOffset() > missingOffset)
                         .findFirst()
                         .orElseThrow();
@@ -248,7 +250,7 @@ final class CrashWorkload {
     }
 
     private void importHistory(int shard, StorageModel.Decisions decisions) throws IOException {
-        List<ShardStore.HistoryGap> gaps = getStore(shard).getGaps();
+        List<HistoryGap> gaps = getStore(shard).getGaps();
         if (!gaps.isEmpty()) {
             StorageFixture donor = new StorageFixture(new MemoryDisk(), 0);
             ShardStore source = createDonorStore(donor, shard, decisions);

@@ -3,6 +3,7 @@ package io.fencelog.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fencelog.storage.segment.HistoryGap;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.raft.DiskTrust;
 import io.fencelog.raft.HardState;
@@ -143,7 +144,7 @@ class DamageTest {
         assertThat(damaged.readFrom(damaged.getStore(), 0)).isEmpty();
 
         damaged.installSnapshotFrom(node);
-        assertThat(damaged.getStore().getGaps()).containsExactly(new ShardStore.HistoryGap(100, 100, 0, 150));
+        assertThat(damaged.getStore().getGaps()).containsExactly(new HistoryGap(100, 100, 0, 150));
         damaged.importChunkFrom(node);
         assertThat(damaged.getStore().getGaps()).isEmpty();
         damaged.applyEntries(101, 250);
@@ -167,12 +168,12 @@ class DamageTest {
     @Test
     void readRegistersGapBeforeItsCallback() {
         node.disk.flipBit(node.listFiles("segment").get(0), 8 * 60);
-        List<ShardStore.HistoryGap> gaps = node.awaitResult(callback -> node.getStore()
+        List<HistoryGap> gaps = node.awaitResult(callback -> node.getStore()
                 .readBySequence(TestEntries.getSession(1), 1, 1, entries -> {
                     assertThat(entries).isEmpty();
                     callback.accept(node.getStore().getGaps());
                 }));
-        assertThat(gaps).map(ShardStore.HistoryGap::fromIndex).containsExactly(1L);
+        assertThat(gaps).map(HistoryGap::fromIndex).containsExactly(1L);
     }
 
     @Test
@@ -219,7 +220,7 @@ class DamageTest {
         }
         fixture.applyEntries(recovered.appliedIndex() + 1, 210);
         fixture.readFrom(fixture.getStore(), 0);
-        List<ShardStore.HistoryGap> gaps = fixture.getStore().getGaps();
+        List<HistoryGap> gaps = fixture.getStore().getGaps();
         fixture.assertHistory(1, gaps.isEmpty() ? 210 : gaps.get(0).fromIndex() - 1);
         assertThat(gaps.isEmpty()
                         || !report.damage().isEmpty()

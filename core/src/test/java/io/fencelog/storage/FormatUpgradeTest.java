@@ -2,6 +2,7 @@ package io.fencelog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.storage.file.StorageExecutors;
 import io.fencelog.raft.DiskTrust;
 import io.fencelog.raft.HardState;
 import io.fencelog.storage.disk.MemoryDisk;

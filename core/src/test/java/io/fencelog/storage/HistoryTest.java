@@ -2,6 +2,8 @@ package io.fencelog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.storage.segment.HistoryGap;
+import io.fencelog.storage.snapshot.SnapshotPin;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.storage.disk.Disk;
 import java.io.IOException;
@@ -46,7 +48,7 @@ class HistoryTest {
 
     @Test
     void fillsGapLeftByInstalledSnapshot() throws IOException {
-        assertThat(receiver.getStore().getGaps()).containsExactly(new ShardStore.HistoryGap(21, 400, 30, 600));
+        assertThat(receiver.getStore().getGaps()).containsExactly(new HistoryGap(21, 400, 30, 600));
         receiver.fillGapsFrom(donor);
         receiver.assertHistory(1, 400);
         receiver.runMillis(31_000);
@@ -89,7 +91,7 @@ class HistoryTest {
             for (int chunk = 0; chunk < chunkCount; chunk++) {
                 node.importChunkFrom(donor);
             }
-            List<ShardStore.HistoryGap> abandoned = node.getStore().getGaps();
+            List<HistoryGap> abandoned = node.getStore().getGaps();
             node.getStore().setAbandonedGaps(abandoned);
             node.runUntil(() -> node.getStore().getGaps().isEmpty());
 
@@ -136,7 +138,7 @@ class HistoryTest {
     @Test
     void ignoresDuplicateAndDamagedChunks() {
         ShardStore store = receiver.getStore();
-        List<ShardStore.HistoryGap> gaps = store.getGaps();
+        List<HistoryGap> gaps = store.getGaps();
         byte[] chunk = donor.exportGap(donor.getStore(), gaps.get(0));
         byte[] damaged = chunk.clone();
         damaged[100] ^= 1;
@@ -221,7 +223,7 @@ class HistoryTest {
     @Test
     void pinKeepsReplacedSnapshotReadable() {
         byte[] expected = donor.readSnapshotFile(donor.getStore());
-        try (ShardStore.SnapshotPin pin = donor.getStore().pinSnapshot()) {
+        try (SnapshotPin pin = donor.getStore().pinSnapshot()) {
             donor.applyEntries(401, 410);
             donor.saveSnapshot(410);
             donor.runMillis(2000);

@@ -1,5 +1,6 @@
 package io.fencelog.storage;
 
+import io.fencelog.storage.file.StorageOptions;
 import io.fencelog.protocol.TimeSource;
 import io.fencelog.storage.disk.Disk;
 import java.io.IOException;

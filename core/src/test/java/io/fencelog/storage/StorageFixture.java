@@ -2,6 +2,11 @@ package io.fencelog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.storage.segment.HistoryGap;
+import io.fencelog.storage.segment.ExportedHistory;
+import io.fencelog.storage.snapshot.SnapshotPin;
+import io.fencelog.storage.file.StorageExecutors;
+import io.fencelog.storage.file.StorageOptions;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.TimeSource;
@@ -188,7 +193,7 @@ final class StorageFixture implements TimeSource {
     }
 
     byte[] readSnapshotFile(ShardStore store) {
-        try (ShardStore.SnapshotPin pin = store.pinSnapshot()) {
+        try (SnapshotPin pin = store.pinSnapshot()) {
             return awaitResult(callback -> pin.read(0, Integer.MAX_VALUE, callback));
         }
     }
@@ -208,15 +213,15 @@ final class StorageFixture implements TimeSource {
         waitUntilDurable(getStore().installReceivedSnapshot());
     }
 
-    byte[] exportGap(ShardStore store, ShardStore.HistoryGap gap) {
-        ShardStore.ExportedHistory exported = awaitResult(
+    byte[] exportGap(ShardStore store, HistoryGap gap) {
+        ExportedHistory exported = awaitResult(
                 callback -> store.exportHistory(gap.fromIndex(), gap.toIndex(), gap.fromOffset(), 2000, callback));
         return exported.chunk();
     }
 
     /** Imports one chunk; returns false if the donor has nothing for any gap. */
     boolean importChunkFrom(StorageFixture donor) {
-        for (ShardStore.HistoryGap gap : getStore().getGaps()) {
+        for (HistoryGap gap : getStore().getGaps()) {
             byte[] chunk = donor.exportGap(donor.getStore(), gap);
             if (chunk.length > 0) {
                 awaitCallback(callback -> getStore().importHistory(chunk, callback));

@@ -2,6 +2,7 @@ package io.fencelog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.storage.segment.HistoryGap;
 import io.fencelog.raft.DiskTrust;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
@@ -27,7 +28,7 @@ class UnverifiedEntriesTest {
     @Test
     void entriesBeyondTheLogAreNotExported() throws IOException {
         node.start();
-        assertThat(node.exportGap(node.getStore(), new ShardStore.HistoryGap(FORK_INDEX + 1, LAST_INDEX, 0, 0)))
+        assertThat(node.exportGap(node.getStore(), new HistoryGap(FORK_INDEX + 1, LAST_INDEX, 0, 0)))
                 .isEmpty();
     }
 
@@ -75,7 +76,7 @@ class UnverifiedEntriesTest {
         node.disk.flipBit(node.listFiles("snapshot").get(0), 999);
         node.start();
         node.installSnapshotFrom(peer);
-        ShardStore.HistoryGap comparison = node.getStore().getGaps().get(0);
+        HistoryGap comparison = node.getStore().getGaps().get(0);
         long trimOffset = comparison.endOffset();
         node.getStore().setTrimOffset(trimOffset);
         // The snapshot ends a block, so that no exported block includes the last unverified entry.

@@ -1,6 +1,6 @@
 package io.fencelog.protocol;
 
-import io.fencelog.api.internal.Texts;
+import io.fencelog.api.internal.text.Texts;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.HexFormat;

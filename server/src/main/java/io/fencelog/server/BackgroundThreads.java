@@ -1,6 +1,6 @@
 package io.fencelog.server;
 
-import io.fencelog.storage.StorageExecutors;
+import io.fencelog.storage.file.StorageExecutors;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Queue;

@@ -1,5 +1,7 @@
 package io.fencelog.server;
 
+import io.fencelog.storage.file.StorageExecutors;
+import io.fencelog.storage.file.StorageOptions;
 import io.fencelog.api.StateMachine;
 import io.fencelog.protocol.TimeSource;
 import io.fencelog.protocol.transport.TlsContexts;
@@ -11,8 +13,6 @@ import io.fencelog.server.net.NodeLoop;
 import io.fencelog.server.security.AuditLog;
 import io.fencelog.server.service.NodeService;
 import io.fencelog.storage.DiskStorage;
-import io.fencelog.storage.StorageExecutors;
-import io.fencelog.storage.StorageOptions;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.LocalDisk;
 import java.io.IOException;

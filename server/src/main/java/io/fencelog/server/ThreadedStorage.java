@@ -1,12 +1,12 @@
 package io.fencelog.server;
 
+import io.fencelog.storage.file.StorageOptions;
 import io.fencelog.node.Node;
 import io.fencelog.protocol.TimeSource;
 import io.fencelog.server.config.NodeConfig;
 import io.fencelog.storage.DiskStorage;
 import io.fencelog.storage.OfflineStorage;
 import io.fencelog.storage.Storage;
-import io.fencelog.storage.StorageOptions;
 import io.fencelog.storage.disk.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -2,13 +2,13 @@ package io.fencelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.storage.file.StorageOptions;
 import io.fencelog.api.RequestId;
 import io.fencelog.replica.Replica;
 import io.fencelog.simulator.ForkedHistory.Outage;
 import io.fencelog.simulator.ForkedHistory.Plan;
 import io.fencelog.storage.CommitMark;
 import io.fencelog.storage.Storage;
-import io.fencelog.storage.StorageOptions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

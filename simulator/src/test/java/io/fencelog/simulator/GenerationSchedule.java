@@ -1,5 +1,6 @@
 package io.fencelog.simulator;
 
+import io.fencelog.storage.segment.HistoryGap;
 import io.fencelog.api.RequestId;
 import io.fencelog.client.core.ClientEpoch;
 import io.fencelog.node.GenerationPlanner;
@@ -150,7 +151,7 @@ final class GenerationSchedule {
                                 leader.getState().getKeys().getCount()));
                 hasAbandonedData = true;
             }
-            for (ShardStore.HistoryGap gap : leader.getStatus().lostRecords()) {
+            for (HistoryGap gap : leader.getStatus().lostRecords()) {
                 checker.recordAbandonedGap(shard, gap);
                 checker.awaitReply(
                         shard,

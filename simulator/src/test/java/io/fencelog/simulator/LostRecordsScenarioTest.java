@@ -2,6 +2,7 @@ package io.fencelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.storage.segment.HistoryGap;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.backup.Backup;
 import io.fencelog.backup.BackupOptions;
@@ -16,7 +17,6 @@ import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
-import io.fencelog.storage.ShardStore.HistoryGap;
 import io.fencelog.storage.disk.MemoryDisk;
 import io.fencelog.storage.file.FileName;
 import io.fencelog.storage.segment.Extent;

@@ -1,7 +1,7 @@
 package io.fencelog.simulator;
 
+import io.fencelog.storage.file.StorageOptions;
 import io.fencelog.replica.Tuning;
-import io.fencelog.storage.StorageOptions;
 import io.fencelog.storage.disk.Disk;
 import java.util.List;
 import java.util.random.RandomGenerator;

@@ -1,5 +1,6 @@
 package io.fencelog.simulator;
 
+import io.fencelog.storage.segment.HistoryGap;
 import io.fencelog.protocol.KeyCursor;
 import io.fencelog.raft.RaftLog;
 import io.fencelog.replica.Replica;
@@ -13,8 +14,8 @@ import java.util.function.ToLongFunction;
 final class RetentionChecker {
     private final int nodeId;
     private final int shard;
-    private final GapTracker<ShardStore.HistoryGap> recordGaps =
-            new GapTracker<>("record", "offset", ShardStore.HistoryGap::fromOffset, ShardStore.HistoryGap::endOffset);
+    private final GapTracker<HistoryGap> recordGaps =
+            new GapTracker<>("record", "offset", HistoryGap::fromOffset, HistoryGap::endOffset);
     private final GapTracker<KeyCursor> keyGaps =
             new GapTracker<>("key", "ordinal", KeyCursor::fromOrdinal, KeyCursor::endOrdinal);
 

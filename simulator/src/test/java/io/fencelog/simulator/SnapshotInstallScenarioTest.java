@@ -2,6 +2,7 @@ package io.fencelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.storage.file.StorageOptions;
 import io.fencelog.node.GenerationPlanner;
 import io.fencelog.protocol.ChunkRequest.FetchKeys;
 import io.fencelog.protocol.Command;
@@ -12,7 +13,6 @@ import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Setting;
 import io.fencelog.replica.ReplicaMetrics;
 import io.fencelog.storage.LostHistoryFile;
-import io.fencelog.storage.StorageOptions;
 import io.fencelog.storage.disk.DiskFullException;
 import io.fencelog.storage.disk.MemoryDisk;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package io.fencelog.replica.state;
 
-import io.fencelog.storage.ShardStore.HistoryGap;
+import io.fencelog.storage.segment.HistoryGap;
 import java.io.DataInput;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,5 +1,6 @@
 package io.fencelog.replica.state;
 
+import io.fencelog.storage.segment.HistoryGap;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.MessageStream;
 import io.fencelog.api.RecordView;
@@ -673,7 +674,7 @@ public final class ShardState {
     }
 
     private Reply abandonRecords(Command.AbandonRecords command) {
-        abandoned = abandoned.withGap(ShardStore.HistoryGap.of(command));
+        abandoned = abandoned.withGap(HistoryGap.of(command));
         messages.getOutbox().abandonChunks(command.fromOffset(), command.endOffset());
         return new Reply.Done();
     }

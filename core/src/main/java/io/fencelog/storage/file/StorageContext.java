@@ -1,8 +1,6 @@
 package io.fencelog.storage.file;
 
 import io.fencelog.protocol.TimeSource;
-import io.fencelog.storage.StorageExecutors;
-import io.fencelog.storage.StorageOptions;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.FileSource;
 import io.fencelog.storage.disk.UncachedFiles;

@@ -38,10 +38,10 @@ final class HistoryCatalog {
     /** The segments through this index precede an installed snapshot, and no log ties them to it. Reads skip them. */
     long unverifiedIndex;
 
-    List<ShardStore.HistoryGap> abandonedGaps = List.of();
-    private List<ShardStore.HistoryGap> gaps = List.of();
+    List<HistoryGap> abandonedGaps = List.of();
+    private List<HistoryGap> gaps = List.of();
 
-    List<ShardStore.HistoryGap> getGaps() {
+    List<HistoryGap> getGaps() {
         return gaps;
     }
 
@@ -76,7 +76,7 @@ final class HistoryCatalog {
                         extents.add(new Extent(gap.fromIndex(), gap.toIndex(), gap.fromOffset(), gap.endOffset())));
         extents.add(new Extent(appliedIndex + 1, Long.MAX_VALUE - 1, appliedEndOffset, appliedEndOffset));
         extents.sort(Comparator.comparingLong(Extent::firstIndex));
-        List<ShardStore.HistoryGap> found = new ArrayList<>();
+        List<HistoryGap> found = new ArrayList<>();
         long nextIndex = 1;
         long nextOffset = 0;
         for (Extent extent : extents) {
@@ -84,14 +84,14 @@ final class HistoryCatalog {
             boolean isNeededForReplay = toIndex > snapshotIndex;
             long fromOffset = isNeededForReplay ? nextOffset : Math.max(nextOffset, trimOffset);
             if (toIndex >= nextIndex && (isNeededForReplay || fromOffset < extent.firstOffset())) {
-                found.add(new ShardStore.HistoryGap(nextIndex, toIndex, fromOffset, extent.firstOffset()));
+                found.add(new HistoryGap(nextIndex, toIndex, fromOffset, extent.firstOffset()));
             }
             nextIndex = Math.max(nextIndex, extent.lastIndex() + 1);
             nextOffset = Math.max(nextOffset, extent.endOffset());
         }
         // Equal entries have equal predecessors, so a peer's copy of the last unverified entry decides for all of them.
         lastUnverified.ifPresent(last -> found.add(
-                0, new ShardStore.HistoryGap(last.lastIndex(), last.lastIndex(), trimOffset, last.endOffset())));
+                0, new HistoryGap(last.lastIndex(), last.lastIndex(), trimOffset, last.endOffset())));
         gaps = List.copyOf(found);
     }
 

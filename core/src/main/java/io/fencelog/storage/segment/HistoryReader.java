@@ -12,7 +12,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Runs reads of one replica's history on the reader. {@link ShardStore} documents them. Event loop only. */
+/** Runs reads of one replica's history on the reader. {@code ShardStore} documents them. Event loop only. */
 public final class HistoryReader {
     private final SegmentResources resources;
     private final StorageContext context;
@@ -59,7 +59,7 @@ public final class HistoryReader {
             long toIndex,
             long fromOffset,
             int chunkBytes,
-            Consumer<ShardStore.ExportedHistory> callback) {
+            Consumer<ExportedHistory> callback) {
         // The receiver paces exports. As scans, those of all shards would advance by one per loop iteration.
         read(view -> view.exportBlocks(fromIndex, toIndex, fromOffset, chunkBytes), callback);
     }

@@ -72,7 +72,7 @@ record HistoryView(
     }
 
     /** Returns whole blocks, which may reach beyond the range; the receiver drops the excess. */
-    ShardStore.ExportedHistory exportBlocks(long fromIndex, long toIndex, long fromOffset, int chunkBytes)
+    ExportedHistory exportBlocks(long fromIndex, long toIndex, long fromOffset, int chunkBytes)
             throws IOException {
         HistoryChunk chunk = new HistoryChunk(header);
         visitBlocks(
@@ -90,7 +90,7 @@ record HistoryView(
                             block.encodeBlock(Blocks.allocateBlock(block.getBodyBytes())),
                             block.extent().lastIndex()));
         }
-        return new ShardStore.ExportedHistory(chunk.encode(), chunk.getNextIndex());
+        return new ExportedHistory(chunk.encode(), chunk.getNextIndex());
     }
 
     /**

@@ -164,8 +164,8 @@ final class HistoryWriter {
     }
 
     /** Stores the entries that fall into {@code gaps}. An import that reaches the end of a gap is made durable. */
-    void importEntries(List<AppliedEntry> entries, List<ShardStore.HistoryGap> gaps) throws IOException {
-        for (ShardStore.HistoryGap gap : gaps) {
+    void importEntries(List<AppliedEntry> entries, List<HistoryGap> gaps) throws IOException {
+        for (HistoryGap gap : gaps) {
             List<AppliedEntry> missing = new ArrayList<>(entries);
             missing.removeIf(applied ->
                     applied.entry().index() < gap.fromIndex() || applied.entry().index() > gap.toIndex());

@@ -18,7 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The set of one replica's segments: its recovery, gaps, imports and compaction. {@link ShardStore} documents the methods
+ * The set of one replica's segments: its recovery, gaps, imports and compaction. {@code ShardStore} documents the methods
  * that it shares. Event loop only, except for {@link #recover}, which blocks.
  */
 public final class ShardHistory {
@@ -40,7 +40,7 @@ public final class ShardHistory {
 
     private boolean isLoaded;
     private long snapshotEndOffset;
-    private List<ShardStore.HistoryGap> requestedAbandonedGaps = List.of();
+    private List<HistoryGap> requestedAbandonedGaps = List.of();
     private boolean hasImported;
 
     /** The trim offset at the last rewrite of the first segment. */
@@ -202,7 +202,7 @@ public final class ShardHistory {
     }
 
     /** A gap closes only once its imported part is durable, because a voter may be removed as soon as it has closed. */
-    public void setAbandonedGaps(List<ShardStore.HistoryGap> abandoned) {
+    public void setAbandonedGaps(List<HistoryGap> abandoned) {
         if (abandoned.equals(requestedAbandonedGaps)) {
             return;
         }
@@ -249,7 +249,7 @@ public final class ShardHistory {
         return catalog.findRetentionOffset(retentionBytes);
     }
 
-    public List<ShardStore.HistoryGap> getGaps() {
+    public List<HistoryGap> getGaps() {
         return catalog.getGaps();
     }
 
@@ -258,7 +258,7 @@ public final class ShardHistory {
             context.segmentWriter.postCompletion(callback);
             return;
         }
-        List<ShardStore.HistoryGap> gaps = catalog.getGaps();
+        List<HistoryGap> gaps = catalog.getGaps();
         appender.addUnsyncedBytes(chunk.length);
         long unverifiedIndex = catalog.unverifiedIndex;
         long trimOffset = catalog.findComparedExtent().isPresent() ? catalog.trimOffset : Long.MAX_VALUE;

@@ -17,7 +17,7 @@ public final class SharedSnapshot {
 
     private final StorageContext context;
     private final SnapshotFile file;
-    private final ShardStore.SnapshotInfo info;
+    private final SnapshotInfo info;
     private int referenceCount = 1;
     private boolean isDamaged;
     private long scrubPosition;
@@ -25,10 +25,10 @@ public final class SharedSnapshot {
     public SharedSnapshot(StorageContext context, SnapshotFile file) {
         this.context = context;
         this.file = file;
-        info = new ShardStore.SnapshotInfo(file.base().index(), file.fileBytes());
+        info = new SnapshotInfo(file.base().index(), file.fileBytes());
     }
 
-    public ShardStore.SnapshotInfo getInfo() {
+    public SnapshotInfo getInfo() {
         return info;
     }
 
@@ -36,7 +36,7 @@ public final class SharedSnapshot {
         return isDamaged;
     }
 
-    public ShardStore.SnapshotPin pin() {
+    public SnapshotPin pin() {
         referenceCount++;
         return new Pin();
     }
@@ -72,11 +72,11 @@ public final class SharedSnapshot {
         }
     }
 
-    private final class Pin implements ShardStore.SnapshotPin {
+    private final class Pin implements SnapshotPin {
         private boolean isClosed;
 
         @Override
-        public ShardStore.SnapshotInfo getInfo() {
+        public SnapshotInfo getInfo() {
             return info;
         }
 

@@ -62,7 +62,7 @@ public record SnapshotFile(FileName name, LogBase base, long endOffset, long fil
      *
      * @throws DamagedFileException only before {@code loader} is called
      */
-    public static SnapshotFile load(FileSource disk, FileHeader header, FileName name, ShardStore.SnapshotLoader loader)
+    public static SnapshotFile load(FileSource disk, FileHeader header, FileName name, SnapshotLoader loader)
             throws IOException {
         try (DiskFile file = FileBytes.openExisting(disk, name)) {
             new PageInputStream(file).verifyRemainingPages();

@@ -75,7 +75,7 @@ public final class SnapshotWriter {
     }
 
     /** {@code callback} receives nothing if the file is incomplete or damaged. */
-    public void loadReceived(ShardStore.SnapshotLoader loader, Consumer<Optional<SnapshotFile>> callback) {
+    public void loadReceived(SnapshotLoader loader, Consumer<Optional<SnapshotFile>> callback) {
         FileName name = receivingName;
         if (name == null) {
             context.snapshotWriter.postCompletion(() -> callback.accept(Optional.empty()));
@@ -123,7 +123,7 @@ public final class SnapshotWriter {
         }
     }
 
-    private Optional<SnapshotFile> syncAndLoad(FileName name, ShardStore.SnapshotLoader loader) throws IOException {
+    private Optional<SnapshotFile> syncAndLoad(FileName name, SnapshotLoader loader) throws IOException {
         writeBytes(name, 0, new byte[0], true);
         context.disk.syncDirectory();
         try {

@@ -1,6 +1,6 @@
 package io.fencelog.storage.wal;
 
-import io.fencelog.storage.StorageOptions;
+import io.fencelog.storage.file.StorageOptions;
 import io.fencelog.storage.file.DiskScheduler;
 import io.fencelog.storage.file.DiskWork;
 import io.fencelog.storage.file.FileDeleter;

@@ -1,6 +1,6 @@
 package io.fencelog.storage.wal;
 
-import io.fencelog.storage.StorageOptions;
+import io.fencelog.storage.file.StorageOptions;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.DiskFile;
 import io.fencelog.storage.disk.DiskFullException;

@@ -1,7 +1,7 @@
 package io.fencelog.storage.wal;
 
+import io.fencelog.storage.file.StorageOptions;
 import io.fencelog.protocol.TimeSource;
-import io.fencelog.storage.StorageOptions;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.file.CommitLoad;
 import io.fencelog.storage.file.FileIds;

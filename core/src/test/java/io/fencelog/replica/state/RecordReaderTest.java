@@ -3,6 +3,7 @@ package io.fencelog.replica.state;
 import static io.fencelog.replica.state.TestShard.createAppend;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.storage.segment.HistoryGap;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.Command;
@@ -23,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class RecordReaderTest {
     private static final SessionId SESSION = new SessionId("engine-7", 1);
-    private static final ShardStore.HistoryGap GAP = new ShardStore.HistoryGap(1, 2, 0, 4);
+    private static final HistoryGap GAP = new HistoryGap(1, 2, 0, 4);
 
     private final TestShard shard = new TestShard();
 

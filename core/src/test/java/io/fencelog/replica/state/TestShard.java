@@ -2,6 +2,7 @@ package io.fencelog.replica.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.storage.segment.HistoryGap;
 import io.fencelog.api.RecordView;
 import io.fencelog.api.StateMachine;
 import io.fencelog.protocol.AppliedEntry;
@@ -31,7 +32,7 @@ import java.util.stream.Stream;
 /** A shard's state and reader over a history in a list, whose reads complete when the test says so. */
 final class TestShard {
     final List<AppliedEntry> history = new ArrayList<>();
-    final List<ShardStore.HistoryGap> gaps = new ArrayList<>();
+    final List<HistoryGap> gaps = new ArrayList<>();
     final Queue<Runnable> pendingReads = new ArrayDeque<>();
     ShardState state;
     RecordReader reader;

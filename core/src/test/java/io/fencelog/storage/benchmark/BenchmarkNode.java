@@ -1,9 +1,9 @@
 package io.fencelog.storage.benchmark;
 
+import io.fencelog.storage.file.StorageExecutors;
+import io.fencelog.storage.file.StorageOptions;
 import io.fencelog.protocol.TimeSource;
 import io.fencelog.storage.DiskStorage;
-import io.fencelog.storage.StorageExecutors;
-import io.fencelog.storage.StorageOptions;
 import io.fencelog.storage.disk.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Path;

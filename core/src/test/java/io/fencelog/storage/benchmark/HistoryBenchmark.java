@@ -1,5 +1,8 @@
 package io.fencelog.storage.benchmark;
 
+import io.fencelog.storage.segment.HistoryGap;
+import io.fencelog.storage.segment.ExportedHistory;
+import io.fencelog.storage.snapshot.SnapshotPin;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.Membership;
 import io.fencelog.raft.LogBase;
@@ -89,7 +92,7 @@ public final class HistoryBenchmark {
     private static void timeTransfer(BenchmarkNode donor, ShardStore source, BenchmarkNode receiver)
             throws InterruptedException {
         ShardStore target = receiver.storage.createShard(0);
-        try (ShardStore.SnapshotPin pin = source.pinSnapshot()) {
+        try (SnapshotPin pin = source.pinSnapshot()) {
             byte[] file = donor.awaitResult(callback -> pin.read(0, CHUNK_BYTES, callback));
             target.receiveSnapshot(0, file, () -> {});
         }
@@ -98,8 +101,8 @@ public final class HistoryBenchmark {
         long startNanos = System.nanoTime();
         long bytes = 0;
         while (!target.getGaps().isEmpty()) {
-            ShardStore.HistoryGap gap = target.getGaps().get(0);
-            ShardStore.ExportedHistory exported = donor.awaitResult(callback ->
+            HistoryGap gap = target.getGaps().get(0);
+            ExportedHistory exported = donor.awaitResult(callback ->
                     source.exportHistory(gap.fromIndex(), gap.toIndex(), gap.fromOffset(), CHUNK_BYTES, callback));
             byte[] chunk = exported.chunk();
             receiver.awaitCallback(callback -> target.importHistory(chunk, callback));

@@ -1,7 +1,7 @@
 package io.fencelog.protocol.transport;
 
 import io.fencelog.api.ErrorCode;
-import io.fencelog.api.internal.Texts;
+import io.fencelog.api.internal.text.Texts;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.Message.CallReply;
 import io.fencelog.protocol.Message.Hello;

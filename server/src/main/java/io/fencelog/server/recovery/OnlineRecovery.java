@@ -1,5 +1,6 @@
 package io.fencelog.server.recovery;
 
+import io.fencelog.storage.segment.HistoryGap;
 import io.fencelog.api.Limits;
 import io.fencelog.node.GenerationPlanner;
 import io.fencelog.protocol.Generation;
@@ -71,7 +72,7 @@ public final class OnlineRecovery extends RecoveryProcedure {
 
     /** Gives up the lost records in the status of {@code leader}. */
     public void abandonRecords(ReplicaStatus leader) throws IOException, InterruptedException {
-        for (ShardStore.HistoryGap gap : leader.lostRecords()) {
+        for (HistoryGap gap : leader.lostRecords()) {
             client.postJson(
                     Objects.requireNonNull(nodesById.get(leader.leader())),
                     "/v1/shards/" + leader.shard() + "/abandon-records",

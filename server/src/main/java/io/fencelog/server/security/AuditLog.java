@@ -1,6 +1,6 @@
 package io.fencelog.server.security;
 
-import io.fencelog.api.internal.Texts;
+import io.fencelog.api.internal.text.Texts;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;

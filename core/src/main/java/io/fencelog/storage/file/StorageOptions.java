@@ -1,4 +1,4 @@
-package io.fencelog.storage;
+package io.fencelog.storage.file;
 
 import io.fencelog.api.Limits;
 import io.fencelog.storage.disk.Disk;
@@ -12,7 +12,7 @@ import java.util.function.LongConsumer;
  * @param segmentBytes the size at which a segment is sealed
  * @param blockBytes the size at which a block, the unit of checksums, indexes and reads in a segment, is cut
  * @param ioBytes the size of one background write, which bounds how long it can delay a write-ahead log write
- * @param reserveBytes the free space below which {@link Storage#isFull} is true
+ * @param reserveBytes the free space below which the disk counts as full
  * @param scrubBytesPerSecond the rate at which stored checksums are verified; 0 disables the scrub
  * @param keyMemoryBytes the heap for the filters and memory tables of the key index
  * @param syncNanosListener receives the duration of each write-ahead log write and fsync, on the WAL executor

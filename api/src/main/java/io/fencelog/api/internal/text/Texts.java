@@ -1,4 +1,4 @@
-package io.fencelog.api.internal;
+package io.fencelog.api.internal.text;
 
 /** Prepares text from users and peers for messages and logs. */
 public final class Texts {

@@ -1,4 +1,4 @@
-package io.fencelog.storage;
+package io.fencelog.storage.file;
 
 import java.util.List;
 import java.util.concurrent.Executor;
