@@ -9,6 +9,7 @@ import io.fencelog.protocol.LittleEndian;
 import io.fencelog.raft.DiskTrust;
 import io.fencelog.server.config.NodeConfig;
 import io.fencelog.storage.DirectoryInspector;
+import io.fencelog.storage.NodeValue;
 import io.fencelog.storage.UnsafeRecovery;
 import io.fencelog.storage.disk.LocalDisk;
 import io.fencelog.testkit.EmbeddedCluster;
@@ -33,8 +34,6 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(90)
 class VolumeRollbackTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
-    private static final int DISK_POSITIONS_KEY = 2;
-    private static final int OUTVOTED_SHARDS_KEY = 42;
 
     @TempDir
     Path temporaryDirectory;
@@ -93,7 +92,7 @@ class VolumeRollbackTest {
             Path directory = cluster.getConfig().getNode(3).dataDirectory();
             cluster.stopNode(3);
             try (UnsafeRecovery offline = UnsafeRecovery.open(new LocalDisk(directory))) {
-                offline.getStorage().putNodeValue(OUTVOTED_SHARDS_KEY, new byte[] {1});
+                offline.getStorage().putNodeValue(NodeValue.OUTVOTED_SHARDS, new byte[] {1});
             }
             FileUtils.copyDirectory(directory.toFile(), getImage(0).toFile());
             cluster.startNode(3);
@@ -157,7 +156,7 @@ class VolumeRollbackTest {
         long position = 0;
         try (UnsafeRecovery offline =
                 UnsafeRecovery.open(new LocalDisk(cluster.getConfig().getNode(1).dataDirectory()))) {
-            ByteBuffer rows = LittleEndian.wrap(offline.getStorage().getNodeValue(DISK_POSITIONS_KEY));
+            ByteBuffer rows = LittleEndian.wrap(offline.getStorage().getNodeValue(NodeValue.DISK_POSITIONS));
             for (int index = Long.BYTES; index < rows.limit(); index += Integer.BYTES + Long.BYTES) {
                 position = rows.getInt(index) == nodeId ? rows.getLong(index + Integer.BYTES) : position;
             }

@@ -1,10 +1,9 @@
 package io.fencelog.backup;
 
-import io.fencelog.storage.segment.HistoryGap;
 import io.fencelog.protocol.Generation;
 import io.fencelog.replica.state.AbandonedRecords;
-import io.fencelog.storage.ShardStore;
 import io.fencelog.storage.file.TaskRunner;
+import io.fencelog.storage.segment.HistoryGap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.EnumMap;

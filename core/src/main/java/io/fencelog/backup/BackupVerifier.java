@@ -1,12 +1,11 @@
 package io.fencelog.backup;
 
-import io.fencelog.storage.snapshot.SnapshotLoader;
 import io.fencelog.api.StateMachine;
 import io.fencelog.protocol.ClusterMetadata;
-import io.fencelog.storage.ShardStore;
 import io.fencelog.storage.file.FileHeader;
 import io.fencelog.storage.file.FileName;
 import io.fencelog.storage.snapshot.SnapshotFile;
+import io.fencelog.storage.snapshot.SnapshotLoader;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;

@@ -1,10 +1,9 @@
 package io.fencelog.backup;
 
-import io.fencelog.storage.snapshot.SnapshotLoader;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.replica.state.ShardState;
-import io.fencelog.storage.ShardStore;
 import io.fencelog.storage.keys.KeyChunk;
+import io.fencelog.storage.snapshot.SnapshotLoader;
 import java.io.IOException;
 import java.util.List;
 

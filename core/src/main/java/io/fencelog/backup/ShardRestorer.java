@@ -1,6 +1,5 @@
 package io.fencelog.backup;
 
-import io.fencelog.storage.snapshot.SnapshotLoader;
 import io.fencelog.api.StateMachine;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.ClusterMetadata;
@@ -13,6 +12,7 @@ import io.fencelog.replica.state.ShardState;
 import io.fencelog.storage.OfflineStorage;
 import io.fencelog.storage.ShardStore;
 import io.fencelog.storage.keys.KeyChunk;
+import io.fencelog.storage.snapshot.SnapshotLoader;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;

@@ -3,6 +3,7 @@ package io.fencelog.node;
 import io.fencelog.raft.LogBase;
 import io.fencelog.replica.Replica;
 import io.fencelog.storage.CommitMark;
+import io.fencelog.storage.NodeValue;
 import io.fencelog.storage.Storage;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -47,8 +48,8 @@ final class CommitMarks {
             marks.add(new CommitMark(replica.getShard(), committed.index(), committed.term()));
         }
         byte[] bytes = CommitMark.encodeMarks(marks);
-        if (!Arrays.equals(bytes, storage.getNodeValue(CommitMark.STORAGE_KEY))) {
-            lastWriteId = storage.putNodeValue(CommitMark.STORAGE_KEY, bytes);
+        if (!Arrays.equals(bytes, storage.getNodeValue(NodeValue.COMMIT_MARKS))) {
+            lastWriteId = storage.putNodeValue(NodeValue.COMMIT_MARKS, bytes);
         }
     }
 }

@@ -2,6 +2,7 @@ package io.fencelog.node;
 
 import io.fencelog.protocol.LittleEndian;
 import io.fencelog.protocol.TimeSource;
+import io.fencelog.storage.NodeValue;
 import io.fencelog.storage.Storage;
 import java.nio.ByteBuffer;
 import java.util.Set;
@@ -23,7 +24,6 @@ import java.util.function.BooleanSupplier;
  * </pre>
  */
 final class DiskPositions {
-    private static final int STORAGE_KEY = 2;
     private static final long ADVANCE_INTERVAL_MILLIS = 100;
 
     private final Storage storage;
@@ -51,7 +51,7 @@ final class DiskPositions {
     DiskPositions(Storage storage, TimeSource time) {
         this.storage = storage;
         this.time = time;
-        ByteBuffer stored = LittleEndian.wrap(storage.getNodeValue(STORAGE_KEY));
+        ByteBuffer stored = LittleEndian.wrap(storage.getNodeValue(NodeValue.DISK_POSITIONS));
         current = new OwnPositions(stored.hasRemaining() ? stored.getLong() : 0, new TreeMap<>());
         saved = current;
         durable = current;
@@ -128,7 +128,7 @@ final class DiskPositions {
         ByteBuffer output = LittleEndian.wrap(value).putLong(current.common());
         peerPositions.forEach((nodeId, position) -> output.putInt(nodeId).putLong(position));
         current.byPeerId().forEach((nodeId, position) -> output.putInt(-nodeId).putLong(position));
-        lastWriteId = storage.putNodeValue(STORAGE_KEY, value);
+        lastWriteId = storage.putNodeValue(NodeValue.DISK_POSITIONS, value);
         saved = current;
     }
 }

@@ -11,6 +11,7 @@ import io.fencelog.replica.PeerNetwork;
 import io.fencelog.replica.Replica;
 import io.fencelog.replica.StateVerifier;
 import io.fencelog.replica.state.HashCheck;
+import io.fencelog.storage.NodeValue;
 import io.fencelog.storage.Storage;
 import java.util.Collection;
 import java.util.HashMap;
@@ -32,8 +33,6 @@ final class DivergenceDetector implements StateVerifier {
     /** A fraction of the time between two hash checks, so that every check is reported and compared. */
     private static final int REPORT_INTERVAL_MILLIS = 250;
 
-    private static final int COPIES_STORAGE_KEY = 43;
-
     private final int ownId;
     private final ReplicaSet replicas;
     private final PeerNetwork network;
@@ -53,7 +52,7 @@ final class DivergenceDetector implements StateVerifier {
         this.replicas = replicas;
         this.network = network;
         outvoted = new OutvotedReplicas(storage, replicas);
-        unconfirmedCopies = new StoredShardSet(storage, COPIES_STORAGE_KEY);
+        unconfirmedCopies = new StoredShardSet(storage, NodeValue.UNCONFIRMED_COPIES);
     }
 
     @Override

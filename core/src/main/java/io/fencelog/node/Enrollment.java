@@ -12,6 +12,7 @@ import io.fencelog.protocol.TrafficClass;
 import io.fencelog.protocol.admin.MetadataChange;
 import io.fencelog.replica.PeerNetwork;
 import io.fencelog.replica.Replica;
+import io.fencelog.storage.NodeValue;
 import io.fencelog.storage.Storage;
 import java.util.List;
 import java.util.SortedMap;
@@ -24,8 +25,6 @@ import java.util.random.RandomGenerator;
  * it takes part in data shards only once it is enrolled.
  */
 final class Enrollment {
-    private static final int STARTED_EMPTY_STORAGE_KEY = 13;
-
     /** A replica in this term has only the entries that every founder has. */
     private static final long FOUNDING_TERM = 1;
 
@@ -74,7 +73,7 @@ final class Enrollment {
     }
 
     static boolean hasStartedEmpty(Storage storage, ClusterMetadata storedMetadata) {
-        return storedMetadata.version() == 0 || storage.getNodeValue(STARTED_EMPTY_STORAGE_KEY).length > 0;
+        return storedMetadata.version() == 0 || storage.getNodeValue(NodeValue.STARTED_EMPTY).length > 0;
     }
 
     /** Returns whether this node's replica of {@code shard} must neither recover nor accept entries yet. */
@@ -169,7 +168,7 @@ final class Enrollment {
     }
 
     private void saveStartedEmpty() {
-        storage.putNodeValue(STARTED_EMPTY_STORAGE_KEY, new byte[] {1});
+        storage.putNodeValue(NodeValue.STARTED_EMPTY, new byte[] {1});
     }
 
     private void proposeEnrollment(Replica replica, ClusterMetadata metadata) {

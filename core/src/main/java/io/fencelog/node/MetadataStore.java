@@ -2,13 +2,12 @@ package io.fencelog.node;
 
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.codec.MetadataCodec;
+import io.fencelog.storage.NodeValue;
 import io.fencelog.storage.Storage;
 import java.util.Optional;
 
 /** This node's stored copy of the cluster's metadata. */
 final class MetadataStore {
-    private static final int METADATA_STORAGE_KEY = 1;
-
     /** The pairs of nodes that may connect when every node uses its {@link #getMaxFanOut} at once. */
     private static final int MAX_FAN_OUT_PAIRS = 144;
 
@@ -27,12 +26,12 @@ final class MetadataStore {
     }
 
     static Optional<ClusterMetadata> findStoredMetadata(Storage storage) {
-        byte[] stored = storage.getNodeValue(METADATA_STORAGE_KEY);
+        byte[] stored = storage.getNodeValue(NodeValue.METADATA);
         return stored.length == 0 ? Optional.empty() : Optional.of(MetadataCodec.decode(stored));
     }
 
     static void saveMetadata(Storage storage, ClusterMetadata metadata) {
-        storage.putNodeValue(METADATA_STORAGE_KEY, MetadataCodec.encode(metadata));
+        storage.putNodeValue(NodeValue.METADATA, MetadataCodec.encode(metadata));
     }
 
     ClusterMetadata getMetadata() {

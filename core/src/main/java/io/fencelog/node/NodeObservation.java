@@ -2,6 +2,7 @@ package io.fencelog.node;
 
 import io.fencelog.protocol.Health;
 import io.fencelog.replica.ReplicaStatus;
+import io.fencelog.storage.NodeValue;
 import io.fencelog.storage.Storage;
 import java.util.List;
 
@@ -16,12 +17,10 @@ public record NodeObservation(
     /** The longest lag of a disk or an event loop that is no fault. It is below {@link #PROBE_MILLIS}. */
     public static final int MAX_STALL_MILLIS = 750;
 
-    private static final int PROBE_STORAGE_KEY = 30;
-
     /** Starts a write unless one is pending. A hung disk has no lag until then, so an idle node would look healthy. */
     public static void probeDisk(Storage storage) {
         if (storage.getLagMillis() == 0 && !storage.isFull()) {
-            storage.putNodeValue(PROBE_STORAGE_KEY, new byte[1]);
+            storage.putNodeValue(NodeValue.DISK_PROBE, new byte[1]);
         }
     }
 

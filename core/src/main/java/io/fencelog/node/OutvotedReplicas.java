@@ -1,18 +1,17 @@
 package io.fencelog.node;
 
 import io.fencelog.replica.Replica;
+import io.fencelog.storage.NodeValue;
 import io.fencelog.storage.Storage;
 
 /** Keeps outvoted replicas of data shards halted after a restart. Replay may repair their state, but not their stored results. */
 final class OutvotedReplicas {
-    private static final int STORAGE_KEY = 42;
-
     private final ReplicaSet replicas;
     private final StoredShardSet shards;
 
     OutvotedReplicas(Storage storage, ReplicaSet replicas) {
         this.replicas = replicas;
-        shards = new StoredShardSet(storage, STORAGE_KEY);
+        shards = new StoredShardSet(storage, NodeValue.OUTVOTED_SHARDS);
     }
 
     void addShard(int shard) {

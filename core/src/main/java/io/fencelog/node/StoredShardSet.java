@@ -1,18 +1,19 @@
 package io.fencelog.node;
 
+import io.fencelog.storage.NodeValue;
 import io.fencelog.storage.Storage;
 import java.util.BitSet;
 
 /** A set of data shards in a node value. A change is durable before any later write of the node is. */
 final class StoredShardSet {
     private final Storage storage;
-    private final int storageKey;
+    private final NodeValue nodeValue;
     private final BitSet shards;
 
-    StoredShardSet(Storage storage, int storageKey) {
+    StoredShardSet(Storage storage, NodeValue nodeValue) {
         this.storage = storage;
-        this.storageKey = storageKey;
-        shards = BitSet.valueOf(storage.getNodeValue(storageKey));
+        this.nodeValue = nodeValue;
+        shards = BitSet.valueOf(storage.getNodeValue(nodeValue));
     }
 
     boolean contains(int shard) {
@@ -27,7 +28,7 @@ final class StoredShardSet {
     void setMember(int shard, boolean member) {
         if (contains(shard) != member) {
             shards.set(shard, member);
-            storage.putNodeValue(storageKey, shards.toByteArray());
+            storage.putNodeValue(nodeValue, shards.toByteArray());
         }
     }
 }

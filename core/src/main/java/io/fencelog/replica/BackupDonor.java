@@ -1,6 +1,5 @@
 package io.fencelog.replica;
 
-import io.fencelog.storage.segment.HistoryGap;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.BackupLayouts;
 import io.fencelog.protocol.BackupRequest;
@@ -11,6 +10,7 @@ import io.fencelog.protocol.ChunkRequest.FetchKeys;
 import io.fencelog.protocol.ChunkRequest.FetchSnapshot;
 import io.fencelog.protocol.Reply;
 import io.fencelog.storage.ShardStore;
+import io.fencelog.storage.segment.HistoryGap;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;

@@ -1,8 +1,8 @@
 package io.fencelog.replica;
 
-import io.fencelog.storage.segment.HistoryGap;
 import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.storage.ShardStore;
+import io.fencelog.storage.segment.HistoryGap;
 import org.jspecify.annotations.Nullable;
 
 /** The snapshot and history transfers of one replica, in both directions. */

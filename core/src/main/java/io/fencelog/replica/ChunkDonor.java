@@ -1,6 +1,5 @@
 package io.fencelog.replica;
 
-import io.fencelog.storage.snapshot.SnapshotInfo;
 import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.Chunk;
 import io.fencelog.protocol.ChunkRequest;
@@ -14,6 +13,7 @@ import io.fencelog.protocol.TrafficClass;
 import io.fencelog.storage.ShardStore;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.file.DiskWork;
+import io.fencelog.storage.snapshot.SnapshotInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,11 +1,11 @@
 package io.fencelog.replica;
 
-import io.fencelog.storage.segment.HistoryGap;
 import io.fencelog.protocol.Chunk;
 import io.fencelog.protocol.ChunkRequest;
 import io.fencelog.protocol.ChunkRequest.FetchHistory;
 import io.fencelog.storage.ShardStore;
 import io.fencelog.storage.file.DiskWork;
+import io.fencelog.storage.segment.HistoryGap;
 import java.util.List;
 import java.util.function.Consumer;
 

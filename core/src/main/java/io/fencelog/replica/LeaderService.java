@@ -1,6 +1,5 @@
 package io.fencelog.replica;
 
-import io.fencelog.storage.segment.HistoryGap;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.BackupRequest;
 import io.fencelog.protocol.Command;
@@ -11,7 +10,7 @@ import io.fencelog.protocol.admin.MetadataChange;
 import io.fencelog.raft.Leader;
 import io.fencelog.raft.RaftLog;
 import io.fencelog.replica.state.ShardState;
-import io.fencelog.storage.ShardStore;
+import io.fencelog.storage.segment.HistoryGap;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

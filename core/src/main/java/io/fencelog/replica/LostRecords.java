@@ -1,8 +1,8 @@
 package io.fencelog.replica;
 
-import io.fencelog.storage.segment.HistoryGap;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.Reply;
+import io.fencelog.storage.segment.HistoryGap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

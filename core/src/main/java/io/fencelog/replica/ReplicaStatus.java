@@ -1,10 +1,9 @@
 package io.fencelog.replica;
 
-import io.fencelog.storage.segment.HistoryGap;
 import io.fencelog.protocol.Generation;
 import io.fencelog.raft.LogStatus;
 import io.fencelog.raft.Survivor;
-import io.fencelog.storage.ShardStore;
+import io.fencelog.storage.segment.HistoryGap;
 import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;

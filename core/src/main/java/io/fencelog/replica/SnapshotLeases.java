@@ -1,11 +1,10 @@
 package io.fencelog.replica;
 
-import io.fencelog.storage.snapshot.SnapshotInfo;
-import io.fencelog.storage.snapshot.SnapshotPin;
 import io.fencelog.protocol.Chunk;
 import io.fencelog.protocol.ChunkRequest;
 import io.fencelog.protocol.ChunkRequest.FetchSnapshot;
-import io.fencelog.storage.ShardStore;
+import io.fencelog.storage.snapshot.SnapshotInfo;
+import io.fencelog.storage.snapshot.SnapshotPin;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,12 +1,12 @@
 package io.fencelog.replica;
 
-import io.fencelog.storage.snapshot.SnapshotInfo;
 import io.fencelog.api.StateMachine;
 import io.fencelog.api.internal.MachineFailures;
 import io.fencelog.api.table.CorruptStateException;
 import io.fencelog.raft.RaftLog;
 import io.fencelog.replica.state.ShardState;
 import io.fencelog.storage.ShardStore;
+import io.fencelog.storage.snapshot.SnapshotInfo;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Objects;

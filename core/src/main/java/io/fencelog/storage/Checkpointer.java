@@ -1,7 +1,7 @@
 package io.fencelog.storage;
 
-import io.fencelog.storage.file.StorageOptions;
 import io.fencelog.storage.disk.Disk;
+import io.fencelog.storage.file.StorageOptions;
 import io.fencelog.storage.wal.WalProgress;
 import io.fencelog.storage.wal.WriteAheadLog;
 import java.util.ArrayDeque;

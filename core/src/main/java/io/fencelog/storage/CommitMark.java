@@ -13,14 +13,12 @@ import java.util.List;
  * </pre>
  */
 public record CommitMark(int shard, long index, long term) {
-    /** Directories of release 0.4.0 have other marks under key 41, which nothing reads. */
-    public static final int STORAGE_KEY = 10;
-
     private static final int BYTES = Integer.BYTES + 2 * Long.BYTES;
 
     public static List<CommitMark> readMarks(Storage storage) {
         List<CommitMark> marks = new ArrayList<>();
-        for (ByteBuffer input = LittleEndian.wrap(storage.getNodeValue(STORAGE_KEY)); input.hasRemaining(); ) {
+        for (ByteBuffer input = LittleEndian.wrap(storage.getNodeValue(NodeValue.COMMIT_MARKS));
+                input.hasRemaining(); ) {
             marks.add(new CommitMark(input.getInt(), input.getLong(), input.getLong()));
         }
         return marks;

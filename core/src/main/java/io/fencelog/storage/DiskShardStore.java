@@ -1,10 +1,5 @@
 package io.fencelog.storage;
 
-import io.fencelog.storage.segment.HistoryGap;
-import io.fencelog.storage.snapshot.SnapshotInfo;
-import io.fencelog.storage.segment.ExportedHistory;
-import io.fencelog.storage.snapshot.SnapshotPin;
-import io.fencelog.storage.snapshot.SnapshotLoader;
 import io.fencelog.api.StateMachine;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.LogEntry;
@@ -20,11 +15,16 @@ import io.fencelog.storage.file.ReplicaId;
 import io.fencelog.storage.file.StorageContext;
 import io.fencelog.storage.keys.KeyIndex;
 import io.fencelog.storage.keys.KeyIndexes;
+import io.fencelog.storage.segment.ExportedHistory;
+import io.fencelog.storage.segment.HistoryGap;
 import io.fencelog.storage.segment.SegmentResources;
 import io.fencelog.storage.segment.ShardHistory;
 import io.fencelog.storage.segment.SyncPoint;
 import io.fencelog.storage.snapshot.SharedSnapshot;
 import io.fencelog.storage.snapshot.SnapshotFile;
+import io.fencelog.storage.snapshot.SnapshotInfo;
+import io.fencelog.storage.snapshot.SnapshotLoader;
+import io.fencelog.storage.snapshot.SnapshotPin;
 import io.fencelog.storage.snapshot.SnapshotWriter;
 import io.fencelog.storage.wal.WalRecord;
 import io.fencelog.storage.wal.WriteAheadLog;

@@ -1,7 +1,5 @@
 package io.fencelog.storage;
 
-import io.fencelog.storage.file.StorageExecutors;
-import io.fencelog.storage.file.StorageOptions;
 import io.fencelog.protocol.TimeSource;
 import io.fencelog.raft.DiskTrust;
 import io.fencelog.raft.HardState;
@@ -12,6 +10,8 @@ import io.fencelog.storage.file.FileHeader;
 import io.fencelog.storage.file.FileIds;
 import io.fencelog.storage.file.FileName;
 import io.fencelog.storage.file.StorageContext;
+import io.fencelog.storage.file.StorageExecutors;
+import io.fencelog.storage.file.StorageOptions;
 import io.fencelog.storage.keys.KeyIndexes;
 import io.fencelog.storage.segment.Compactor;
 import io.fencelog.storage.segment.SegmentResources;
@@ -229,14 +229,14 @@ public final class DiskStorage implements Storage, AutoCloseable {
     }
 
     @Override
-    public byte[] getNodeValue(int key) {
-        return nodeValues.getOrDefault(key, NO_VALUE);
+    public byte[] getNodeValue(NodeValue name) {
+        return nodeValues.getOrDefault(name.getKey(), NO_VALUE);
     }
 
     @Override
-    public long putNodeValue(int key, byte[] value) {
-        nodeValues.put(key, value);
-        return appendNodeValue(key, value);
+    public long putNodeValue(NodeValue name, byte[] value) {
+        nodeValues.put(name.getKey(), value);
+        return appendNodeValue(name.getKey(), value);
     }
 
     @Override

@@ -1,21 +1,19 @@
 package io.fencelog.storage;
 
-import io.fencelog.storage.segment.HistoryGap;
-import io.fencelog.storage.snapshot.SnapshotInfo;
-import io.fencelog.storage.segment.ExportedHistory;
-import io.fencelog.storage.snapshot.SnapshotPin;
-import io.fencelog.storage.snapshot.SnapshotLoader;
 import io.fencelog.api.StateMachine;
 import io.fencelog.protocol.AppliedEntry;
-import io.fencelog.protocol.Command;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.SessionId;
 import io.fencelog.raft.HardState;
 import io.fencelog.raft.LogBase;
 import io.fencelog.raft.RaftStore;
 import io.fencelog.storage.keys.KeyIndex;
+import io.fencelog.storage.segment.ExportedHistory;
+import io.fencelog.storage.segment.HistoryGap;
+import io.fencelog.storage.snapshot.SnapshotInfo;
+import io.fencelog.storage.snapshot.SnapshotLoader;
+import io.fencelog.storage.snapshot.SnapshotPin;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

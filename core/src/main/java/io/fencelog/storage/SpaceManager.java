@@ -1,7 +1,7 @@
 package io.fencelog.storage;
 
-import io.fencelog.storage.file.StorageOptions;
 import io.fencelog.storage.disk.Disk;
+import io.fencelog.storage.file.StorageOptions;
 import io.fencelog.storage.file.TaskRunner;
 import io.fencelog.storage.segment.Compactor;
 import io.fencelog.storage.segment.RewritePolicy;

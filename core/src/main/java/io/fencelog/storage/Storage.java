@@ -22,11 +22,11 @@ public interface Storage {
 
     LostHistory getLostHistory();
 
-    /** Returns the last value stored under {@code key}, or an empty array. */
-    byte[] getNodeValue(int key);
+    /** Returns the last value stored under {@code name}, or an empty array. */
+    byte[] getNodeValue(NodeValue name);
 
     /** Stores a node-level value in order with all other writes, and returns its write ID. */
-    long putNodeValue(int key, byte[] value);
+    long putNodeValue(NodeValue name, byte[] value);
 
     /** Submits the writes since the last call as one group. Called at the end of each event loop iteration. */
     void flush();

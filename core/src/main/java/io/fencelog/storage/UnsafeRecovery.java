@@ -1,6 +1,5 @@
 package io.fencelog.storage;
 
-import io.fencelog.storage.file.StorageOptions;
 import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.Membership;
@@ -11,6 +10,7 @@ import io.fencelog.raft.HardState;
 import io.fencelog.raft.RaftLog;
 import io.fencelog.raft.Survivor;
 import io.fencelog.storage.disk.Disk;
+import io.fencelog.storage.file.StorageOptions;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -2,13 +2,13 @@ package io.fencelog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fencelog.storage.segment.HistoryGap;
-import io.fencelog.storage.file.StorageOptions;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.SessionId;
 import io.fencelog.raft.DiskTrust;
 import io.fencelog.raft.HardState;
 import io.fencelog.storage.disk.MemoryDisk;
+import io.fencelog.storage.file.StorageOptions;
+import io.fencelog.storage.segment.HistoryGap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,7 +82,7 @@ final class CrashWorkload {
             recovered.put(shard, fixture.recoverShard(shard));
             appliedIndexes.put(shard, (int) recovered.get(shard).appliedIndex());
         }
-        byte[] nodeValue = fixture.storage.getNodeValue(0);
+        byte[] nodeValue = fixture.storage.getNodeValue(NodeValue.DISK_PROBE);
         assertThat(nodeValue).isEqualTo(TestEntries.createBytes(nodeValue.length, nodeValue.length));
         model.rollBackTo(recovered, nodeValue.length, durableWriteId);
     }
@@ -156,7 +156,9 @@ final class CrashWorkload {
                     new StorageModel.Replica(state, replica.terms(), replica.decisions()));
         } else if (choice < 153) {
             int length = random.nextInt(6000);
-            model.recordNodeValue(fixture.storage.putNodeValue(0, TestEntries.createBytes(length, length)), length);
+            model.recordNodeValue(
+                    fixture.storage.putNodeValue(NodeValue.DISK_PROBE, TestEntries.createBytes(length, length)),
+                    length);
         } else if (choice < 165) {
             saveSnapshot(shard, replica.decisions());
         } else if (choice < 173) {

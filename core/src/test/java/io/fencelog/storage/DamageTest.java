@@ -3,13 +3,13 @@ package io.fencelog.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.fencelog.storage.segment.HistoryGap;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.raft.DiskTrust;
 import io.fencelog.raft.HardState;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.DiskFile;
 import io.fencelog.storage.disk.MemoryDisk;
+import io.fencelog.storage.segment.HistoryGap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -74,7 +74,7 @@ class DamageTest {
             }
         });
         while (writtenFiles.size() < 6 || Set.copyOf(writtenFiles.subList(0, 6)).size() > 1) {
-            node.waitUntilDurable(node.storage.putNodeValue(1, new byte[1]));
+            node.waitUntilDurable(node.storage.putNodeValue(NodeValue.DISK_PROBE, new byte[1]));
         }
         try (DiskFile file = node.disk.open(writtenFiles.get(0), Disk.Mode.WRITE)) {
             file.write(ByteBuffer.allocate(4 * Disk.PAGE_BYTES), 0);
@@ -193,11 +193,11 @@ class DamageTest {
                 throw new IOException("Input/output error");
             }
         });
-        long writeId = node.storage.putNodeValue(1, new byte[1]);
+        long writeId = node.storage.putNodeValue(NodeValue.DISK_PROBE, new byte[1]);
         assertThatThrownBy(() -> node.waitUntilDurable(writeId)).isInstanceOf(UncheckedIOException.class);
 
         node.disk.setHook((operation, name) -> {});
-        node.storage.putNodeValue(1, new byte[2]);
+        node.storage.putNodeValue(NodeValue.DISK_PROBE, new byte[2]);
         node.runMillis(1000);
         assertThat(node.storage.getDurableWriteId()).isLessThan(writeId);
         assertThat(node.storage.getLagMillis()).isGreaterThanOrEqualTo(1000);

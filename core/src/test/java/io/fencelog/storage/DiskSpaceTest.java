@@ -23,7 +23,7 @@ class DiskSpaceTest {
         ShardStore idle = node.storage.createShard(1);
         idle.saveHardState(state);
         idle.appendEntry(TestEntries.createApplied(1, 9).entry());
-        node.storage.putNodeValue(4, new byte[] {7});
+        node.storage.putNodeValue(NodeValue.DISK_PROBE, new byte[] {7});
         node.applyEntries(101, 1000);
         assertThat(node.countPoolFiles()).isLessThan(9);
 
@@ -32,7 +32,7 @@ class DiskSpaceTest {
         StorageFixture.Recovered recovered = node.recoverShard(1);
         assertThat(recovered.hardState()).isEqualTo(state);
         assertThat(recovered.entries()).hasSize(1);
-        assertThat(node.storage.getNodeValue(4)).containsExactly(7);
+        assertThat(node.storage.getNodeValue(NodeValue.DISK_PROBE)).containsExactly(7);
     }
 
     @Test

@@ -2,13 +2,13 @@ package io.fencelog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fencelog.storage.file.StorageExecutors;
 import io.fencelog.raft.DiskTrust;
 import io.fencelog.raft.HardState;
 import io.fencelog.storage.disk.MemoryDisk;
 import io.fencelog.storage.disk.RestoreTool;
 import io.fencelog.storage.file.FileHeader;
 import io.fencelog.storage.file.StorageContext;
+import io.fencelog.storage.file.StorageExecutors;
 import io.fencelog.storage.segment.SyncPoint;
 import io.fencelog.storage.wal.WalFiles;
 import io.fencelog.storage.wal.WalRecord;

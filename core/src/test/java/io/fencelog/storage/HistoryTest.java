@@ -2,10 +2,10 @@ package io.fencelog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fencelog.storage.segment.HistoryGap;
-import io.fencelog.storage.snapshot.SnapshotPin;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.storage.disk.Disk;
+import io.fencelog.storage.segment.HistoryGap;
+import io.fencelog.storage.snapshot.SnapshotPin;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;

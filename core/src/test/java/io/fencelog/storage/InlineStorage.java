@@ -1,8 +1,8 @@
 package io.fencelog.storage;
 
-import io.fencelog.storage.file.StorageOptions;
 import io.fencelog.protocol.TimeSource;
 import io.fencelog.storage.disk.Disk;
+import io.fencelog.storage.file.StorageOptions;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.fencelog.storage.file.StorageExecutors;
-import io.fencelog.storage.file.StorageOptions;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.LittleEndian;
 import io.fencelog.protocol.LogEntry;
@@ -19,6 +17,8 @@ import io.fencelog.storage.disk.RestoreTool;
 import io.fencelog.storage.disk.UncachedFiles;
 import io.fencelog.storage.file.FileBytes;
 import io.fencelog.storage.file.FileHeader;
+import io.fencelog.storage.file.StorageExecutors;
+import io.fencelog.storage.file.StorageOptions;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;

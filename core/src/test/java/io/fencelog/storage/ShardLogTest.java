@@ -30,7 +30,7 @@ class ShardLogTest {
         store.appendEntry(fixture.createApplied(appliedIndex + 2, 2).entry());
 
         for (long byteCount = 0; byteCount < 4 * fixture.options.walRetainedBytes(); byteCount += 4000) {
-            fixture.waitUntilDurable(fixture.storage.putNodeValue(100, new byte[4000]));
+            fixture.waitUntilDurable(fixture.storage.putNodeValue(NodeValue.DISK_PROBE, new byte[4000]));
             fixture.runMillis(100);
         }
         fixture.stop();

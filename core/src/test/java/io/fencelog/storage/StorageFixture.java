@@ -2,11 +2,6 @@ package io.fencelog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fencelog.storage.segment.HistoryGap;
-import io.fencelog.storage.segment.ExportedHistory;
-import io.fencelog.storage.snapshot.SnapshotPin;
-import io.fencelog.storage.file.StorageExecutors;
-import io.fencelog.storage.file.StorageOptions;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.TimeSource;
@@ -15,7 +10,12 @@ import io.fencelog.raft.HardState;
 import io.fencelog.raft.LogBase;
 import io.fencelog.storage.disk.MemoryDisk;
 import io.fencelog.storage.file.FileName;
+import io.fencelog.storage.file.StorageExecutors;
+import io.fencelog.storage.file.StorageOptions;
 import io.fencelog.storage.file.TaskRunner;
+import io.fencelog.storage.segment.ExportedHistory;
+import io.fencelog.storage.segment.HistoryGap;
+import io.fencelog.storage.snapshot.SnapshotPin;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;

@@ -2,8 +2,8 @@ package io.fencelog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fencelog.storage.segment.HistoryGap;
 import io.fencelog.raft.DiskTrust;
+import io.fencelog.storage.segment.HistoryGap;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

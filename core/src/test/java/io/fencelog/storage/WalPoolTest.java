@@ -2,13 +2,13 @@ package io.fencelog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fencelog.storage.file.StorageOptions;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.SessionId;
 import io.fencelog.raft.DiskTrust;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.DiskFile;
 import io.fencelog.storage.disk.MemoryDisk;
+import io.fencelog.storage.file.StorageOptions;
 import java.io.File;
 import java.io.IOException;
 import java.net.URI;
@@ -182,12 +182,12 @@ class WalPoolTest {
         fixture.disk.setCapacityBytes(deletionsFreeSpace ? capacityBytes : 0);
         startShards(fixture);
         byte[] value = TestEntries.createBytes(seed, 3 * Disk.PAGE_BYTES);
-        fixture.waitUntilDurable(fixture.storage.putNodeValue(2, value));
+        fixture.waitUntilDurable(fixture.storage.putNodeValue(NodeValue.DISK_PROBE, value));
         fixture.stop();
         StorageFixture.Recovered recovered = fixture.start();
         assertThat(recovered.hardState().trust()).isEqualTo(DiskTrust.INTACT);
         assertThat(recovered.getLastIndex()).isEqualTo(ENTRY_COUNT);
-        assertThat(fixture.storage.getNodeValue(2)).isEqualTo(value);
+        assertThat(fixture.storage.getNodeValue(NodeValue.DISK_PROBE)).isEqualTo(value);
         releaseWalFiles(fixture);
     }
 
@@ -339,7 +339,7 @@ class WalPoolTest {
     /** Writes small frames until the log has passed through all of its files twice, and waits for the deletions. */
     private static void releaseWalFiles(StorageFixture fixture) {
         for (int count = 0; count < 400; count++) {
-            fixture.waitUntilDurable(fixture.storage.putNodeValue(1, new byte[1]));
+            fixture.waitUntilDurable(fixture.storage.putNodeValue(NodeValue.DISK_PROBE, new byte[1]));
         }
         fixture.runMillis(3000);
     }

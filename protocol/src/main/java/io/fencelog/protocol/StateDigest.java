@@ -1,8 +1,4 @@
 package io.fencelog.protocol;
 
 /** The state hash of one replica at the {@link Command.CheckHash} in the entry with {@code index} and {@code term}. */
-public record StateDigest(long index, long term, long stateHash) {
-    public boolean isOfSameEntry(StateDigest other) {
-        return index == other.index && term == other.term;
-    }
-}
+public record StateDigest(long index, long term, long stateHash) {}

@@ -1,7 +1,5 @@
 package io.fencelog.server;
 
-import io.fencelog.storage.file.StorageExecutors;
-import io.fencelog.storage.file.StorageOptions;
 import io.fencelog.api.StateMachine;
 import io.fencelog.protocol.TimeSource;
 import io.fencelog.protocol.transport.TlsContexts;
@@ -15,6 +13,8 @@ import io.fencelog.server.service.NodeService;
 import io.fencelog.storage.DiskStorage;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.LocalDisk;
+import io.fencelog.storage.file.StorageExecutors;
+import io.fencelog.storage.file.StorageOptions;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.ArrayDeque;

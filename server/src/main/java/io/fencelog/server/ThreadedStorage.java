@@ -1,6 +1,5 @@
 package io.fencelog.server;
 
-import io.fencelog.storage.file.StorageOptions;
 import io.fencelog.node.Node;
 import io.fencelog.protocol.TimeSource;
 import io.fencelog.server.config.NodeConfig;
@@ -8,6 +7,7 @@ import io.fencelog.storage.DiskStorage;
 import io.fencelog.storage.OfflineStorage;
 import io.fencelog.storage.Storage;
 import io.fencelog.storage.disk.LocalDisk;
+import io.fencelog.storage.file.StorageOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;

@@ -2,13 +2,13 @@ package io.fencelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fencelog.storage.file.StorageOptions;
 import io.fencelog.api.RequestId;
 import io.fencelog.replica.Replica;
 import io.fencelog.simulator.ForkedHistory.Outage;
 import io.fencelog.simulator.ForkedHistory.Plan;
-import io.fencelog.storage.CommitMark;
+import io.fencelog.storage.NodeValue;
 import io.fencelog.storage.Storage;
+import io.fencelog.storage.file.StorageOptions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -141,7 +141,7 @@ class ForkedTailScenarioTest {
                 new Plan(
                         Scenario.ALL_NODE_IDS, Outage.POWER_LOSS, List.of(0, 0), List.of(0, secondCount), false, false),
                 () -> {
-                    byte[] earlierMarks = holder.getProcess().getStorage().getNodeValue(CommitMark.STORAGE_KEY);
+                    byte[] earlierMarks = holder.getProcess().getStorage().getNodeValue(NodeValue.COMMIT_MARKS);
                     List<RequestId> ids = firstHistory.get();
                     HOLDER_IDS.forEach(nodeId -> crashWithMarks(cluster.getNode(nodeId), earlierMarks));
                     return ids;
@@ -154,10 +154,10 @@ class ForkedTailScenarioTest {
     private void crashWithMarks(SimulatedNode node, byte[] marks) {
         Storage storage = node.getProcess().getStorage();
         do {
-            node.getProcess().submit(unused -> storage.putNodeValue(CommitMark.STORAGE_KEY, marks));
+            node.getProcess().submit(unused -> storage.putNodeValue(NodeValue.COMMIT_MARKS, marks));
             events.runFor(1);
             simulation.waitUntil("marks-durable", () -> node.getProcess().isStorageIdle());
-        } while (!Arrays.equals(marks, storage.getNodeValue(CommitMark.STORAGE_KEY)));
+        } while (!Arrays.equals(marks, storage.getNodeValue(NodeValue.COMMIT_MARKS)));
         node.crash(SimulatedNode.CrashMode.POWER_LOSS);
     }
 

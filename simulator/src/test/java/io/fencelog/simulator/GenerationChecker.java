@@ -1,6 +1,5 @@
 package io.fencelog.simulator;
 
-import io.fencelog.storage.segment.HistoryGap;
 import io.fencelog.api.Committed;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.LogRecord;
@@ -20,6 +19,7 @@ import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.SessionId;
+import io.fencelog.storage.segment.HistoryGap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;

@@ -1,6 +1,5 @@
 package io.fencelog.simulator;
 
-import io.fencelog.storage.segment.HistoryGap;
 import io.fencelog.api.RequestId;
 import io.fencelog.client.core.ClientEpoch;
 import io.fencelog.node.GenerationPlanner;
@@ -8,9 +7,9 @@ import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.replica.Replica;
-import io.fencelog.storage.ShardStore;
 import io.fencelog.storage.disk.MemoryDisk;
 import io.fencelog.storage.disk.RestoreTool;
+import io.fencelog.storage.segment.HistoryGap;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -2,8 +2,8 @@ package io.fencelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fencelog.storage.file.StorageOptions;
 import io.fencelog.protocol.Setting;
+import io.fencelog.storage.file.StorageOptions;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;

@@ -2,7 +2,6 @@ package io.fencelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fencelog.storage.file.StorageOptions;
 import io.fencelog.api.RequestId;
 import io.fencelog.protocol.EntryDigest;
 import io.fencelog.protocol.Message;
@@ -12,6 +11,7 @@ import io.fencelog.replica.Replica;
 import io.fencelog.simulator.ForkedHistory.Outage;
 import io.fencelog.simulator.ForkedHistory.Plan;
 import io.fencelog.storage.LostHistoryFile;
+import io.fencelog.storage.file.StorageOptions;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,7 +2,6 @@ package io.fencelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fencelog.storage.segment.HistoryGap;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.backup.Backup;
 import io.fencelog.backup.BackupOptions;
@@ -20,6 +19,7 @@ import io.fencelog.protocol.Request;
 import io.fencelog.storage.disk.MemoryDisk;
 import io.fencelog.storage.file.FileName;
 import io.fencelog.storage.segment.Extent;
+import io.fencelog.storage.segment.HistoryGap;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.LongStream;

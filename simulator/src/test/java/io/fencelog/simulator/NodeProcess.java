@@ -1,6 +1,5 @@
 package io.fencelog.simulator;
 
-import io.fencelog.storage.file.StorageExecutors;
 import io.fencelog.ledger.LedgerStateMachine;
 import io.fencelog.node.Node;
 import io.fencelog.node.NodeEnvironment;
@@ -15,6 +14,7 @@ import io.fencelog.protocol.TrafficClass;
 import io.fencelog.protocol.WireVersion;
 import io.fencelog.storage.DiskStorage;
 import io.fencelog.storage.Storage;
+import io.fencelog.storage.file.StorageExecutors;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;

@@ -1,8 +1,8 @@
 package io.fencelog.simulator;
 
-import io.fencelog.storage.file.StorageOptions;
 import io.fencelog.replica.Tuning;
 import io.fencelog.storage.disk.Disk;
+import io.fencelog.storage.file.StorageOptions;
 import java.util.List;
 import java.util.random.RandomGenerator;
 

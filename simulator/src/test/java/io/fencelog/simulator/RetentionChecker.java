@@ -1,11 +1,11 @@
 package io.fencelog.simulator;
 
-import io.fencelog.storage.segment.HistoryGap;
 import io.fencelog.protocol.KeyCursor;
 import io.fencelog.raft.RaftLog;
 import io.fencelog.replica.Replica;
 import io.fencelog.storage.LostHistoryFile;
 import io.fencelog.storage.ShardStore;
+import io.fencelog.storage.segment.HistoryGap;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.ToLongFunction;

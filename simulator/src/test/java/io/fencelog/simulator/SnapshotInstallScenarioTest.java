@@ -2,7 +2,6 @@ package io.fencelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fencelog.storage.file.StorageOptions;
 import io.fencelog.node.GenerationPlanner;
 import io.fencelog.protocol.ChunkRequest.FetchKeys;
 import io.fencelog.protocol.Command;
@@ -15,6 +14,7 @@ import io.fencelog.replica.ReplicaMetrics;
 import io.fencelog.storage.LostHistoryFile;
 import io.fencelog.storage.disk.DiskFullException;
 import io.fencelog.storage.disk.MemoryDisk;
+import io.fencelog.storage.file.StorageOptions;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.fencelog.replica.state;
 
-import io.fencelog.storage.segment.HistoryGap;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.MessageStream;
 import io.fencelog.api.RecordView;
@@ -25,8 +24,8 @@ import io.fencelog.raft.InvariantViolationError;
 import io.fencelog.replica.messages.MessageCommands;
 import io.fencelog.replica.messages.Outbox;
 import io.fencelog.replica.messages.ShardMessages;
-import io.fencelog.storage.ShardStore;
 import io.fencelog.storage.keys.KeyLookup;
+import io.fencelog.storage.segment.HistoryGap;
 import io.fencelog.storage.segment.SequenceRows;
 import java.io.DataInput;
 import java.io.DataInputStream;

@@ -2,7 +2,6 @@ package io.fencelog.storage.segment;
 
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.raft.InvariantViolationError;
-import io.fencelog.storage.ShardStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -90,8 +89,8 @@ final class HistoryCatalog {
             nextOffset = Math.max(nextOffset, extent.endOffset());
         }
         // Equal entries have equal predecessors, so a peer's copy of the last unverified entry decides for all of them.
-        lastUnverified.ifPresent(last -> found.add(
-                0, new HistoryGap(last.lastIndex(), last.lastIndex(), trimOffset, last.endOffset())));
+        lastUnverified.ifPresent(
+                last -> found.add(0, new HistoryGap(last.lastIndex(), last.lastIndex(), trimOffset, last.endOffset())));
         gaps = List.copyOf(found);
     }
 

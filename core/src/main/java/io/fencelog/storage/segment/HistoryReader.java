@@ -3,7 +3,6 @@ package io.fencelog.storage.segment;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.SessionId;
-import io.fencelog.storage.ShardStore;
 import io.fencelog.storage.disk.FileSource;
 import io.fencelog.storage.file.DiskWork;
 import io.fencelog.storage.file.ReplicaId;
@@ -55,11 +54,7 @@ public final class HistoryReader {
     }
 
     public void exportHistory(
-            long fromIndex,
-            long toIndex,
-            long fromOffset,
-            int chunkBytes,
-            Consumer<ExportedHistory> callback) {
+            long fromIndex, long toIndex, long fromOffset, int chunkBytes, Consumer<ExportedHistory> callback) {
         // The receiver paces exports. As scans, those of all shards would advance by one per loop iteration.
         read(view -> view.exportBlocks(fromIndex, toIndex, fromOffset, chunkBytes), callback);
     }

@@ -2,7 +2,6 @@ package io.fencelog.storage.segment;
 
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.LogEntry;
-import io.fencelog.storage.ShardStore;
 import io.fencelog.storage.disk.DiskFile;
 import io.fencelog.storage.disk.FileSource;
 import io.fencelog.storage.file.DamagedFileException;
@@ -72,8 +71,7 @@ record HistoryView(
     }
 
     /** Returns whole blocks, which may reach beyond the range; the receiver drops the excess. */
-    ExportedHistory exportBlocks(long fromIndex, long toIndex, long fromOffset, int chunkBytes)
-            throws IOException {
+    ExportedHistory exportBlocks(long fromIndex, long toIndex, long fromOffset, int chunkBytes) throws IOException {
         HistoryChunk chunk = new HistoryChunk(header);
         visitBlocks(
                 fromIndex,

@@ -1,7 +1,6 @@
 package io.fencelog.storage.segment;
 
 import io.fencelog.protocol.AppliedEntry;
-import io.fencelog.storage.ShardStore;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.DiskFile;
 import io.fencelog.storage.disk.DiskFullException;

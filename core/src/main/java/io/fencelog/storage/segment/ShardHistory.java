@@ -2,7 +2,6 @@ package io.fencelog.storage.segment;
 
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.LogEntry;
-import io.fencelog.storage.ShardStore;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.file.FileName;

@@ -1,7 +1,6 @@
 package io.fencelog.storage.snapshot;
 
 import io.fencelog.raft.InvariantViolationError;
-import io.fencelog.storage.ShardStore;
 import io.fencelog.storage.disk.FileSource;
 import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.file.StorageContext;

@@ -4,7 +4,6 @@ import io.fencelog.api.StateMachine;
 import io.fencelog.api.internal.MachineFailures;
 import io.fencelog.raft.InvariantViolationError;
 import io.fencelog.raft.LogBase;
-import io.fencelog.storage.ShardStore;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.DiskFile;
 import io.fencelog.storage.disk.DiskFullException;

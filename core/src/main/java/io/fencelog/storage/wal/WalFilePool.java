@@ -1,12 +1,12 @@
 package io.fencelog.storage.wal;
 
-import io.fencelog.storage.file.StorageOptions;
 import io.fencelog.storage.file.DiskScheduler;
 import io.fencelog.storage.file.DiskWork;
 import io.fencelog.storage.file.FileDeleter;
 import io.fencelog.storage.file.FileIds;
 import io.fencelog.storage.file.FileName;
 import io.fencelog.storage.file.StorageContext;
+import io.fencelog.storage.file.StorageOptions;
 import io.fencelog.storage.file.TaskRunner;
 import java.util.ArrayDeque;
 import java.util.Queue;

@@ -1,12 +1,12 @@
 package io.fencelog.storage.wal;
 
-import io.fencelog.storage.file.StorageOptions;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.DiskFile;
 import io.fencelog.storage.disk.DiskFullException;
 import io.fencelog.storage.file.FileIds;
 import io.fencelog.storage.file.FileName;
 import io.fencelog.storage.file.OpenFiles;
+import io.fencelog.storage.file.StorageOptions;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;

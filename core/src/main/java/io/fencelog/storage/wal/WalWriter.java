@@ -1,11 +1,11 @@
 package io.fencelog.storage.wal;
 
-import io.fencelog.storage.file.StorageOptions;
 import io.fencelog.protocol.TimeSource;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.file.CommitLoad;
 import io.fencelog.storage.file.FileIds;
 import io.fencelog.storage.file.FileName;
+import io.fencelog.storage.file.StorageOptions;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;

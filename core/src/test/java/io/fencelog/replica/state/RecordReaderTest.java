@@ -3,14 +3,13 @@ package io.fencelog.replica.state;
 import static io.fencelog.replica.state.TestShard.createAppend;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fencelog.storage.segment.HistoryGap;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.SessionId;
-import io.fencelog.storage.ShardStore;
+import io.fencelog.storage.segment.HistoryGap;
 import io.fencelog.storage.segment.SequenceRows;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -2,7 +2,6 @@ package io.fencelog.replica.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fencelog.storage.segment.HistoryGap;
 import io.fencelog.api.RecordView;
 import io.fencelog.api.StateMachine;
 import io.fencelog.protocol.AppliedEntry;
@@ -12,6 +11,7 @@ import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.SessionId;
 import io.fencelog.storage.ShardStore;
+import io.fencelog.storage.segment.HistoryGap;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

@@ -1,10 +1,10 @@
 package io.fencelog.storage.benchmark;
 
-import io.fencelog.storage.file.StorageExecutors;
-import io.fencelog.storage.file.StorageOptions;
 import io.fencelog.protocol.TimeSource;
 import io.fencelog.storage.DiskStorage;
 import io.fencelog.storage.disk.LocalDisk;
+import io.fencelog.storage.file.StorageExecutors;
+import io.fencelog.storage.file.StorageOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,12 +1,12 @@
 package io.fencelog.storage.benchmark;
 
-import io.fencelog.storage.segment.HistoryGap;
-import io.fencelog.storage.segment.ExportedHistory;
-import io.fencelog.storage.snapshot.SnapshotPin;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.Membership;
 import io.fencelog.raft.LogBase;
 import io.fencelog.storage.ShardStore;
+import io.fencelog.storage.segment.ExportedHistory;
+import io.fencelog.storage.segment.HistoryGap;
+import io.fencelog.storage.snapshot.SnapshotPin;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

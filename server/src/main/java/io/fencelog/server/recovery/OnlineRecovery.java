@@ -1,6 +1,5 @@
 package io.fencelog.server.recovery;
 
-import io.fencelog.storage.segment.HistoryGap;
 import io.fencelog.api.Limits;
 import io.fencelog.node.GenerationPlanner;
 import io.fencelog.protocol.Generation;
@@ -10,7 +9,7 @@ import io.fencelog.replica.ReplicaRole;
 import io.fencelog.replica.ReplicaStatus;
 import io.fencelog.server.status.StatusClient;
 import io.fencelog.server.status.StatusReport;
-import io.fencelog.storage.ShardStore;
+import io.fencelog.storage.segment.HistoryGap;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
