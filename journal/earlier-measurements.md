@@ -171,3 +171,80 @@ It had no election, but 90 leader transfers. Back at the peak rate, the backlog 
 The second machine committed 1,270,000/s with 18 leader transfers, and had a p99 of 3.4 ms in the second after its backlog.
 
 `cluster up` took 2.1 s, and `status` 0.34-0.42 s.
+
+## Sizing runs
+
+[scale.md](scale.md) and [separate-machines.md](separate-machines.md) have their commits.
+
+| setup | hardware | method |
+| --- | --- | --- |
+| separate machines | virtual, 4 cores each, a 2.5 ms round trip; their speed varied by up to a factor of two | `fencelog bench --servers` on other machines; processor, disk and network use from `/proc` |
+| one machine | virtual, 32 cores, 128 GiB, one disk; other work ran on up to 8 cores | `cluster up` and `bench`, which for five nodes shared the other 24 cores |
+
+### Cores, disk and network
+
+On separate machines, with releases that delivered no credits:
+
+| per node | 5 nodes, 25,000/s | 5 nodes, 500,000/s | 15 nodes, 2,750,000/s |
+| --- | --- | --- | --- |
+| accounts | 12 million | 1 million | 1 million |
+| cores of the event loop | 0.4 | 0.5 to 0.7 | 0.4 to 0.7 |
+| busy cores of the machine, virtual network included | 1.4 to 1.7 | 1.7 to 2.2 | 2.5 to 3.1 |
+| heap | 1200 MiB | 1200 MiB | 1 GiB |
+| disk writes | 13 to 18 MB/s | about 170 MB/s, calculated | 230 to 320 MB/s |
+| disk per day without retention, calculated | 400 GB | 6.5 TB | 14 TB |
+| network input; output is about the same | 6.7 MB/s | 74 MB/s | 140 MB/s, calculated |
+| median commit latency | 7 to 10 ms | 17 ms | 55 ms |
+
+For 25,000 transfers a second, give each node 4 cores and 4 GiB. The process takes 0.6 to 0.8 cores, and 1.4 GiB
+with the default heap of 1200 MiB. An idle node, measured on one machine, takes 4.9 to 5.3% of a core.
+
+### Latency on five separate machines
+
+At 25,000/s for 45 minutes, with 64 MiB of retention per shard, commits took 7.7 ms at p50, 25 ms at p99 and 48 ms at p99.9, and credits took 46 ms at p99.
+The only elections followed the loss of one machine in the 38th minute. The longest wait was 307 ms.
+A commit needs two round trips, and one takes about 13 ms at p99.9 on this network.
+
+Credits cost more with many shards, because each pair of shards batches its own. With 400 shards, one run had a p50 of 31 ms and a p99.9 of 157 ms.
+Five such nodes overload one machine with 8 cores, where p50 was 170 to 530 ms and the live heap 700 MiB.
+
+The first five rows below are from three runs with 1,000 clients that send to random nodes; a healthy second then has a longest wait of about 120 ms.
+The others are from earlier releases, with 64 clients.
+
+| event at 25,000/s | longest wait |
+| --- | --- |
+| a node is killed | 160 to 440 ms |
+| it returns | 160 to 380 ms |
+| a node is paused, and continues | 210 to 380 ms |
+| a node's packets are delayed by 60 ms | 390 to 680 ms; after 1 s, p99 is under twice the healthy one |
+| all machines lose power, and their nodes start 1 s later | 8.8 to 9.2 s |
+| a node is cut off in one or both directions | 190 to 280 ms |
+| two machines lose power | 300 ms |
+| one of three zones, 10 ms apart, is cut off | 335 to 410 ms |
+| growth from 5 to 15 nodes, which took 77 s | 210 ms |
+
+### Ten times the work
+
+At 25,000/s, on 24 cores of one machine whose other 8 cores had other work:
+
+| five nodes with | p99.9, ms | live heap, MiB | snapshot of one shard, median ms | restart, s |
+| --- | --- | --- | --- | --- |
+| 12 million accounts, 64 clients and 0.6 GB of log | 4.8 to 7.6 | 515 | 12 to 16 | 1.9 to 2.4 |
+| 120 million accounts | 13 and 31; 6.9 without the other work | 2,880 | 112 to 116 | 6.1 to 9.1 |
+| 10,000 clients | 4.5 | 537 | 16 | 2.5 to 3.8, under load |
+| 4 million closed sessions | 4.6 and 16 | 634 | 24 to 48 | 3.4 to 4.0 |
+| 6.5 GB of log | 4.8 and 23 | 521 | 16 | 2.1 to 2.5 |
+
+- Each p99.9 is one run of 15 to 40 s after its warm-up. The live heap is the total of `jcmd PID GC.class_histogram`.
+- A restart is SIGKILL of all nodes, then `cluster up`, from the launch of the processes to the last election in their logs. The page cache was dropped, except under load.
+- The workload keys `accounts` and `clients` set those sizes; 120 million accounts need `cluster up --heap 8192`.
+  `benchmarks/sessions/FillState.java` with 100,000 clients creates the sessions, and `bench --rate 450000` the log.
+
+| `cluster up --nodes 200` at 25,000/s | |
+| --- | --- |
+| heap per node | 69 MiB |
+| memory in all, shared pages counted once | 22 GiB |
+| sum of the resident sizes | 30 GiB |
+| cores in all | 20 of 32 |
+| commit latency, p50 and p99.9 | 30 and 110 ms, in one run on an otherwise idle machine |
+| the same while other work takes about 7 cores | 32 and 116 ms |
