@@ -194,6 +194,9 @@ class CatchUpScenarioTest extends Scenario {
     private ActiveFault holdSnapshotTransfer() {
         crashNodes(List.of(5));
         commitPayments(OVERFLOW_PAYMENT_COUNT);
+        // The entries after an older snapshot would use up a part of what its pin keeps.
+        getReplica(1).saveSnapshot();
+        events.runFor(100);
         AtomicInteger droppedCount = new AtomicInteger();
         ActiveFault heldSnapshot = network.dropPackets(packet ->
                 ChunkMessages.getSnapshotPosition(packet.message()) > 0 && droppedCount.incrementAndGet() > 0);

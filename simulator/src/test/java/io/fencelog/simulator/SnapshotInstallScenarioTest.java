@@ -176,7 +176,12 @@ class SnapshotInstallScenarioTest extends KeyScenario {
         new RecoveryOperator(simulation)
                 .startGeneration(
                         RecoveryOperator.Access.ONLINE, new GenerationPlanner.Decision(Set.of(), Set.of(), true));
-        simulation.waitUntil("node-4-trusted", () -> !getReplica(4).getRaft().isRecovering());
+        // Until then, node 4 may be one of only two voters.
+        simulation.waitUntil(
+                "four-voters",
+                () -> !getReplica(4).getRaft().isRecovering()
+                        && cluster.getNode(4).getReplicas().stream()
+                                .allMatch(replica -> replica.getMembership().voters().size() >= 4));
         assertThat(getReplica(4).isAwaitingGeneration()).isTrue();
         ActiveFault partition = network.partitionNodes(List.of(4));
         delayedRejoin.heal();
