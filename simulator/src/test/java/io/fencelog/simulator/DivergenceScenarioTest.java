@@ -279,6 +279,25 @@ class DivergenceScenarioTest extends Scenario {
         crashNodes(wrongIds);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void followerBehindTheLogCacheDecidesBetweenTwoStates(int wrongNodeId) {
+        startCluster(Profile.createFixed(1).withNodes(3, 3));
+        ActiveFault silence = network.dropPackets(packet -> packet.message() instanceof PeerMessage.HashReport);
+        DivergentMachine.injectError(getReplica(wrongNodeId), 1);
+        ActiveFault partition = network.partitionNodes(List.of(3));
+        commitPayments(300);
+        partition.heal();
+        events.runFor(2000);
+
+        silence.heal();
+        writeAndCompareHashes();
+        writeAndCompareHashes();
+
+        assertThat(findHaltedNodeIds()).containsExactly(wrongNodeId);
+        wipeNodes(List.of(wrongNodeId));
+    }
+
     @Test
     void copyWithAThirdHashOutvotesNoCorrectReplica() {
         startCluster(Profile.createFixed(1).withNodes(3, 3));

@@ -181,7 +181,8 @@ class SnapshotInstallScenarioTest extends KeyScenario {
                 "four-voters",
                 () -> !getReplica(4).getRaft().isRecovering()
                         && cluster.getNode(4).getReplicas().stream()
-                                .allMatch(replica -> replica.getMembership().voters().size() >= 4));
+                                .allMatch(replica ->
+                                        replica.getMembership().voters().size() >= 4));
         assertThat(getReplica(4).isAwaitingGeneration()).isTrue();
         ActiveFault partition = network.partitionNodes(List.of(4));
         delayedRejoin.heal();
