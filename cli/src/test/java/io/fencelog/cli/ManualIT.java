@@ -15,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Runs the commands of the manual from the server archive, and compares their output with the page. */
+/** Runs the commands of the manual from the server archive, and compares their output with the page. A test resource continues each page with further checks. */
 class ManualIT {
     private static final Pattern EXAMPLE =
             Pattern.compile("^\\$ ([^\\n]+)\\n(.*?)^(?=\\$ |```)", Pattern.MULTILINE | Pattern.DOTALL);
@@ -42,7 +42,8 @@ class ManualIT {
     }
 
     private static void runExamples(Installation installation, String page) throws Exception {
-        String manual = Files.readString(Path.of("../docs", page));
+        String manual = Files.readString(Path.of("../docs", page))
+                + Files.readString(Path.of("src/test/resources/manual", page));
         List<MatchResult> examples = EXAMPLE.matcher(manual).results().toList();
         assertThat(examples)
                 .isNotEmpty()
