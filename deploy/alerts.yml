@@ -110,15 +110,15 @@ groups:
           runbook: docs/monitoring.md#fencelogconsumerlagging
       # A shard's backup with --keep-checkpoint is current when its lag falls or is 0. Until then, the previous value stays.
       # The median of the replicas decides, because a restart also lowers one replica's lag.
-      - record: shard:fencelog_backup_timestamp_seconds
+      - record: fencelog:shard_backup_timestamp_seconds
         expr: >-
           timestamp(quantile by (job, shard, consumer) (0.5, resets(fencelog_consumer_lag_records{consumer=~"fencelog-backup[.].*"}[5m])) >= 1)
           or timestamp(quantile by (job, shard, consumer) (0.5, fencelog_consumer_lag_records{consumer=~"fencelog-backup[.].*"}) == 0)
-          or max by (job, shard, consumer) (max_over_time(shard:fencelog_backup_timestamp_seconds[1d]))
+          or max by (job, shard, consumer) (max_over_time(fencelog:shard_backup_timestamp_seconds[1d]))
           and on (job, shard, consumer) fencelog_consumer_lag_records
           or timestamp(max by (job, shard, consumer) (fencelog_consumer_lag_records{consumer=~"fencelog-backup[.].*"}))
       - record: fencelog:backup_timestamp_seconds
-        expr: min by (job, consumer) (shard:fencelog_backup_timestamp_seconds)
+        expr: min by (job, consumer) (fencelog:shard_backup_timestamp_seconds)
       - alert: FencelogBackupOverdue
         expr: time() - fencelog:backup_timestamp_seconds > 26 * 3600
         labels: {severity: warning}
