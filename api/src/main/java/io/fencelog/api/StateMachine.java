@@ -6,7 +6,6 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * The deterministic state of one shard. Every replica has its own instance, created through a public no-argument
@@ -15,19 +14,6 @@ import java.util.Set;
 public interface StateMachine {
     /** Tells a new instance which shard it holds. Called once, before any other method. */
     default void initialize(int shard, int shardCount) {}
-
-    /** Returns the consumers that a new shard registers at offset 0, so that no trim deletes a record they need. */
-    default Set<String> getInitialConsumers() {
-        return Set.of();
-    }
-
-    /** Returns the consumers whose checkpoints a shard drops, and ignores from then on, once it can send messages. */
-    default Set<String> getRetiredConsumers() {
-        return Set.of();
-    }
-
-    /** Called once on every replica, at the entry from which {@link RecordView#canSendMessages} holds. It may change state. */
-    default void onMessagesEnabled() {}
 
     /**
      * Checks a record with a new idempotency key, before the leader appends it. Such a key is unique only together with the
@@ -130,20 +116,6 @@ public interface StateMachine {
     /** Like {@link #onMessagesSkipped}, but any of these messages may have been applied, under its own number or another. */
     default void onMessagesDisputed(int sourceShard, long firstPairNumber, long lastPairNumber) {
         onMessagesSkipped(sourceShard, firstPairNumber, lastPairNumber);
-    }
-
-    /**
-     * Returns how many messages to {@code destinationShard} this machine numbered by its own means. Called once, when {@link
-     * RecordView#canSendMessages} becomes true. Pair numbers continue from it, and those that the destination lacks come from
-     * {@link #recoverMessages}.
-     */
-    default long getInitialSentCount(int destinationShard) {
-        return 0;
-    }
-
-    /** Returns how many of the {@link #getInitialSentCount} messages of {@code sourceShard} this machine has applied. */
-    default long getInitialReceivedCount(int sourceShard) {
-        return 0;
     }
 
     /** Returns the highest {@link RecordView#getMachineVersion()} that this code implements. */

@@ -2,6 +2,7 @@ package io.fencelog.ledger;
 
 import io.fencelog.api.Limits;
 import io.fencelog.api.LogRecord;
+import io.fencelog.api.MigrationHooks;
 import io.fencelog.api.RecordView;
 import io.fencelog.api.RequestId;
 import io.fencelog.api.ShardMessage;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Until {@link #onMessagesEnabled}, the shard has the rules, hash and snapshot of releases before 0.4.0, in which clients
  * append the credits. From then on, only a message pays a payee.
  */
-public final class LedgerStateMachine implements StateMachine {
+public final class LedgerStateMachine implements StateMachine, MigrationHooks {
     /** The value of {@code stateMachine} that selects this class. */
     public static final String NAME = "ledger";
 

@@ -1,15 +1,18 @@
 package io.fencelog.server;
 
+import io.fencelog.api.MigrationHooks;
 import io.fencelog.api.StateMachine;
 import io.fencelog.ledger.LedgerStateMachine;
 import io.fencelog.replica.state.LogStateMachine;
 import io.fencelog.server.config.ClusterConfig;
 import java.io.IOException;
 import java.lang.reflect.Constructor;
+import java.lang.reflect.Method;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +46,7 @@ public final class StateMachines {
             Constructor<? extends StateMachine> constructor = Class.forName(className, true, loader)
                     .asSubclass(StateMachine.class)
                     .getConstructor();
-            constructor.newInstance();
+            checkMigrationHooks(constructor.newInstance());
             return () -> createInstance(constructor);
         } catch (ReflectiveOperationException | ClassCastException | LinkageError e) {
             throw new IOException(
@@ -54,6 +57,20 @@ public final class StateMachines {
                                     Objects.requireNonNullElse(e.getCause(), e),
                                     StateMachine.class.getName()),
                     e);
+        }
+    }
+
+    /** These methods belonged to {@link StateMachine} in release 0.4.0. Ignoring one would change the state that a replay computes. */
+    private static void checkMigrationHooks(StateMachine machine) throws IOException {
+        if (machine instanceof MigrationHooks) {
+            return;
+        }
+        for (Method method : machine.getClass().getMethods()) {
+            if (Arrays.stream(MigrationHooks.class.getMethods())
+                    .anyMatch(hook -> hook.isDefault() && hook.getName().equals(method.getName()))) {
+                throw new IOException("stateMachine=%s declares %s, so it must implement %s"
+                        .formatted(machine.getClass().getName(), method.getName(), MigrationHooks.class.getName()));
+            }
         }
     }
 

@@ -301,7 +301,7 @@ class BackupScenarioTest extends MessageScenario {
         StateMachine ledger = new LedgerStateMachine();
         return (StateMachine) Proxy.newProxyInstance(
                 StateMachine.class.getClassLoader(),
-                new Class<?>[] {StateMachine.class},
+                LedgerStateMachine.class.getInterfaces(),
                 (proxy, method, arguments) -> {
                     Object result = method.invoke(ledger, arguments);
                     return method.getName().equals("apply") ? new byte[] {-1} : result;

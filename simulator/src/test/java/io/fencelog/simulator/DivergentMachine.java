@@ -33,7 +33,7 @@ final class DivergentMachine implements InvocationHandler {
     static StateMachine wrap(StateMachine delegate, Runnable applyListener) {
         return (StateMachine) Proxy.newProxyInstance(
                 StateMachine.class.getClassLoader(),
-                new Class<?>[] {StateMachine.class},
+                delegate.getClass().getInterfaces(),
                 new DivergentMachine(delegate, applyListener));
     }
 

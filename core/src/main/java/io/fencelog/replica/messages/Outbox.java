@@ -1,7 +1,7 @@
 package io.fencelog.replica.messages;
 
 import io.fencelog.api.Limits;
-import io.fencelog.api.StateMachine;
+import io.fencelog.api.MigrationHooks;
 import io.fencelog.api.table.Hashing;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.CommandCursor;
@@ -188,9 +188,9 @@ public final class Outbox {
         return shard;
     }
 
-    void initialize(StateMachine machine) {
+    void initialize(MigrationHooks migration) {
         for (int destination = 0; destination < shardCount; destination++) {
-            long sentCount = machine.getInitialSentCount(destination);
+            long sentCount = migration.getInitialSentCount(destination);
             if (sentCount > 0) {
                 pairs.put(destination, new OutboundPair(this, sentCount));
             }

@@ -1,6 +1,7 @@
 package io.fencelog.replica.messages;
 
 import io.fencelog.api.MessagePair;
+import io.fencelog.api.MigrationHooks;
 import io.fencelog.api.StateMachine;
 import io.fencelog.api.table.Hashing;
 import io.fencelog.protocol.Command;
@@ -34,9 +35,10 @@ public final class ShardMessages {
 
     /** Continues the machine's own numbering. Called at the entry from which the shard's format has messages. */
     public void initialize() {
-        outbox.initialize(machine);
+        MigrationHooks migration = MigrationHooks.of(machine);
+        outbox.initialize(migration);
         for (int source = 0; source < shardCount; source++) {
-            inbox.initialize(source, machine.getInitialReceivedCount(source));
+            inbox.initialize(source, migration.getInitialReceivedCount(source));
         }
     }
 

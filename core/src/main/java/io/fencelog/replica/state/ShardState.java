@@ -2,6 +2,7 @@ package io.fencelog.replica.state;
 
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.MessageStream;
+import io.fencelog.api.MigrationHooks;
 import io.fencelog.api.RecordView;
 import io.fencelog.api.StateMachine;
 import io.fencelog.api.internal.MachineFailures;
@@ -54,6 +55,7 @@ public final class ShardState {
 
     private final boolean isDataShard;
     private final StateMachine machine;
+    private final MigrationHooks migration;
     private final Versions versions;
     private final Retention retention;
     private final ShardMessages messages;
@@ -100,10 +102,11 @@ public final class ShardState {
     public ShardState(int shard, int shardCount, StateMachine machine) {
         isDataShard = shard != ClusterMetadata.METADATA_SHARD;
         this.machine = machine;
+        migration = MigrationHooks.of(machine);
         prefetcher = new RecordPrefetcher(machine, view);
         messages = new ShardMessages(shard, shardCount, machine);
         versions = new Versions(machine.getSupportedVersion());
-        retention = new Retention(machine.getInitialConsumers());
+        retention = new Retention(migration.getInitialConsumers());
     }
 
     /** Reverses {@link #snapshot}, on any thread. Throws {@link IllegalStateException} for an unsupported version. */
@@ -613,9 +616,9 @@ public final class ShardState {
         }
         view.setFormatVersion(getFormatVersion());
         if (previousFormatVersion == ReplicatedFormat.V1 && getFormatVersion() > ReplicatedFormat.V1) {
-            retention.removeConsumers(machine.getRetiredConsumers());
+            retention.removeConsumers(migration.getRetiredConsumers());
             messages.initialize();
-            machine.onMessagesEnabled();
+            migration.onMessagesEnabled();
         }
         return new Reply.Done();
     }
@@ -695,7 +698,7 @@ public final class ShardState {
 
     private boolean isRetired(String consumer) {
         return getFormatVersion() > ReplicatedFormat.V1
-                && machine.getRetiredConsumers().contains(consumer);
+                && migration.getRetiredConsumers().contains(consumer);
     }
 
     private Reply changeMachine(byte[] change) {
