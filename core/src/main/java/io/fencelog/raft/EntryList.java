@@ -109,7 +109,7 @@ public final class EntryList {
         return chunks.get(
                 index < chunks.get(1).getFirstIndex()
                         ? 0
-                        : FloorSearch.findIndex(
+                        : BinarySearch.findFloorIndex(
                                 chunks.size(), position -> chunks.get(position).getFirstIndex(), index));
     }
 }

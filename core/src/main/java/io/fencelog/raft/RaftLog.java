@@ -227,7 +227,7 @@ public final class RaftLog {
         if (getBytesBetween(previousIndex, maxIndex) <= maxBytes) {
             return maxIndex;
         }
-        int smallerCount = FloorSearch.findIndex(
+        int smallerCount = BinarySearch.findFloorIndex(
                 (int) (maxIndex - previousIndex),
                 count -> getBytesBetween(previousIndex, previousIndex + count),
                 maxBytes - 1);

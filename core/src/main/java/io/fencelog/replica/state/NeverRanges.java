@@ -1,7 +1,7 @@
 package io.fencelog.replica.state;
 
 import io.fencelog.api.table.Hashing;
-import io.fencelog.raft.FloorSearch;
+import io.fencelog.raft.BinarySearch;
 
 /**
  * The fenced sequences of sessions. Each session has a list of chunks, newest first, and each chunk holds ascending
@@ -55,7 +55,7 @@ final class NeverRanges {
         if (chunk == RowTable.NONE) {
             return -1;
         }
-        int rangeIndex = FloorSearch.findIndex(
+        int rangeIndex = BinarySearch.findFloorIndex(
                 getRangeCount(memory.get(chunk)), index -> memory.get(getRangeAddress(chunk, index)), sequence);
         return memory.get(getRangeAddress(chunk, rangeIndex) + 1);
     }

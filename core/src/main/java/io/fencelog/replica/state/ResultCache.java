@@ -4,8 +4,8 @@ import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.EntrySlice;
 import io.fencelog.protocol.LittleEndian;
 import io.fencelog.protocol.LogEntry;
+import io.fencelog.raft.BinarySearch;
 import io.fencelog.raft.EntryList;
-import io.fencelog.raft.FloorSearch;
 import java.util.Arrays;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +81,7 @@ final class ResultCache {
     private long findLastPosition(int field, long maxValue) {
         long start = getStartPosition();
         return start
-                + FloorSearch.findIndex(
+                + BinarySearch.findFloorIndex(
                         (int) (getEndPosition() - start), i -> getLongField(start + i, field), maxValue);
     }
 

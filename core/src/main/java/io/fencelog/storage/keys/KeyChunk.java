@@ -5,7 +5,6 @@ import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.LittleEndian;
 import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.file.FileBytes;
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -87,17 +86,11 @@ public record KeyChunk(KeyCursor start, KeyId lastId, boolean isLast, long horiz
         if (start.endOrdinal() <= endOrdinal) {
             return this;
         }
-        ByteArrayOutputStream selected = new ByteArrayOutputStream(entries.length);
-        for (int position = 0; position < entries.length; position += KeyEntries.getLength(entries, position)) {
-            if (KeyEntries.getOrdinal(entries, position) < endOrdinal) {
-                selected.write(entries, position, KeyEntries.getLength(entries, position));
-            }
-        }
         return new KeyChunk(
                 new KeyCursor(start.fromOrdinal(), endOrdinal, start.after()),
                 lastId,
                 isLast,
                 horizonMillis,
-                selected.toByteArray());
+                KeyEntries.selectEntries(entries, index -> KeyEntries.getOrdinal(entries, index) < endOrdinal));
     }
 }

@@ -3,7 +3,10 @@ package io.fencelog.storage.keys;
 import io.fencelog.api.table.Hashing;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.LittleEndian;
+import io.fencelog.raft.BinarySearch;
+import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 
 /**
  * The layout of an index entry in memory, on disk and between peers. Entries sort as their {@link KeyId}s do.
@@ -94,17 +97,18 @@ final class KeyEntries {
 
     /** Returns the first of {@code rowCount} sorted rows that starts with {@code id} or a higher one, or {@code rowCount}. */
     static int findCeilingRow(byte[] rows, int rowBytes, int rowCount, byte[] id) {
-        int low = 0;
-        int high = rowCount;
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            if (compareIds(rows, middle * rowBytes, id, 0) < 0) {
-                low = middle + 1;
-            } else {
-                high = middle;
+        return BinarySearch.findFirstIndex(rowCount, row -> compareIds(rows, row * rowBytes, id, 0) >= 0);
+    }
+
+    /** Returns the entries whose start index in {@code entries} meets {@code condition}. */
+    static byte[] selectEntries(byte[] entries, IntPredicate condition) {
+        ByteArrayOutputStream selected = new ByteArrayOutputStream(entries.length);
+        for (int index = 0; index < entries.length; index += getLength(entries, index)) {
+            if (condition.test(index)) {
+                selected.write(entries, index, getLength(entries, index));
             }
         }
-        return low;
+        return selected.toByteArray();
     }
 
     private static void putId(byte[] array, int index, KeyId id) {

@@ -3,7 +3,6 @@ package io.fencelog.storage.keys;
 import io.fencelog.protocol.KeyCursor;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.storage.file.DamagedFileException;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.Objects;
@@ -159,20 +158,17 @@ public final class KeyTransfer {
             return new KeyChunk(start, after, true, run.footer.horizonMillis(), NO_CHUNK);
         }
         byte[] entries = run.readEntries(node.context.disk, group);
-        ByteArrayOutputStream selected = new ByteArrayOutputStream(entries.length);
-        for (int position = 0; position < entries.length; position += KeyEntries.getLength(entries, position)) {
-            long ordinal = KeyEntries.getOrdinal(entries, position);
-            if (ordinal >= start.fromOrdinal()
+        byte[] selected = KeyEntries.selectEntries(entries, index -> {
+            long ordinal = KeyEntries.getOrdinal(entries, index);
+            return ordinal >= start.fromOrdinal()
                     && ordinal < start.endOrdinal()
-                    && KeyEntries.compareIds(entries, position, firstId, 0) >= 0) {
-                selected.write(entries, position, KeyEntries.getLength(entries, position));
-            }
-        }
+                    && KeyEntries.compareIds(entries, index, firstId, 0) >= 0;
+        });
         return new KeyChunk(
                 start,
                 run.getLastId(group),
                 group + 1 == run.footer.groupCount(),
                 run.footer.horizonMillis(),
-                selected.toByteArray());
+                selected);
     }
 }

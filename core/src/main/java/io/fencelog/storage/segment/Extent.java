@@ -1,6 +1,7 @@
 package io.fencelog.storage.segment;
 
 import io.fencelog.protocol.AppliedEntry;
+import io.fencelog.raft.BinarySearch;
 import io.fencelog.storage.file.FileName;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -28,17 +29,8 @@ public record Extent(long firstIndex, long lastIndex, long firstOffset, long end
 
     /** Returns the first of {@code count} ordered extents that is not before {@code index} or {@code offset}. */
     static int findFirst(int count, IntFunction<Extent> extents, long index, long offset) {
-        int low = 0;
-        int high = count;
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            if (extents.apply(middle).isBefore(index, offset)) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        return low;
+        return BinarySearch.findFirstIndex(
+                count, position -> !extents.apply(position).isBefore(index, offset));
     }
 
     double getShareBefore(long offset) {
