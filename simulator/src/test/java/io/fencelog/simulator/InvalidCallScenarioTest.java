@@ -2,23 +2,30 @@ package io.fencelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.node.GenerationPlanner;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.Request;
 import java.util.HashMap;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Calls that decode, but that no correct client would send. */
 class InvalidCallScenarioTest extends Scenario {
     private static final int CALL_COUNT = 5000;
 
-    @Test
-    void everyCallIsAnsweredAndHaltsNoReplica() {
-        startCluster(Profile.createFixed(2));
+    @ParameterizedTest
+    @CsvSource({"CURRENT, false", "CURRENT, true", "FORMAT_2, false", "PREVIOUS, false"})
+    void everyCallIsAnsweredAndHaltsNoReplica(Release release, boolean isRestored) {
+        startCluster(Profile.createFixed(2), release);
         // The checkers model only the requests of the client.
         cluster.permitHistoryLoss();
+        if (isRestored) {
+            restoreCluster();
+        }
         RequestGenerator generator = new RequestGenerator(simulation.context);
         Map<Long, Message.Call> pendingCalls = new HashMap<>();
         SimulatedClientSocket socket =
@@ -52,6 +59,19 @@ class InvalidCallScenarioTest extends Scenario {
         }
         new RecoveryOperator(simulation).awaitConvergence();
         startDefaultCluster();
+    }
+
+    /** Leaves the shards closed. */
+    private void restoreCluster() {
+        crashNodes(ALL_NODE_IDS);
+        cluster.getNodes()
+                .forEach(node -> node.replaceDirectory(node.disk.getFiles().copy(false)));
+        startNodes(ALL_NODE_IDS);
+        events.runFor(1000);
+        RecoveryOperator operator = new RecoveryOperator(simulation);
+        operator.startGeneration(
+                RecoveryOperator.Access.ONLINE, new GenerationPlanner.Decision(Set.of(), Set.of(), true));
+        operator.awaitConvergence();
     }
 
     /** The server refuses the others before the node sees them. */
