@@ -54,3 +54,55 @@ they are queued. These figures of `benchmarks/targets.py` at `4668e422` need car
 
 Reading found no fault. The digit sort has the order of `compareIds`, equal IDs keep their insertion order, and `RunWriter` refuses an entry
 that is out of order. The hash, the filter blocks and the run format are unchanged. A miss in the index of recent requests falls back to the store.
+
+## Seeds and seeded bugs
+
+| Commit | First seed | default | generations | rollback | chaos | Failed | Seeded bugs caught |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `78392302` | 300001 | 3,000 | 2,000 | 2,000 | 1,500 | 1 | 126 of 126 |
+| `0eb67679` | 310001 | 5,000 | 3,000 | 4,000 | 1,000 | 0 | 129 of 129 |
+
+Seed 300684 of `generations` was a bug of the test. The operator ran `unsafe-recover` 0.4 s after a majority stopped, the leader that had yet to step
+down refused it, and the test took that leader for a recovered one.
+
+## Tests that changed with the code
+
+| Test | Verdict |
+| --- | --- |
+| `chaos backup-restore`, `survivesFailoversDuringHistoryAndSnapshot` | Weaker: both killed the leader only before the snapshot's lease. They now enlarge the snapshot, and kill it after the first chunk |
+| `MutualTlsTest` | Weaker: it no longer truncated a revocation list in the CA file. Restored |
+| The tie in `DivergenceScenarioTest` | It lost the order in which a replica diverges before another falls behind. That is now a test of its own |
+| `ReadErrorTest` | The same weight. It now asserts that the competing work lasted |
+| The hung disk of `CatchUpScenarioTest`, `holdSnapshotTransfer` | As strict: the first asserts its precondition, and each catches its seeded bug |
+| `windowsStayFullWhileABacklogExpires` | As strict. It used to require that expired calls are sent |
+
+## Scenarios on other seeds
+
+Seven classes ignored `simulator.scenarioSeed`. With that fixed, all directed scenarios ran on seeds 8 to 32, after the others had run on 2 to 7. Six tests failed, none with a wrong answer.
+
+| Test | Seeds | Cause |
+| --- | --- | --- |
+| `deferredKeysAndSessionRecordsCommitOnceAcrossALeaderChange` | 2 | The old leader applied every record before its transfer. Replication is now delayed |
+| `pinKeepsEntriesInMemoryThatAreCompactedDuringTheTransfer` | 8, 18, 31 | An old snapshot's pin was already half used. The test now takes a new one |
+| `leaderThatStartsWithAWrongClockWaitsForItsPeersClocks` | 10, 31 | It compared the record's timestamp with that of a later entry. Fixed |
+| `voterOfANewGenerationKeepsItsKeysAlthoughItMissedTheStartOfThatGeneration` | 26 | It isolated one of the metadata shard's two voters. It now waits for four |
+| `tailOfTheSameTermIsComparedByDigestBeforeAnInstall` | 18 | Its asserted precondition fails if a commit mark is stored just before the power loss. **Unchanged** |
+| `followerCatchesUpDuringTheFlood`, with a disk three times as slow | 13, 14 | The follower needs 28 of its 30 s on seed 1, and more here. Meanwhile status says for 5 s that it cannot catch up. **Unchanged** |
+
+`preferredNodeBehindSlowLinksGetsNoTransfer` and `busyDiskKeepsItsLeaderUnlessItHangs`, which once failed on seeds 2 to 4, passed seeds 1 to 200 and 1 to 400.
+
+## Fuzzing
+
+Each Jazzer target ran for 40 or 90 s.
+
+| Input | Runs, millions | Finding |
+| --- | --- | --- |
+| Frames, with bundles and chunks | 2.6 | A chunk's next request was decoded only on the receiver's event loop, and threw there. The codec now refuses it |
+| Record batches, now also with keys | 2.2 | |
+| Pair ranges | 7.7 | Truncated input threw another exception than `IllegalArgumentException`, and either list could be empty |
+| Manifests; sequences of WAL records; markers | 1.8; 0.7; 3.8 | |
+| The paged table of a snapshot | 0.14 | Depths and entry counts were unchecked. An entry in a wrong slot is still found only by the checksums |
+| The other new sections of a snapshot | 0.10 | |
+
+All findings need a faulty peer, or damage with a valid checksum. `InvalidCallScenarioTest` sends a cluster requests of every type with extreme
+values. In 440 runs of up to 5,000 calls, also on closed shards and earlier formats, each was answered and no replica halted.
