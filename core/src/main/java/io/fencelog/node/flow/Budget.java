@@ -5,7 +5,7 @@ import io.fencelog.protocol.CallClass;
 /**
  * Sizes the budget of one {@link CallClass} and the window of its senders. The budget is a base plus what the node
  * answers in {@link #TARGET_DELAY_NANOS}, so by Little's law a call spends little more than that in a saturated node. It
- * grows beyond that while the node has no queue, since its calls then wait for the network. See journal/flow-control.md.
+ * grows beyond that while the node's queue is short, since its calls then wait for the network. See journal/flow-control.md.
  */
 final class Budget {
     /** Carries the peak rate of five nodes at a commit latency of about 200 ms. */
@@ -19,11 +19,16 @@ final class Budget {
     /** The mean queue delay at which {@link #multiplier} is constant. */
     private static final double NEUTRAL_QUEUE_DELAY_MICROS = 4000;
 
+    /** Slower calls tolerate a queue delay of this fraction of their duration, since they mostly wait for something else. */
+    private static final int DURATION_DIVISOR = 8;
+
+    private static final int AVERAGED_CALL_COUNT = 256;
     private static final double STEP_PER_TICK = 0.1;
 
     private final long maxBytes;
     private double multiplier = 1;
     private double answeredBytes;
+    private double meanDurationMillis;
     private long updateNanos;
     private long limitBytes;
     private double windowBytes = CallClass.INITIAL_WINDOW_BYTES;
@@ -33,15 +38,17 @@ final class Budget {
         limitBytes = Math.min(BASE_BYTES, maxBytes);
     }
 
-    void recordAnswer(int costBytes) {
+    void recordAnswer(int costBytes, long durationMillis) {
         answeredBytes += costBytes;
+        meanDurationMillis += (durationMillis - meanDurationMillis) / AVERAGED_CALL_COUNT;
     }
 
     /** Called at each tick. An unused budget does not grow, or a sudden backlog would start all at once. */
     void adaptToQueueDelay(long queueDelayMicros, long usedBytes) {
         boolean isNeeded = 2 * usedBytes >= limitBytes && BASE_BYTES * multiplier < maxBytes;
         multiplier *= isNeeded ? 1 + STEP_PER_TICK : 1 - STEP_PER_TICK;
-        multiplier = Math.max(1, multiplier / (1 + STEP_PER_TICK * queueDelayMicros / NEUTRAL_QUEUE_DELAY_MICROS));
+        double neutralMicros = Math.max(NEUTRAL_QUEUE_DELAY_MICROS, 1000 * meanDurationMillis / DURATION_DIVISOR);
+        multiplier = Math.max(1, multiplier / (1 + STEP_PER_TICK * queueDelayMicros / neutralMicros));
     }
 
     /**

@@ -64,8 +64,8 @@ final class CallQueue {
         for (int remainingCount = turns.size(); remainingCount > 0; remainingCount--) {
             Queue<QueuedCall> calls = turns.remove();
             QueuedCall call = calls.element();
-            boolean isExpired =
-                    source.isClosed() || scheduler.clockMillis.getAsLong() - call.arrivalMillis > EXPIRY_MILLIS;
+            long nowMillis = scheduler.clockMillis.getAsLong();
+            boolean isExpired = source.isClosed() || nowMillis - call.arrivalMillis > EXPIRY_MILLIS;
             if (!isExpired && !tryAdmit(call)) {
                 turns.add(calls);
                 continue;
@@ -74,6 +74,7 @@ final class CallQueue {
             if (!calls.isEmpty()) {
                 turns.add(calls);
             }
+            call.startMillis = nowMillis;
             classScheduler.onCallDequeued(call);
             if (isExpired) {
                 finishCall(call, EXPIRY);
@@ -88,7 +89,7 @@ final class CallQueue {
     void finishCall(QueuedCall call, Reply reply) {
         classScheduler.onCallFinished(call);
         if (!(reply instanceof Reply.Failure)) {
-            classScheduler.budget.recordAnswer(call.costBytes);
+            classScheduler.budget.recordAnswer(call.costBytes, scheduler.clockMillis.getAsLong() - call.startMillis);
         }
         unansweredBytes -= call.costBytes;
         grantWindow();

@@ -18,6 +18,9 @@ final class QueuedCall implements Consumer<Reply> {
     final long arrivalMillis;
     boolean usesBudget;
 
+    /** When this call left its queue. */
+    long startMillis;
+
     QueuedCall(CallQueue queue, Message.Call message, int slot, int costBytes, long arrivalIndex, long arrivalMillis) {
         this.queue = queue;
         this.message = message;

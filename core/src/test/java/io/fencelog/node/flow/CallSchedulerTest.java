@@ -18,6 +18,8 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CallSchedulerTest {
     private static final int SHARD_COUNT = 40;
@@ -241,6 +243,21 @@ class CallSchedulerTest {
         }
 
         assertThat(greedy.started).hasSize((8 << 20) / CallClass.getCost(BATCH));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"400, true", "100, false"})
+    void budgetGrowsDespiteAQueueDelayThatIsASmallPartOfTheRoundTrip(int roundTripMillis, boolean isGrowthExpected) {
+        int startedCount = 0;
+        for (int roundTripCount = 0; roundTripCount < 20; roundTripCount++) {
+            greedy.addCalls(0, BATCH, 256 - greedy.unansweredCount);
+            for (int tickCount = 0; tickCount < roundTripMillis / 5; tickCount++) {
+                runTick(20_000, 0);
+            }
+            startedCount = runRoundTrip(0);
+        }
+
+        assertThat(startedCount == 256).as("startedCount=%d", startedCount).isEqualTo(isGrowthExpected);
     }
 
     @Test
