@@ -18,6 +18,7 @@ public final class ClassListTraining {
     private static final List<String> COMMANDS = List.of(
             "ledger deposit 1 100",
             "ledger transfer 1 4 10 --json",
+            "ledger transfer 4 1 10 --idempotency-key training",
             "ledger balance 1",
             "read --key 1",
             "consumer list",
@@ -36,22 +37,28 @@ public final class ClassListTraining {
         try (EmbeddedCluster cluster = EmbeddedCluster.builder()
                 .nodes(3)
                 .shards(2)
+                .configure(config -> config.withFaultInjection(true))
                 .stateMachine(LedgerStateMachine.NAME)
                 .start()) {
             ConfigFile.save(cluster.getConfig(), configFile);
-            for (String command : COMMANDS) {
-                Main.execute(Stream.concat(Stream.of(command.split(" ", -1)), Stream.of("--dir=" + directory))
-                        .toArray(String[]::new));
-            }
+            runCommands(directory);
             cluster.crashNode(1);
             cluster.crashNode(2);
             cluster.startNode(1);
             cluster.startNode(2);
             cluster.awaitReady();
+            runCommands(directory);
         } finally {
             System.setErr(errorOutput);
             Files.deleteIfExists(configFile);
             Files.delete(directory);
+        }
+    }
+
+    private static void runCommands(Path directory) {
+        for (String command : COMMANDS) {
+            Main.execute(Stream.concat(Stream.of(command.split(" ", -1)), Stream.of("--dir=" + directory))
+                    .toArray(String[]::new));
         }
     }
 }

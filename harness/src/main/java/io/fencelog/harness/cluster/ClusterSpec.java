@@ -57,11 +57,22 @@ public record ClusterSpec(
             "-XX:Tier0ProfilingStartPercentage=2000",
             "-XX:+UnlockDiagnosticVMOptions",
             "-XX:TieredOldPercentage=" + Integer.MAX_VALUE,
+            // C1 finishes sooner with less inlining and profiling.
             "-XX:C1InlineStackLimit=10",
+            "-XX:C1MaxInlineLevel=3",
+            "-XX:C1MaxInlineSize=20",
+            "-XX:TypeProfileLevel=0",
             // Methods that run only during the start stay interpreted.
-            "-XX:Tier3InvocationThreshold=1000",
+            "-XX:Tier3InvocationThreshold=600",
             "-XX:Tier3CompileThreshold=5000",
             "-XX:Tier3BackEdgeThreshold=20000",
+            // Eight times the defaults, so that C2 compiles only the code of each record before the first commit.
+            "-XX:Tier4InvocationThreshold=40000",
+            "-XX:Tier4MinInvocationThreshold=5000",
+            "-XX:Tier4CompileThreshold=120000",
+            "-XX:Tier4BackEdgeThreshold=300000",
+            // At a random address, each process copies and rewrites the class archive.
+            "-XX:ArchiveRelocationMode=0",
             // C2 finishes sooner with smaller compilation units.
             "-XX:MaxInlineLevel=6",
             "-XX:FreqInlineSize=50",
