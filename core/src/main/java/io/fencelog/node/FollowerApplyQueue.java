@@ -1,5 +1,7 @@
 package io.fencelog.node;
 
+import io.fencelog.node.flow.TimeSlice;
+import io.fencelog.protocol.TimeSource;
 import io.fencelog.replica.ApplyWorkers;
 import io.fencelog.replica.Replica;
 import java.util.ArrayDeque;
@@ -12,13 +14,18 @@ import org.jspecify.annotations.Nullable;
  * workers, take turns on the event loop after each iteration's output. There, those that are about to serve go first.
  */
 final class FollowerApplyQueue {
+    /** The iterations of a restarted node take 100 ms and more. A fixed slice would leave its new leaders a twentieth of them. */
+    private static final long MAX_LEADER_SLICE_NANOS = 10 * TimeSlice.MAX_NANOS;
+
     private final @Nullable ApplyWorkers workers;
+    private final TimeSlice leaderSlice;
     private final Queue<Replica> loopReplicas = new ArrayDeque<>();
     private final Queue<Replica> workerReplicas = new ArrayDeque<>();
     private long unappliedBytes;
 
-    FollowerApplyQueue(@Nullable ApplyWorkers workers) {
+    FollowerApplyQueue(@Nullable ApplyWorkers workers, TimeSource time) {
         this.workers = workers;
+        leaderSlice = new TimeSlice(time, TimeSlice.MAX_NANOS, MAX_LEADER_SLICE_NANOS);
     }
 
     void add(Replica replica) {
@@ -27,11 +34,20 @@ final class FollowerApplyQueue {
 
     /** Applies at least one entry, and more until {@code isOver}. Returns whether more can follow at once. */
     boolean applyOnLoop(BooleanSupplier isOver) {
-        for (Replica replica : loopReplicas) {
-            if (replica.isAwaitedAsLeader() && !isOver.getAsBoolean()) {
-                replica.applyEntries(isOver);
-            }
+        if (loopReplicas.isEmpty()) {
+            leaderSlice.finish(false);
+            return false;
         }
+        leaderSlice.start();
+        boolean hasRemainingEntries = false;
+        for (Replica replica : loopReplicas) {
+            boolean canApply = replica.isAwaitedAsLeader();
+            while (canApply && !leaderSlice.isOver()) {
+                canApply = replica.applyEntries(leaderSlice::isOver);
+            }
+            hasRemainingEntries |= canApply;
+        }
+        leaderSlice.finish(hasRemainingEntries);
         boolean canApply = false;
         for (int remaining = loopReplicas.size(); remaining > 0; remaining--) {
             Replica replica = loopReplicas.remove();

@@ -113,7 +113,7 @@ public final class Node {
         this.nodeId = nodeId;
         this.tuning = tuning;
         this.environment = environment;
-        followers = new FollowerApplyQueue(environment.applyWorkers());
+        followers = new FollowerApplyQueue(environment.applyWorkers(), environment.time());
         clock = new LoopClock(environment.time());
         positions = new DiskPositions(environment.storage(), environment.time());
         peers = new PeerTable(tuning, environment.network(), clock, positions);

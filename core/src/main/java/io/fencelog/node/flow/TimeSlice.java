@@ -15,19 +15,25 @@ public final class TimeSlice {
 
     private final TimeSource time;
     private final long minNanos;
+    private final long maxNanos;
     private long deadlineNanos;
     private long waitStartNanos;
     private boolean isWaiting;
 
     public TimeSlice(TimeSource time, long minNanos) {
+        this(time, minNanos, MAX_NANOS);
+    }
+
+    public TimeSlice(TimeSource time, long minNanos, long maxNanos) {
         this.time = time;
         this.minNanos = minNanos;
+        this.maxNanos = maxNanos;
     }
 
     /** Starts the slice of this iteration, and returns the current time. */
     public long start() {
         long nowNanos = time.getMonotonicNanos();
-        long shareNanos = isWaiting ? Math.min((nowNanos - waitStartNanos) / 2, MAX_NANOS) : 0;
+        long shareNanos = isWaiting ? Math.min((nowNanos - waitStartNanos) / 2, maxNanos) : 0;
         deadlineNanos = nowNanos + Math.max(minNanos, shareNanos);
         return nowNanos;
     }
