@@ -176,7 +176,7 @@ final class HealthMonitor {
                 ? nowMillis - diskProgressMillis > tuning.quorumTimeoutMillis()
                 : nowMillis - diskLagStartMillis > tuning.failureTimeoutMillis();
         // A burst causes a brief backlog on every replica, and each transfer restarts the catch-up of lagging ones.
-        if (storage.getBacklogBytes() <= 2 * tuning.maxUncommittedBytes()) {
+        if (storage.getBacklogBytes() <= tuning.getSlowDiskBacklogBytes()) {
             backlogStartMillis = nowMillis;
         }
         if (storage.isFull()) {
@@ -184,7 +184,7 @@ final class HealthMonitor {
         } else if (stalled) {
             diskProblem = "the disk is stalled or slow";
         } else if (nowMillis - backlogStartMillis > tuning.failureTimeoutMillis()) {
-            // A disk can keep up with the WAL but not with segments. Its leaders move before their appends are refused.
+            // A disk can keep up with the WAL but not with segments. Its leaders move before their appends wait for it.
             diskProblem = "the disk is too slow for the write rate";
         } else {
             diskProblem = null;

@@ -12,6 +12,7 @@ public final class Admission {
     private final Storage storage;
     private final DiskCheck diskCheck;
     private final long maxBytes;
+    private final long maxBacklogBytes;
     private final long stallMillis;
     private long uncommittedBytes;
 
@@ -27,12 +28,13 @@ public final class Admission {
         this.diskCheck = diskCheck;
         this.storage = storage;
         maxBytes = tuning.maxUncommittedBytes();
+        maxBacklogBytes = tuning.getMaxBacklogBytes();
         stallMillis = 2L * tuning.quorumTimeoutMillis();
     }
 
     /** Returns the used fraction of the memory for writes that are not yet committed or stored. The budget of appends shrinks by it. */
     public double getMemoryUsage() {
-        return Math.max((double) uncommittedBytes / maxBytes, storage.getBacklogBytes() / (1.5 * maxBytes));
+        return Math.max((double) uncommittedBytes / maxBytes, (double) storage.getBacklogBytes() / maxBacklogBytes);
     }
 
     /** Returns why new records are refused now, or null. An overload refuses no other command, so Resolve keeps working. */
@@ -43,7 +45,7 @@ public final class Admission {
             return new Reply.Failure(
                     ErrorCode.OVERLOADED,
                     "uncommittedBytes=%d exceeds %d, or the disk's backlogBytes=%d exceeds %d"
-                            .formatted(uncommittedBytes, 2 * maxBytes, storage.getBacklogBytes(), 3 * maxBytes));
+                            .formatted(uncommittedBytes, 2 * maxBytes, storage.getBacklogBytes(), 2 * maxBacklogBytes));
         }
         return refusal;
     }

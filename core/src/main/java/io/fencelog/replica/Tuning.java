@@ -42,6 +42,16 @@ public record Tuning(
         return maxUncommittedBytes / 4;
     }
 
+    /** Returns the storage backlog at which the budget of appends is exhausted. */
+    public long getMaxBacklogBytes() {
+        return maxUncommittedBytes * 3 / 2;
+    }
+
+    /** Returns the storage backlog above which leaders move away. It leaves a third of the budget of appends. */
+    public long getSlowDiskBacklogBytes() {
+        return getMaxBacklogBytes() * 5 / 6;
+    }
+
     /** Leaves the rest of the heap to the log cache, the queues and the concurrent collector. */
     public static long getMaxStateBytes(long heapBytes) {
         return heapBytes / 100 * 45;

@@ -103,6 +103,28 @@ class FollowerApplyScenarioTest extends Scenario {
         assertThat(likelyFollower.getUnappliedBytes()).isGreaterThan(storedBytes / 2);
     }
 
+    @Test
+    void likelyLeaderGetsAThirdOfALoopWithLongIterations() {
+        startCluster(Profile.createForBacklogs(5));
+        commitPayments(300);
+        events.runFor(200);
+        crashNodes(ALL_NODE_IDS);
+        cluster.stepMicros = 1000;
+        startNodes(List.of(1, 5));
+        Replica likelyLeader = findReplicaOfNode5(5);
+        assertThat(likelyLeader.getUnappliedBytes()).isPositive();
+
+        for (int iterationCount = 0; iterationCount < 15; iterationCount++) {
+            events.runFor(1);
+            ActiveFault pause = cluster.getNode(5).getProcess().pause();
+            events.runFor(200);
+            pause.heal();
+        }
+        cluster.stepMicros = 0;
+
+        assertThat(likelyLeader.getUnappliedBytes()).isZero();
+    }
+
     private Replica findReplicaOfNode5(int preferredLeaderId) {
         return cluster.getNode(5).getProcess().getNode().getReplicas().stream()
                 .filter(replica -> replica.getShard() >= 0)
