@@ -80,3 +80,16 @@ with a load average of 86. A tail cannot exceed the budget, and the budget grows
 | Send through the followers, whose budgets add up | Not built: five base budgets hold under 20,000 records |
 | A tuning key for the base | Not built: the recovery would run without the default flow control too |
 | An injected fault that hides the delay from one node, until its pause | Chosen. The first attempt reached 50,086 at a load average of 68 |
+
+## Slow links and a slow disk
+
+In `chaos lock-stall` on 8 cores, transfers waited 7.5 to 9.5 s, against 1.5 s in 0.4.0. There were two causes.
+
+**The budget judged a queue delay of 4 ms as saturation**, also when a commit took 500 ms. The simulator ran 25,000 transfers/s from 64 sessions per shard, with 50 ms on all
+replication links, 180 ms more on those of one node, and every node paused for 25 of each 30 ms. The longest wait of a second was 2.2 to 3.0 s. With a neutral delay of an
+eighth of the calls' mean duration, it was 1.0 s. Calls under 32 ms are treated as before. Without the pauses the budget grew, and nothing waited over 1 s.
+
+**Wrong guess:** that this was the regression. The real scenario still had a wait of 8.5 s. Its backlog grew for 8 s by the share of the node with the slow disk,
+and ended when that node gave up its leaders. The budget of appends reached zero at a disk backlog of 1.5 times `maxUncommittedBytes`, but leaders moved only at twice that limit.
+In between, the node led with one call at a time. Leaders now move at 1.25 times the limit, where a third of the budget remains. In `DiskBacklogScenarioTest`, pending
+payments fell from 635 to under 100. A lower threshold would move leaders during bursts. The effect on an overload that saturates all disks was not measured.

@@ -115,8 +115,44 @@ Five nodes restarted without clients, three times per row, in rotation:
 
 **Wrong guess:** that compiler options could rescue `sessions-restart`. With C1 alone, or with C2 at nice 5, its last election still came after 10 s.
 
-## What remains
+## What remained
 
 - A restarted node with the longest log leads about 20 shards on cold code. Its iterations take 100 to 400 ms, of which apply gets 5 to 10, so its last shard served 1.8 s after the election.
 - Its log in memory begins at its snapshot. In two runs of `old-disk`, a voter that lacked 1 and 8 entries got a whole snapshot, 3.0 and 3.6 s after the election.
 - Every node still loads all states before it votes. Deferring the followers' would save at most 2.3 to 5.2 processor seconds.
+
+## A third trace
+
+**The stall of `sessions-restart` was understated.** A write stopped being pending when it was reported as unknown, 12 s after its start. With a full buffer, that
+was 6.0 s after the restart. It now stays pending until its never verdict, and the same build stalled for 13.8 s, with a profiler in `bench`.
+
+One 8-core virtual machine ran the peak workload, and all nodes were killed every 14 s. Each restart took the next options in rotation, so later ones found a warmer `bench`.
+
+| Options | Longest stall in s, two restarts | C1; C2, processor seconds in the first 5 s |
+| --- | --- | --- |
+| As before | 6.6, 5.0 | 5.3; 6.9 |
+| C2 thresholds eight times as high | 5.5, 4.1 | 5.6; 4.4 |
+| **Those, less inlining and profiling in C1, and a class archive that is not relocated** | 4.9, 3.6 | 5.9; 4.5 |
+| C1 alone, the bound | 3.4, 3.5 | 6.0; 0 |
+
+A second series, with a kill every 11 s on a slower host, stalled for 6.0 to 8.1 s with every variant of the kept options. Loading took 7.4 to 13.7 processor seconds there
+instead of 3.3 to 5.9, probably because no node had time to renew its snapshots.
+
+| Variant | Result | Kept |
+| --- | --- | --- |
+| C2 thresholds another four to five times as high | C2 fell from 3.4 to 1.0 s, and loading rose from 8.4 to 12.9 s | No |
+| C1 thresholds two to five times as high; still less inlining | C1 fell by 1.9 and 0.5 s, and the stall did not | No |
+| No flight recorder events in Netty, no `ldconfig` in JNA, no customized method handles | No change | No |
+| The nodes' inlining limits in `bench` | Its compilers took 1.0 s during the first restart, against 2.6 and 3.1 s in other runs | Yes |
+| A later first collection in `bench` | It still collected throughout the restart of `sessions-restart` | No |
+| Keys, logging and calls after a restart in the class list | Not timed | Yes |
+
+The shards of a node that led 15 to 20 of them committed one by one, up to 2.5 s after their elections. Each iteration of about 100 ms gave their stored tails 5 ms.
+They now get half as long as they waited, up to 50 ms. In alternating restarts, the longest stall was 3.7, 3.8 and 4.1 s against 4.2, 4.3 and 4.3 s,
+and the median shard's was 3.7, 3.7 and 3.8 s against 3.5, 3.6 and 3.9 s. Two of the old runs also had second elections.
+
+## What remains after it
+
+- `sessions-restart` stalled for 8.1 s. A node replayed 98 MB and had a tail of 86 MB, against 6 and 20 MB at peak, because snapshots fall behind an overload. `bench` took 13.6 of the first 37 processor seconds.
+- In `old-disk`, the returning node was elected for 28 shards after 1.9 s, and served nearly all at once 1.8 s later. The last first commit took another 2.8 s. Neither wait is traced.
+- With seed 9102, five nodes took 13.9 processor seconds to load only 6 MB of log each, after 7 s of downtime. Page faults in memory that the host had reclaimed are a guess. Two lagging voters then fetched snapshots.

@@ -40,6 +40,8 @@ import org.jspecify.annotations.Nullable;
  * so that a scrape delays neither a transfer nor status.
  */
 final class StatusRoutes {
+    /** Above the number of calls after which the JVM generates a class for each of Jackson's accessors. */
+    private static final int WARM_UP_REPLICA_COUNT = 160;
 
     private final NodeService service;
     private final NodeMetrics metrics;
@@ -123,7 +125,7 @@ final class StatusRoutes {
                 0,
                 List.of(),
                 List.of(),
-                List.of(replica),
+                Collections.nCopies(WARM_UP_REPLICA_COUNT, replica),
                 false);
         return renderStatus(new ServerStatus(sample, node.health(), ServerStatus.Phase.STARTING, 0, 0));
     }
