@@ -37,7 +37,7 @@ At first `post-missing` paid any number that it could not match, as it must for 
 shard it therefore paid a disputed credit twice. The ledger now marks disputed ranges, and pays those only on proof. Blocking trims instead would let
 one stopped pair fill two disks, and would not cover abandoned records. The price is that an unpaid number without records stays in the audit.
 The first proof needed a retained credit of an earlier transfer, so 3 of 3,600 seeds left a payee unpaid after a harmless trim. It also suffices that
-the number before the first retained credit is undisputed. Its running hash proves that each trimmed credit of that stream is the transfer with
+the number before the first retained credit is undisputed. An earlier missing range whose transfers are all trimmed once blocked that proof (seed 940); it is now ignored. Its running hash proves that each trimmed credit of that stream is the transfer with
 the same number. A credit of an earlier stream belongs to a transfer before that stream's end. Either way it belongs to no missing number.
 
 ## Throws in apply

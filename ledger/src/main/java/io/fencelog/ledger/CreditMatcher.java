@@ -106,17 +106,24 @@ final class CreditMatcher {
     }
 
     /**
-     * Completes with whether the last trimmed credit is undisputed and precedes all missing numbers. No trimmed credit can
-     * then belong to one of their transfers.
+     * Completes with whether the last trimmed credit is undisputed and precedes all missing numbers whose transfers are
+     * retained. No trimmed credit can then belong to one of those transfers.
      */
     private CompletableFuture<Boolean> checkTrimmedCreditsAreEarlier() {
-        if (ranges.stream().anyMatch(range -> !range.disputed() || range.firstPairNumber() < firstRetainedNumber)) {
+        if (ranges.stream()
+                .filter(this::hasRetainedTransfer)
+                .anyMatch(range -> !range.disputed() || range.firstPairNumber() < firstRetainedNumber)) {
             return CompletableFuture.completedFuture(false);
         }
         return firstRetainedNumber == 1
                 ? CompletableFuture.completedFuture(true)
                 : calls.awaitDelivery(sourceShard, targetShard, firstRetainedNumber - 1)
                         .thenApply(verdict -> !(verdict instanceof Never));
+    }
+
+    private boolean hasRetainedTransfer(MissingCredits range) {
+        return owedByOffset.values().stream()
+                .anyMatch(owed -> range.contains(sourceShard, owed.credit().pairNumber()));
     }
 
     private List<Credit> selectCredits(LongPredicate offsetCondition) {

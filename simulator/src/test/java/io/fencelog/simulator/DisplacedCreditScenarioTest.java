@@ -100,6 +100,24 @@ class DisplacedCreditScenarioTest extends MessageScenario {
         assertThat(results.postMissingCredits(1)).containsExactly(1L);
     }
 
+    @Test
+    void unpaidCreditIsPostedAlthoughAnEarlierMissingRangeIsTrimmed() {
+        commitOnDivergedLeader(REFUSED_AMOUNT, 20);
+        checkPairStopped(1);
+        results.resumeMessages();
+        commitAmounts(20);
+        events.runFor(3000);
+        for (int shard : List.of(SHARD, 1)) {
+            callWithRetries(new Command.Trim(cluster.getHistory(shard).getEndOffset()), shard);
+        }
+        results = new WrongResults(simulation, SHARD);
+        commitOnDivergedLeader(REFUSED_AMOUNT, 20);
+        checkPairStopped(4);
+        results.resumeMessages();
+
+        assertThat(results.postMissingCredits(1)).containsExactly(4L);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {SHARD, 1})
     void disputedCreditIsNotPaidAgainAfterATrim(int trimmedShard) {
