@@ -26,7 +26,16 @@ final class LogCopier {
     private final ShardContext context;
     private final RaftLog log;
     private final PeerProbes probes;
-    private final Fetcher<RaftMessage.LogFetch> fetcher;
+
+    /** Its nonce tells its answers from those of any earlier fetch, also of an earlier boot. */
+    private RaftMessage.@Nullable LogFetch pending;
+
+    private int donorId;
+
+    /** When the timeout of the pending fetch began. */
+    private long fetchMillis;
+
+    private int abandonedCount;
 
     /** An answer that waits for {@link RaftOwner#verifyDonor} or {@link RaftOwner#trySaveForkedEntries}. */
     private RaftMessage.@Nullable LogChunk deferredChunk;
@@ -35,37 +44,41 @@ final class LogCopier {
         this.context = context;
         this.probes = probes;
         log = context.log();
-        fetcher = new Fetcher<>(context.node(), context.shard(), CHUNK_TIMEOUT_MILLIS, context::send);
     }
 
     /** Returns whether no answer is ahead of this replica's log. */
     boolean isComplete() {
-        return fetcher.getPending() == null && findDonor().isEmpty();
+        return pending == null && findDonor().isEmpty();
     }
 
     void cancelFetch() {
-        fetcher.finishFetch();
+        pending = null;
     }
 
-    void resendFetch() {
-        fetcher.resendFetch(0);
+    /** Repeating the fetch itself would add copies of its chunk to a link that is already slow. */
+    void probeDonor() {
+        if (pending != null) {
+            context.send(
+                    donorId,
+                    new RaftMessage.LogFetch(
+                            context.shard(), context.getTerm(), pending.nonce(), RaftMessage.LogFetch.PROBE, 0, 0));
+        }
     }
 
     /** Ends a fetch that a snapshot has made obsolete, or whose donor has failed, conflicts or is much slower than another. */
     void checkDonor() {
-        RaftMessage.LogFetch fetch = fetcher.getPending();
+        RaftMessage.LogFetch fetch = pending;
         if (fetch == null) {
             return;
         }
-        int donorId = fetcher.getDonorId();
         long answerAgeMillis = probes.getAnswerAgeMillis(donorId);
-        if (fetcher.wasOverdue(answerAgeMillis)) {
-            abandonDonor(donorId);
+        if (getWaitedMillis() - answerAgeMillis >= CHUNK_TIMEOUT_MILLIS) {
+            abandonDonor();
         } else if (answerAgeMillis >= DONOR_TIMEOUT_MILLIS
                 || fetch.previousIndex() < log.getCommitIndex()
                 || context.conflicts().contains(donorId, fetch.lastTerm())
                 || isDonorSuperseded(fetch)) {
-            fetcher.finishFetch();
+            pending = null;
         }
     }
 
@@ -76,14 +89,15 @@ final class LogCopier {
         if (chunk != null) {
             onLogChunk(chunk);
         }
-        if (fetcher.getPending() == null) {
+        if (pending == null) {
             findDonor().ifPresent(donor -> startFetch(donor.getKey(), donor.getValue()));
         }
     }
 
-    private void startFetch(int donorId, RaftMessage.ProbeReply answer) {
+    private void startFetch(int peerId, RaftMessage.ProbeReply answer) {
+        donorId = peerId;
         if (probes.getAnswerAgeMillis(donorId) >= DONOR_TIMEOUT_MILLIS) {
-            abandonDonor(donorId);
+            abandonDonor();
             return;
         }
         if (answer.lastIndex() <= log.getCommitIndex()) {
@@ -92,39 +106,38 @@ final class LogCopier {
         }
         // After a crash, logs usually differ in their last few entries only.
         long guessIndex = Math.min(log.getLastIndex(), answer.lastIndex() - 1);
-        fetchAfter(donorId, Math.max(log.getCommitIndex(), guessIndex), answer.lastIndex(), answer.lastTerm());
+        fetchAfter(Math.max(log.getCommitIndex(), guessIndex), answer.lastIndex(), answer.lastTerm());
     }
 
     void onLogChunk(RaftMessage.LogChunk chunk) {
-        RaftMessage.LogFetch fetch = fetcher.getPending();
-        if (fetch == null || !fetcher.isAnsweredBy(chunk.nonce())) {
+        RaftMessage.LogFetch fetch = pending;
+        if (fetch == null || chunk.nonce() != fetch.nonce()) {
             return;
         }
-        int donorId = fetcher.getDonorId();
-        if (chunk.previousIndex() == RaftMessage.LogChunk.ALREADY_SENT) {
+        if (chunk.previousIndex() == RaftMessage.LogFetch.PROBE) {
             if (deferredChunk == null) {
-                fetchAfter(donorId, fetch.previousIndex(), fetch.lastIndex(), fetch.lastTerm());
+                fetchAfter(fetch.previousIndex(), fetch.lastIndex(), fetch.lastTerm());
             } else {
-                fetcher.restartTimeout(0);
+                fetchMillis = context.getNowMillis();
             }
         } else if (chunk.snapshotRequired()) {
             context.owner().fetchSnapshot(donorId, true);
-            // The fetch stays pending and is repeated with the next probes, because another donor would restart the
+            // The fetch stays pending until the next probe repeats it, because another donor would restart the
             // transfer.
-            fetcher.restartTimeout(PeerProbes.INTERVAL_MILLIS);
+            fetchMillis = context.getNowMillis() + PeerProbes.INTERVAL_MILLIS;
         } else if (chunk.entries().isEmpty() || chunk.previousIndex() < log.getCommitIndex()) {
-            abandonDonor(donorId);
+            abandonDonor();
         } else if (!log.canCompareChecksum(chunk.previousIndex(), chunk.previousChecksum())
-                && !verifyEvictedPrefix(donorId, chunk)) {
+                && !verifyEvictedPrefix(chunk)) {
             deferredChunk = chunk;
         } else if (log.contains(chunk.previousIndex(), chunk.previousTerm(), chunk.previousChecksum())) {
-            mergeChunk(donorId, fetch, chunk);
+            mergeChunk(fetch, chunk);
         } else if (chunk.previousIndex() > log.getCommitIndex()) {
-            fetchAfter(donorId, log.getCommitIndex(), fetch.lastIndex(), fetch.lastTerm());
+            fetchAfter(log.getCommitIndex(), fetch.lastIndex(), fetch.lastTerm());
         } else {
             // No entry of the donor after the conflict can commit, however up to date its log looks.
             context.conflicts().add(donorId, fetch.lastTerm());
-            fetcher.finishFetch();
+            pending = null;
         }
     }
 
@@ -132,21 +145,21 @@ final class LogCopier {
      * One of the two replicas has the entry before {@code chunk} in a snapshot, so that entry is committed. A donor gives
      * no digest of an entry that it has not committed, but the comparison also reads the checksum of this log's base.
      */
-    private boolean verifyEvictedPrefix(int donorId, RaftMessage.LogChunk chunk) {
+    private boolean verifyEvictedPrefix(RaftMessage.LogChunk chunk) {
         log.restoreCommitIndex(chunk.previousIndex(), chunk.previousTerm());
         return context.owner().verifyDonor(donorId);
     }
 
-    private void mergeChunk(int donorId, RaftMessage.LogFetch fetch, RaftMessage.LogChunk chunk) {
+    private void mergeChunk(RaftMessage.LogFetch fetch, RaftMessage.LogChunk chunk) {
         if (!context.tryMergeEntries(
                 chunk.entries().stream().map(EntrySlice::of).toList(), fetch.lastTerm())) {
             deferredChunk = chunk;
             return;
         }
-        fetcher.finishFetch();
+        pending = null;
         long copiedIndex = chunk.previousIndex() + chunk.entries().size();
         if (copiedIndex < fetch.lastIndex()) {
-            fetchAfter(donorId, copiedIndex, fetch.lastIndex(), fetch.lastTerm());
+            fetchAfter(copiedIndex, fetch.lastIndex(), fetch.lastTerm());
         }
     }
 
@@ -167,13 +180,12 @@ final class LogCopier {
                         .contains(answer.getKey(), answer.getValue().lastTerm()))
                 .sorted(bestFirst)
                 .toList();
-        List<Integer> bestIds = ahead.stream()
+        long bestCount = ahead.stream()
                 .takeWhile(answer -> bestFirst.compare(answer, ahead.get(0)) == 0)
-                .map(Map.Entry::getKey)
-                .toList();
+                .count();
         return ahead.isEmpty()
                 ? Optional.empty()
-                : Optional.of(ahead.get(bestIds.indexOf(fetcher.selectDonor(bestIds))));
+                : Optional.of(ahead.get(Math.floorMod(context.shard() + abandonedCount, (int) bestCount)));
     }
 
     private long getLatencyRank(int peerId) {
@@ -188,23 +200,29 @@ final class LogCopier {
      */
     private boolean isDonorSuperseded(RaftMessage.LogFetch fetch) {
         return findDonor()
-                .filter(best -> getLatencyRank(best.getKey()) < getLatencyRank(fetcher.getDonorId())
+                .filter(best -> getLatencyRank(best.getKey()) < getLatencyRank(donorId)
                         && best.getValue().lastTerm() >= fetch.lastTerm()
-                        && fetcher.getWaitedMillis()
+                        && getWaitedMillis()
                                 >= 2 * probes.getRoundTripMillis(best.getKey()) + PeerProbes.INTERVAL_MILLIS)
                 .isPresent();
     }
 
-    private void fetchAfter(int donorId, long previousIndex, long lastIndex, long lastTerm) {
-        fetcher.startFetch(
-                List.of(donorId),
-                nonce -> new RaftMessage.LogFetch(
-                        context.shard(), context.getTerm(), nonce, previousIndex, lastIndex, lastTerm));
+    private void fetchAfter(long previousIndex, long lastIndex, long lastTerm) {
+        long nonce = context.node().random().nextLong();
+        pending =
+                new RaftMessage.LogFetch(context.shard(), context.getTerm(), nonce, previousIndex, lastIndex, lastTerm);
+        fetchMillis = context.getNowMillis();
+        context.send(donorId, pending);
+    }
+
+    private long getWaitedMillis() {
+        return context.getNowMillis() - fetchMillis;
     }
 
     /** Recovery then waits until the donor answers again or counts as a fault. */
-    private void abandonDonor(int donorId) {
+    private void abandonDonor() {
         probes.discardAnswer(donorId);
-        fetcher.abandonDonor();
+        pending = null;
+        abandonedCount++;
     }
 }

@@ -146,7 +146,7 @@ final class Recovery {
         }
         if (!isFinished() && probes.tryStartRound()) {
             sendProbes(membership);
-            copier.resendFetch();
+            copier.probeDonor();
         }
         if (canCopy(membership) && !copier.isComplete()) {
             // The copy may replace entries that this boot has acknowledged to a leader.

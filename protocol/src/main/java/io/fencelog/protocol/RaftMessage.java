@@ -94,7 +94,10 @@ public sealed interface RaftMessage extends PeerMessage {
 
     /** Requests the entries after {@code previousIndex} of the log that ends at {@code lastIndex} and {@code lastTerm}. */
     record LogFetch(int shard, long term, long nonce, long previousIndex, long lastIndex, long lastTerm)
-            implements RaftMessage {}
+            implements RaftMessage {
+        /** The {@code previousIndex} of a probe for a late chunk. Its empty answer follows the chunk on their connection, and so reveals a loss. */
+        public static final long PROBE = -1;
+    }
 
     /** Answers a {@link LogFetch}. No entries and no {@code snapshotRequired} mean that the donor's log changed. */
     record LogChunk(
@@ -106,8 +109,5 @@ public sealed interface RaftMessage extends PeerMessage {
             int previousChecksum,
             boolean snapshotRequired,
             List<LogEntry> entries)
-            implements RaftMessage {
-        /** The {@code previousIndex} that answers a repeated fetch. It follows the entries on their connection, so it reveals their loss. */
-        public static final long ALREADY_SENT = -1;
-    }
+            implements RaftMessage {}
 }

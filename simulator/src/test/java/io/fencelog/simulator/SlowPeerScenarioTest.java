@@ -43,6 +43,7 @@ class SlowPeerScenarioTest extends Scenario {
         network.observePackets((packet, delivery) -> {
             if (packet.message() instanceof RaftMessage.LogFetch fetch
                     && fetch.shard() == SHARD
+                    && fetch.previousIndex() != RaftMessage.LogFetch.PROBE
                     && packet.receiverId() == 1) {
                 previousIndexes.add(fetch.previousIndex());
             }
