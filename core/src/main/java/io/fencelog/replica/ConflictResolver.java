@@ -2,7 +2,6 @@ package io.fencelog.replica;
 
 import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.EntryDigest;
-import io.fencelog.protocol.TrafficClass;
 import io.fencelog.raft.Raft;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -17,7 +16,6 @@ import org.slf4j.LoggerFactory;
 final class ConflictResolver {
     private static final Logger LOG = LoggerFactory.getLogger(ConflictResolver.class);
 
-    private static final long RESEND_MILLIS = 200;
     private static final long RETRY_MILLIS = 1000;
 
     private final Replica replica;
@@ -26,7 +24,6 @@ final class ConflictResolver {
     private final EntryDigests digests;
     private final TailSaver tailSaver;
     private @Nullable PendingFetch pending;
-    private long sendMillis;
     private int verifiedPeerId;
     private long verifiedIndex;
 
@@ -35,11 +32,13 @@ final class ConflictResolver {
 
     /** {@code search} is null while the entry at {@code commitIndex} is compared. */
     private record PendingFetch(
-            int peerId,
+            PendingDigest digest,
             long commitIndex,
-            @Nullable LogComparison search,
-            CatchUpMessage.DigestFetch fetch,
-            long startMillis) {}
+            @Nullable LogComparison search) {
+        int peerId() {
+            return digest.peerId;
+        }
+    }
 
     ConflictResolver(Replica replica, ReplicaContext context, EntryDigests digests, TailSaver tailSaver) {
         this.replica = replica;
@@ -69,15 +68,15 @@ final class ConflictResolver {
         if (raft.getConflicts().contains(raft.getLeaderId(), raft.getTerm())) {
             startComparison(raft.getLeaderId());
         }
-        if (pending != null && context.getNowMillis() - sendMillis >= RESEND_MILLIS) {
-            sendFetch(pending);
+        if (pending != null) {
+            pending.digest().sendIfDue();
         }
     }
 
     void onReply(CatchUpMessage.DigestReply reply) {
         PendingFetch answered = pending;
-        if (answered != null && reply.nonce() == answered.fetch().nonce()) {
-            digests.readDigest(answered.fetch().index(), own -> {
+        if (answered != null && answered.digest().isAnsweredBy(reply)) {
+            digests.readDigest(answered.digest().getIndex(), own -> {
                 if (answered.equals(pending) && isUnchangedSince(answered)) {
                     pending = null;
                     compareDigests(answered, own, reply);
@@ -87,10 +86,10 @@ final class ConflictResolver {
     }
 
     private void startComparison(int peerId) {
-        long nowMillis = context.getNowMillis();
-        if (nowMillis >= resumeMillis
+        if (context.getNowMillis() >= resumeMillis
                 && (pending == null
-                        || (pending.peerId() != peerId && nowMillis - pending.startMillis() >= 2 * RESEND_MILLIS))) {
+                        || (pending.peerId() != peerId
+                                && pending.digest().getWaitedMillis() >= 2 * PendingDigest.RESEND_MILLIS))) {
             fetchDigest(peerId, null, getCommitIndex());
         }
     }
@@ -111,7 +110,7 @@ final class ConflictResolver {
             search = new LogComparison(answered.commitIndex());
         }
         if (!reply.authoritative() || replica.getAppliedIndex() < answered.commitIndex() || !trySaveTail()) {
-            resumeMillis = context.getNowMillis() + RESEND_MILLIS;
+            resumeMillis = context.getNowMillis() + PendingDigest.RESEND_MILLIS;
         } else if (search.isFinished()) {
             saveAndReset(answered, search.getFirstConflictIndex());
         } else {
@@ -147,19 +146,9 @@ final class ConflictResolver {
     }
 
     private void fetchDigest(int peerId, @Nullable LogComparison search, long index) {
-        CatchUpMessage.DigestFetch fetch = new CatchUpMessage.DigestFetch(
-                replica.getShard(),
-                context.raft().random().nextLong(),
-                raft.getTerm(),
-                index,
-                raft.getConflicts().contains(peerId, raft.getTerm()));
-        pending = new PendingFetch(peerId, getCommitIndex(), search, fetch, context.getNowMillis());
-        sendFetch(pending);
-    }
-
-    private void sendFetch(PendingFetch fetch) {
-        sendMillis = context.getNowMillis();
-        context.network().send(fetch.peerId(), TrafficClass.BULK, fetch.fetch());
+        boolean isInConflict = raft.getConflicts().contains(peerId, raft.getTerm());
+        pending = new PendingFetch(
+                new PendingDigest(replica, context, peerId, index, isInConflict), getCommitIndex(), search);
     }
 
     private long getCommitIndex() {

@@ -1,9 +1,6 @@
 package io.fencelog.replica;
 
-import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.TimeSource;
-import io.fencelog.protocol.TrafficClass;
-import io.fencelog.raft.Fetcher;
 import io.fencelog.raft.RaftContext;
 import io.fencelog.storage.file.DiskScheduler;
 
@@ -20,10 +17,5 @@ public record ReplicaContext(
         int formatVersion) {
     long getNowMillis() {
         return raft.getNowMillis();
-    }
-
-    Fetcher<CatchUpMessage> createFetcher(int shard, long timeoutMillis) {
-        return new Fetcher<>(
-                raft, shard, timeoutMillis, (donorId, fetch) -> network.send(donorId, TrafficClass.BULK, fetch));
     }
 }

@@ -5,7 +5,6 @@ import io.fencelog.protocol.Chunk;
 import io.fencelog.protocol.ChunkRequest;
 import io.fencelog.protocol.ChunkRequest.FetchSnapshot;
 import io.fencelog.protocol.Generation;
-import io.fencelog.raft.Fetcher;
 import io.fencelog.raft.LogBase;
 import io.fencelog.replica.StateVerifier.Confirmation;
 import io.fencelog.storage.ShardStore;
@@ -31,7 +30,6 @@ final class SnapshotReceiver extends ChunkReceiver {
 
     private final ShardStore store;
     private final int donorId;
-    private final Fetcher<CatchUpMessage> fetcher;
     /** The commit index at which the donor was found to continue this replica's history. */
     private final long verifiedIndex;
 
@@ -57,7 +55,6 @@ final class SnapshotReceiver extends ChunkReceiver {
         super(replica, context, DiskWork.STATE_FETCH, DONOR_TIMEOUT_MILLIS);
         this.store = store;
         this.donorId = donorId;
-        fetcher = context.createFetcher(replica.getShard(), DONOR_TIMEOUT_MILLIS);
         verifiedIndex = getCommitIndex();
         stepMillis = context.getNowMillis();
     }
@@ -75,8 +72,7 @@ final class SnapshotReceiver extends ChunkReceiver {
     boolean isReplaceableBy(int otherDonorId) {
         return otherDonorId != donorId
                 && (awaitingConfirmation
-                        || (isFetching() ? getIdleMillis() : fetcher.getWaitedMillis())
-                                >= context.tuning().quorumTimeoutMillis());
+                        || getDonorDelayMillis() >= context.tuning().quorumTimeoutMillis());
     }
 
     /** Keeps the chunks that have arrived out of the file of the next transfer. */
@@ -87,12 +83,10 @@ final class SnapshotReceiver extends ChunkReceiver {
     void tick() {
         if (step == Step.FETCHING) {
             advanceTransfer();
-        } else if (fetcher.isOverdue()) {
+        } else if (getDonorDelayMillis() >= DONOR_TIMEOUT_MILLIS) {
             enterStep(Step.FINISHED);
-        } else if (step == Step.APPLYING_TAIL && fetcher.getPending() == null) {
+        } else if (step == Step.APPLYING_TAIL) {
             prepareInstall();
-        } else {
-            fetcher.resendFetch(context.tuning().failureTimeoutMillis());
         }
     }
 
@@ -162,7 +156,7 @@ final class SnapshotReceiver extends ChunkReceiver {
             enterStep(Step.FINISHED);
             return;
         }
-        tail = new TailResolver(replica, loadedState.state.getTerms(), fetcher, donorId);
+        tail = new TailResolver(replica, context, loadedState.state.getTerms(), donorId);
         enterStep(Step.APPLYING_TAIL);
         prepareInstall();
     }
@@ -240,6 +234,14 @@ final class SnapshotReceiver extends ChunkReceiver {
         }
     }
 
+    /** Returns for how long a chunk or a digest has been outstanding. */
+    private long getDonorDelayMillis() {
+        if (isFetching()) {
+            return getIdleMillis();
+        }
+        return step == Step.APPLYING_TAIL ? Objects.requireNonNull(tail).getWaitedMillis() : 0;
+    }
+
     private boolean isTrusted() {
         return replica.getRaft().getDiskTrust().isTrusted();
     }
@@ -249,7 +251,6 @@ final class SnapshotReceiver extends ChunkReceiver {
     }
 
     private void enterStep(Step next) {
-        fetcher.finishFetch();
         step = next;
         stepMillis = context.getNowMillis();
     }

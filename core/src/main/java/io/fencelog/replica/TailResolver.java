@@ -5,10 +5,8 @@ import io.fencelog.protocol.CommandCursor;
 import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.EntryDigest;
 import io.fencelog.protocol.LogEntry;
-import io.fencelog.raft.Fetcher;
 import io.fencelog.raft.RaftLog;
 import io.fencelog.replica.state.CommittedTerms;
-import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -21,20 +19,21 @@ import org.jspecify.annotations.Nullable;
  */
 final class TailResolver {
     private final Replica replica;
+    private final ReplicaContext context;
     private final TailSaver saver;
     private final RaftLog log;
     private final CommittedTerms terms;
-    private final Fetcher<CatchUpMessage> fetcher;
     private final int donorId;
 
     /** While the log holds this entry, it and its successors are known to be uncommitted, or are saved. */
     private @Nullable LogEntry firstDiscardable;
 
-    /** The caller resends the fetches of {@code fetcher}, and times them out. */
-    TailResolver(Replica replica, CommittedTerms terms, Fetcher<CatchUpMessage> fetcher, int donorId) {
+    private @Nullable PendingDigest pending;
+
+    TailResolver(Replica replica, ReplicaContext context, CommittedTerms terms, int donorId) {
         this.replica = replica;
         this.terms = terms;
-        this.fetcher = fetcher;
+        this.context = context;
         this.donorId = donorId;
         log = replica.getRaft().getLog();
         saver = replica.getCatchUp().getTailSaver();
@@ -42,7 +41,8 @@ final class TailResolver {
 
     /** Returns whether all entries after the commit index may be discarded. If not, a later call continues. */
     boolean tryResolveTail() {
-        if (fetcher.getPending() != null) {
+        if (pending != null) {
+            pending.sendIfDue();
             return false;
         }
         commitThrough(findLastIndex(terms::isCommitted));
@@ -57,23 +57,26 @@ final class TailResolver {
         }
         // Most tails committed whole. Otherwise the search bisects.
         long index = firstDiscardable == null ? undecidedIndex : (commitIndex + undecidedIndex + 1) / 2;
-        fetcher.startFetch(
-                List.of(donorId),
-                nonce -> new CatchUpMessage.DigestFetch(replica.getShard(), nonce, replica.getTerm(), index, false));
+        pending = new PendingDigest(replica, context, donorId, index, false);
         return false;
     }
 
+    /** Returns for how long the donor has not answered, or 0. */
+    long getWaitedMillis() {
+        return pending == null ? 0 : pending.getWaitedMillis();
+    }
+
     void onReply(CatchUpMessage.DigestReply reply) {
-        if (!fetcher.isAnsweredBy(reply.nonce())
-                || !(fetcher.getPending() instanceof CatchUpMessage.DigestFetch fetch)) {
+        if (pending == null || !pending.isAnsweredBy(reply)) {
             return;
         }
-        fetcher.finishFetch();
+        long index = pending.getIndex();
+        pending = null;
         long undecidedIndex = findLastUndecidedIndex();
-        if (fetch.index() <= log.getCommitIndex() || fetch.index() > undecidedIndex) {
+        if (index <= log.getCommitIndex() || index > undecidedIndex) {
             return;
         }
-        LogEntry entry = log.getEntry(fetch.index());
+        LogEntry entry = log.getEntry(index);
         if (!reply.digest().isKnown()) {
             long fromIndex = log.getCommitIndex() + 1;
             if (saver.trySaveEntries(
