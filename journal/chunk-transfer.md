@@ -33,8 +33,3 @@ So the window is not the limit. The first 6.5 s move only 0.4 GB, and the next 6
 In its first 20 s, the returning node used about 37 processor seconds: 14.1 in the event loop, 9.4 in the compilers, 6.5 in the segment writer and 2.7 in the collector.
 The machine was then about 10% idle. The model has no catch-up. The import takes 5.5 s, of which 1.8 are writes; the rest decodes, validates and encodes each entry again.
 Storing the donor's blocks as they are could save part of that, and was not tried.
-
-## A snapshot for a few entries
-
-In `chaos old-disk`, a voter that was 1 to 8 entries behind a restarted leader's snapshot waited over 3 s for all of it, while the majority needed it.
-Commit `2965bb05` sent such entries from segments. It was reverted untimed, because [a similar trial](recovery-copy.md#not-kept) replaced an acknowledged tail of a lost history without a report.

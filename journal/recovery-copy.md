@@ -10,14 +10,22 @@ stalled replica's recovery state, indexes and snapshot position, twice a second.
 - Seed 9102: two nodes lacked 4 and 7 s of entries when all were killed. A restarted donor holds only the entries after its snapshot in memory,
   so they fetched 22 and 36 snapshots of 2.5 MB at once. 38 of 40 shards had a leader 5.5 s after the last node had loaded.
 
+A leader had the second problem too. In `chaos old-disk`, a voter that was 1 to 8 entries behind a restarted leader's snapshot waited over 3 s for all of it, while the majority needed it.
+
 ## The choice
 
-The donor sends the entries for a nonce once. It answers a repetition with a marker on the same connection, so the marker reaches a pending fetch only if
-the entries were lost. The earlier trials with backoff only reduced the number of copies. Chunks use the bulk connection, where they delay no acknowledgement.
-A chunk that waits for the comparison of digests is kept instead of fetched again.
+A recovering replica sends each fetch once, and then only probes its donor, as the receiver of a [chunk transfer](chunk-transfer.md) does. The empty answer follows
+the entries on the bulk connection, so it reaches a pending fetch only if they were lost. A chunk that waits for a comparison of digests is kept instead of fetched again.
 
-The donor reads evicted entries from its segments if they are smaller than twice its snapshot and than the shard's share of the log cache.
-In a trial with a fixed estimate of 1,300 bytes per entry, the 5.5 s fell to 1.8 s. The two changes were measured only together.
+Leaders and donors send evicted entries from their segments by one rule, `isLogCheaperThanSnapshot`: the entries are smaller than one chunk, or than both twice the snapshot
+and the shard's share of the log cache. The share bounds the memory of a recovering replica, which cannot apply what it copies until it has a leader.
+A leader whose state is disputed uses the same path without the limit. It finds the end of a follower's stale tail in its table of committed terms, with one probe.
+`NeededReplicaScenarioTest` checks that no snapshot is installed in these cases.
+
+## Trials
+
+Backoff of the repeated fetches only reduced the number of copies. In the first version that worked, the donor remembered each peer's last nonce and answered a repetition with a marker.
+With that and a fixed estimate of 1,300 bytes per stored entry, the 5.5 s fell to 1.8 s. The two changes were measured only together.
 
 Longest stall in seconds, one run each. The later builds also contain other changes to restarts and failover.
 
@@ -29,22 +37,17 @@ Longest stall in seconds, one run each. The later builds also contain other chan
 
 The second trial stalled for 0.6, 0.7, 1.7, 3.7, 7.7 and 11.6 s with seeds 9201 to 9206.
 
-## Not kept
+The stored entries were then removed, from leaders (`c0e786ed`) and from donors (`78392302`), because they replaced an acknowledged tail of a lost history without a report.
+**Wrong guess:** that this defect was theirs. Entries from memory did the same, and a snapshot had only hidden it. They returned once [such tails were saved](forked-tails.md).
 
-The same rule in a leader's `Progress` failed three scenario tests. In one, the leader's entries replaced an acknowledged tail of a lost history, which
-the installation of a snapshot saves to a file. A leader also knows no terms of evicted entries, so it would search a conflict with one read per entry.
+Not built:
 
-## What remains
+- Loading the entries before the snapshot into the log cache would need no rule in either sender. But every restart would read and keep them for all shards, and most need none.
+- Fetching the entries through `ChunkReceiver` would replace `LogFetch`. But the copy's choice of donor and its timeouts depend on the recovery's probes, and its messages must wait for the fsync of a term.
 
-The 5 s are still exceeded. In the traced trial of seed 9102, one shard's stall of 5.4 s consisted of 2.0 s from the start of the processes to the end of loading,
+## What remained in those trials
+
+The 5 s were still exceeded. In the traced trial of seed 9102, one shard's stall of 5.4 s consisted of 2.0 s from the start of the processes to the end of loading,
 1.6 s of recovery, 0.4 s until its leader served, and about 1.3 s until the first acknowledgement. That last part is not traced.
 In seed 9111, loading took up to 3.5 s, 37 leaders were elected in the next second, and packet loss on all links then began. Other shards of that run were not traced.
 On `2282a96e`, seed 9102 took 3.9 s to load, 2.7 s more until 39 of 41 shards had leaders, and 2.3 s more until all committed. The two nodes whose traces were read fetched no snapshot.
-
-## The copy from segments was removed
-
-It had the defect of the leader's variant. If both histories used one term, and their holders crashed before they stored the commit index,
-a donor's stored entries replaced an acknowledged record without a `lost-history` file. Before a snapshot is installed, `TailResolver` commits
-that tail, and the conflict is then reported. The stalls above were measured with the copy, and not again without it.
-
-Entries from memory had the same defect, which [is fixed separately](forked-tails.md).

@@ -86,13 +86,21 @@ final class Progress {
                 state = State.REPLICATE;
             }
         } else if (reply.index() >= matchIndex) {
-            long guessIndex = Math.max(matchIndex, log.findLastIndexWithTermAtMost(reply.index(), reply.indexTerm()));
+            long guessIndex = Math.max(matchIndex, guessMatchIndex(reply));
             if (guessIndex < sentIndex) {
                 sentIndex = guessIndex;
                 state = State.PROBE;
                 replyRequired = true;
             }
         }
+    }
+
+    /** Skips all entries whose term exceeds the follower's, also evicted ones, which would otherwise cost a read each. */
+    private long guessMatchIndex(RaftMessage.AppendReply rejection) {
+        long index = log.findLastIndexWithTermAtMost(rejection.index(), rejection.indexTerm());
+        return index >= log.getBaseIndex()
+                ? index
+                : Math.min(index, context.owner().findTermEndIndex(rejection.indexTerm()));
     }
 
     /** Appends a Rejoin entry for a follower that asks for one, and grants it once it is committed and stored there. */
@@ -177,7 +185,7 @@ final class Progress {
         trend = trend == null ? new CatchUpTrend() : trend;
         // A follower that applies the entries itself can decide a dispute. One that copies this leader's state cannot.
         boolean isDisputed = context.owner().isStateDisputed();
-        if (isDisputed && sentIndex > unreadableIndex) {
+        if (sentIndex > unreadableIndex && (isDisputed || context.owner().isLogCheaperThanSnapshot(sentIndex))) {
             state = state == State.SNAPSHOT ? State.PROBE : state;
         } else if (sentIndex < evicted.getBaseIndex()) {
             state = State.SNAPSHOT;
@@ -185,6 +193,11 @@ final class Progress {
             if (replyRequired && (!majorityAwaitsSnapshot || lastReply == null || isActive())) {
                 send(evicted.createSnapshotRequest(majorityAwaitsSnapshot || isDisputed));
             }
+            return;
+        }
+        if (!context.getPeers().isAlive(nodeId)) {
+            // The backlog of a silent follower expires at each tick, so its first entries would be read again and
+            // again.
             return;
         }
         boolean isSent;
@@ -195,9 +208,7 @@ final class Progress {
 
     /** Returns whether it sent entries. */
     private boolean trySendEvicted(DiskCatchUp evicted, long readRound) {
-        boolean entriesDue = evicted.updateWindow(matchIndex, sentIndex)
-                && state == State.REPLICATE
-                && context.getPeers().isAlive(nodeId);
+        boolean entriesDue = evicted.updateWindow(matchIndex, sentIndex) && state == State.REPLICATE;
         List<LogEntry> stored = entriesDue || replyRequired ? evicted.pollEntries(sentIndex) : null;
         if (stored == null) {
             return false;

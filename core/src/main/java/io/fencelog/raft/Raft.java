@@ -93,7 +93,7 @@ public final class Raft {
                 leader.requestReply(senderId);
             }
         } else if (message instanceof RaftMessage.LogFetch fetch) {
-            context.send(senderId, donor.answerFetch(fetch));
+            donor.onLogFetch(senderId, fetch);
         } else if (!isOfEarlierGeneration(message.term())) {
             recovery.onMessage(senderId, message);
         }

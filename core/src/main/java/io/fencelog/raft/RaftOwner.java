@@ -15,6 +15,12 @@ public interface RaftOwner {
      */
     void readAppliedEntries(long previousIndex, int maxBytes, Consumer<List<LogEntry>> callback);
 
+    /** Returns whether a peer whose log ends at {@code previousIndex} gets the evicted entries sooner than a snapshot. */
+    boolean isLogCheaperThanSnapshot(long previousIndex);
+
+    /** Returns an index after which every applied entry has a higher term than {@code term}. */
+    long findTermEndIndex(long term);
+
     /** Returns whether the log of {@code donorId} is known to continue the committed entries. Called until it is. */
     boolean verifyDonor(int donorId);
 

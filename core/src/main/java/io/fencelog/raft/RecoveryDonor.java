@@ -6,10 +6,17 @@ import io.fencelog.protocol.Membership;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.RaftMessage;
 import java.util.List;
+import org.agrona.collections.IntHashSet;
 
 /** Answers the requests of a peer's {@link Recovery}. Any replica does so, a recovering one too. */
 final class RecoveryDonor {
     private final ShardContext context;
+
+    /** The peers whose entries are being read from storage. */
+    private final IntHashSet readingPeerIds = new IntHashSet();
+
+    /** {@code term} precedes the read, so that entries of a lost history never carry the term of a later generation. */
+    private record Answer(int peerId, RaftMessage.LogFetch fetch, long term) {}
 
     RecoveryDonor(ShardContext context) {
         this.context = context;
@@ -31,28 +38,56 @@ final class RecoveryDonor {
                 committed);
     }
 
-    RaftMessage answerFetch(RaftMessage.LogFetch fetch) {
+    /** Invariant: no answer to a probe precedes the chunk, so the peer fetches that again only if it was lost. */
+    void onLogFetch(int senderId, RaftMessage.LogFetch fetch) {
+        if (readingPeerIds.contains(senderId)) {
+            return;
+        }
         RaftLog log = context.log();
         long previousIndex = fetch.previousIndex();
-        boolean snapshotRequired = previousIndex != RaftMessage.LogFetch.PROBE && previousIndex < log.getBaseIndex();
-        List<LogEntry> entries = List.of();
-        EntryDigest previous = EntryDigest.UNKNOWN;
-        if (previousIndex >= log.getBaseIndex()
-                && previousIndex < fetch.lastIndex()
-                && log.contains(fetch.lastIndex(), fetch.lastTerm())) {
-            previous = log.getDigest(previousIndex);
+        Answer answer = new Answer(senderId, fetch, context.getTerm());
+        if (previousIndex == RaftMessage.LogFetch.PROBE) {
+            sendChunk(answer, EntryDigest.UNKNOWN, false, List.of());
+        } else if (previousIndex < log.getBaseIndex()) {
+            sendEvictedEntries(answer);
+        } else if (previousIndex < fetch.lastIndex() && log.contains(fetch.lastIndex(), fetch.lastTerm())) {
             // Entries that were appended since the probe would otherwise cost another round trip.
-            entries = log.getEntries(
+            List<LogEntry> entries = log.getEntries(
                     previousIndex, log.getLastIndex(), context.node().chunkBytes());
+            sendChunk(answer, log.getDigest(previousIndex), false, entries);
+        } else {
+            sendChunk(answer, EntryDigest.UNKNOWN, false, List.of());
         }
-        return new RaftMessage.LogChunk(
-                context.shard(),
-                context.getTerm(),
-                fetch.nonce(),
-                previousIndex,
-                previous.term(),
-                previous.checksum(),
-                snapshotRequired,
-                entries);
+    }
+
+    private void sendEvictedEntries(Answer answer) {
+        long previousIndex = answer.fetch().previousIndex();
+        if (!context.owner().isLogCheaperThanSnapshot(previousIndex)) {
+            sendChunk(answer, EntryDigest.UNKNOWN, true, List.of());
+            return;
+        }
+        readingPeerIds.add(answer.peerId());
+        context.owner().readAppliedEntries(previousIndex, context.node().chunkBytes(), stored -> {
+            readingPeerIds.remove(answer.peerId());
+            if (stored.size() < 2) {
+                sendChunk(answer, EntryDigest.UNKNOWN, true, List.of());
+            } else {
+                sendChunk(answer, EntryDigest.of(stored.get(0)), false, stored.subList(1, stored.size()));
+            }
+        });
+    }
+
+    private void sendChunk(Answer answer, EntryDigest previous, boolean snapshotRequired, List<LogEntry> entries) {
+        context.send(
+                answer.peerId(),
+                new RaftMessage.LogChunk(
+                        context.shard(),
+                        answer.term(),
+                        answer.fetch().nonce(),
+                        answer.fetch().previousIndex(),
+                        previous.term(),
+                        previous.checksum(),
+                        snapshotRequired,
+                        entries));
     }
 }

@@ -27,6 +27,25 @@ record ReplicaRaftOwner(Replica replica, ReplicaContext context, ShardStore stor
         });
     }
 
+    /**
+     * A snapshot counts twice, since its receiver writes and then loads it, and one chunk takes fewer round trips than any
+     * snapshot. The receiver's share of memory bounds the entries.
+     */
+    @Override
+    public boolean isLogCheaperThanSnapshot(long previousIndex) {
+        long snapshotBytes = replica.getSnapshots().getLatest().fileBytes();
+        long shareBytes = context.tuning().logCacheBytes()
+                / Math.max(1, context.host().getMetadata().shardCount());
+        long maxBytes = Math.max(context.tuning().chunkBytes(), Math.min(2 * snapshotBytes, shareBytes));
+        long baseIndex = replica.getRaft().getLog().getBaseIndex();
+        return previousIndex > 0 && store.estimateLogBytes(previousIndex, baseIndex) < maxBytes;
+    }
+
+    @Override
+    public long findTermEndIndex(long term) {
+        return replica.getState().getTerms().findEndIndex(term);
+    }
+
     @Override
     public boolean verifyDonor(int donorId) {
         return replica.getCatchUp().verifyDonor(donorId);

@@ -14,7 +14,7 @@ package io.fencelog.replica;
  * @param maxWaitingCalls calls of one class without a reply, in all shards; more get {@code OVERLOADED}
  * @param maxInFlightBytes unacknowledged entries per follower and shard
  * @param chunkBytes the size at which an entry, a replication message or a catch-up chunk is cut
- * @param logCacheBytes applied entries kept in memory, in all shards; a follower behind them gets a snapshot
+ * @param logCacheBytes applied entries kept in memory, in all shards; a follower far behind them gets a snapshot
  * @param maxStateBytes the heap for sessions and state machines, in all shards; see {@link StateGrowth}
  */
 public record Tuning(

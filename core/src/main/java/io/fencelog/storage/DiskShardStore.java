@@ -185,6 +185,11 @@ final class DiskShardStore implements ShardStore {
     }
 
     @Override
+    public long estimateLogBytes(long previousIndex, long toIndex) {
+        return history.estimateLogBytes(previousIndex, toIndex);
+    }
+
+    @Override
     public void readByOffset(long fromOffset, int maxRecords, int maxBytes, Consumer<List<AppliedEntry>> callback) {
         history.reader.readByOffset(fromOffset, maxRecords, maxBytes, callback);
     }

@@ -47,6 +47,9 @@ public interface ShardStore extends RaftStore {
     /** Returns the highest offset from which about {@code retentionBytes} of history or more remain, or 0. */
     long findRetentionOffset(long retentionBytes);
 
+    /** Returns the approximate size that the entries after {@code previousIndex} through {@code toIndex} have in segments. */
+    long estimateLogBytes(long previousIndex, long toIndex);
+
     /**
      * Reads entries with dense offsets, starting with the one that holds {@code fromOffset}, until a limit is reached.
      * Sees everything passed to {@link #appendApplied}. The list is empty if that offset is compacted or in a gap.

@@ -171,6 +171,16 @@ final class RaftGroup {
         }
 
         @Override
+        public boolean isLogCheaperThanSnapshot(long previousIndex) {
+            throw new AssertionError("no entry is evicted, but previousIndex=" + previousIndex + " was estimated");
+        }
+
+        @Override
+        public long findTermEndIndex(long term) {
+            throw new AssertionError("no entry is evicted, but term=" + term + " was searched");
+        }
+
+        @Override
         public boolean verifyDonor(int donorId) {
             return raft.getLog().getBaseIndex() == 0;
         }

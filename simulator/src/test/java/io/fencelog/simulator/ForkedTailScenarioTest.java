@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -71,17 +71,29 @@ class ForkedTailScenarioTest {
         checkSavedExactly(lostIds);
     }
 
+    /** Peers that have evicted 2 records send them from storage, and send a snapshot in place of 300. */
     static Stream<Arguments> listSourcesAndRecordCounts() {
         return Arrays.stream(Source.values())
-                .flatMap(source ->
-                        Stream.of(Arguments.of(source, 1, 2), Arguments.of(source, 9, 2), Arguments.of(source, 9, 20)));
+                .flatMap(source -> Stream.of(
+                        Arguments.of(source, 1, 2),
+                        Arguments.of(source, 9, 2),
+                        Arguments.of(source, 9, source.isEvicted ? 300 : 20)));
     }
 
     /** The first conflict is between different terms, and the two runs of the reused term share no index. */
     @ParameterizedTest
-    @EnumSource
-    void tailThatEndsWithTheReusedTermIsSaved(Source source) {
-        List<RequestId> lostIds = forkWithoutCommitMarks(2, () -> {
+    @CsvSource({
+        "LEADER_MEMORY,         2",
+        "DONOR_MEMORY,          2",
+        "LEADER_AFTER_EVICTION, 2",
+        "DONOR_AFTER_EVICTION,  2",
+        "LEADER_AFTER_RESTART,  2",
+        "DONOR_AFTER_RESTART,   2",
+        "LEADER_AFTER_RESTART,  6",
+        "DONOR_AFTER_RESTART,   6"
+    })
+    void tailThatEndsWithTheReusedTermIsSaved(Source source, int secondCount) {
+        List<RequestId> lostIds = forkWithoutCommitMarks(secondCount, () -> {
             List<RequestId> ids = new ArrayList<>(fork.commitRecords("earlier-term", 9));
             fork.restartNodes(List.of(1, 2, 3), 1);
             ids.addAll(fork.commitRecords("reused-term", 1));

@@ -2,9 +2,15 @@ package io.fencelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.protocol.Command;
 import io.fencelog.protocol.RaftMessage;
+import io.fencelog.protocol.Reply;
+import io.fencelog.replica.ReplicaMetrics;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Node 5 returns with a short backlog, and nothing commits until it has stored that. */
@@ -41,6 +47,77 @@ class NeededReplicaScenarioTest extends Scenario {
         assertThat(donorIds).hasSizeGreaterThan(1).containsOnly(donorIds.get(0));
     }
 
+    @Test
+    void recoveryCopiesEvictedEntriesInsteadOfALargerSnapshot() {
+        enlargeSnapshot();
+        createBacklog();
+        restartFromSnapshots(List.of(1, 2, 3, 4));
+        crashNodes(List.of(1, 4));
+
+        startAndAwaitRecovery();
+
+        simulation.checkWritesResume();
+        assertThat(getCount(ReplicaMetrics.Event.SNAPSHOTS_INSTALLED)).isZero();
+    }
+
+    /** The restarted peers hold only the entries after their snapshots in memory. */
+    @Test
+    void restartedLeaderSendsStoredEntriesInsteadOfALargerSnapshot() {
+        enlargeSnapshot();
+        createBacklog();
+        restartFromSnapshots(List.of(1, 2, 3, 4));
+
+        startAndAwaitRecovery();
+
+        assertThat(getCount(ReplicaMetrics.Event.SNAPSHOTS_INSTALLED)).isZero();
+        assertThat(getReplica(5).isHistoryComplete()).isTrue();
+    }
+
+    @Test
+    void leaderSkipsAStaleTailOfEvictedIndexesInOneProbe() {
+        enlargeSnapshot();
+        ActiveFault partition = network.partitionNodes(List.of(1));
+        long sharedIndex = getLog(1).getLastIndex();
+        for (int sequence = 1; sequence <= 8; sequence++) {
+            CompletableFuture<Reply> unused = sendAppend(1, sequence);
+            events.runFor(10);
+        }
+        assertThat(getLog(1).getLastIndex()).isGreaterThan(sharedIndex + 2);
+        crashNodes(List.of(1));
+        partition.heal();
+        commitPayments(10);
+        restartFromSnapshots(List.of(2, 3, 4, 5));
+        Set<Long> rejectedIndexes = new TreeSet<>();
+        network.observePackets((packet, delivery) -> {
+            if (packet.message() instanceof RaftMessage.AppendReply reply
+                    && packet.senderId() == 1
+                    && reply.shard() == SHARD
+                    && !reply.accepted()) {
+                rejectedIndexes.add(reply.index());
+            }
+        });
+
+        startNodes(List.of(1));
+        simulation.waitUntil(
+                "node-1-loads", () -> cluster.getNode(1).findReplica(SHARD).isPresent());
+        simulation.waitUntil("node-1-recovers", () -> !getReplica(1).isRecovering());
+
+        assertThat(rejectedIndexes).hasSize(1);
+        assertThat(getCount(ReplicaMetrics.Event.SNAPSHOTS_INSTALLED)).isZero();
+    }
+
+    @Test
+    void backlogThatExceedsTheSnapshotIsNotCopied() {
+        crashNodes(List.of(5));
+        commitPayments(300);
+        evictLogs(List.of(1, 2, 3, 4));
+        crashNodes(List.of(1, 4));
+
+        startAndAwaitRecovery();
+
+        assertThat(getCount(ReplicaMetrics.Event.SNAPSHOTS_INSTALLED)).isEqualTo(1);
+    }
+
     private static boolean hasEntries(RaftMessage.LogChunk chunk) {
         return chunk.shard() == SHARD && !chunk.entries().isEmpty();
     }
@@ -51,6 +128,33 @@ class NeededReplicaScenarioTest extends Scenario {
         crashNodes(List.of(5));
         commitPayments(10);
         events.runFor(200);
+    }
+
+    private void enlargeSnapshot() {
+        for (int index = 0; index < 200; index++) {
+            callWithRetries(new Command.GrantEpoch("client-" + index, 0, "nonce"), SHARD);
+        }
+    }
+
+    private void restartFromSnapshots(List<Integer> nodeIds) {
+        evictLogs(nodeIds);
+        crashNodes(nodeIds);
+        startNodes(nodeIds);
+        events.runFor(3000);
+        assertThat(cluster.findLeader(SHARD)).isPresent();
+    }
+
+    private void evictLogs(List<Integer> nodeIds) {
+        events.runFor(200);
+        long appliedIndex = getReplica(2).getAppliedIndex();
+        for (int nodeId : nodeIds) {
+            cluster.getNode(nodeId).getProcess().submit(node -> {
+                getReplica(nodeId).saveSnapshot();
+                getReplica(nodeId).evictLog(getReplica(nodeId).getCachedBytes(), true);
+            });
+        }
+        events.runFor(200);
+        assertThat(getLog(2).getBaseIndex()).isGreaterThanOrEqualTo(appliedIndex);
     }
 
     private void startAndAwaitRecovery() {

@@ -37,6 +37,12 @@ public final class CommittedTerms {
         return row >= 0 && entry.index() <= lastIndexes.getLong(row);
     }
 
+    /** Returns the last index with a term of at most {@code term}, or the end of the first term if the table begins later. */
+    public long findEndIndex(long term) {
+        int row = Collections.binarySearch(terms, term);
+        return lastIndexes.getLong(row >= 0 ? row : Math.max(0, -row - 2));
+    }
+
     /** Returns whether an entry of {@code term} committed after {@code index}. */
     public boolean hasTermAfter(long index, long term) {
         int row = Collections.binarySearch(terms, term);

@@ -136,6 +136,22 @@ final class HistoryCatalog {
         return 0;
     }
 
+    /** Assumes entries of equal size within a segment. */
+    long estimateLogBytes(long previousIndex, long toIndex) {
+        long byteCount = 0;
+        for (int position = segments.size() - 1; position >= 0; position--) {
+            Segment segment = segments.get(position);
+            Extent extent = segment.extent();
+            if (extent.lastIndex() <= previousIndex) {
+                break;
+            }
+            long entryCount = Math.min(toIndex, extent.lastIndex()) - Math.max(previousIndex, extent.firstIndex() - 1);
+            byteCount +=
+                    segment.getTotalBytes() * Math.max(0, entryCount) / (extent.lastIndex() - extent.firstIndex() + 1);
+        }
+        return byteCount;
+    }
+
     void advanceApplied(int shard, AppliedEntry applied) {
         if (applied.entry().index() != appliedIndex + 1 || applied.firstOffset() != appliedEndOffset) {
             throw new InvariantViolationError("shard=%d: applied entry has index=%d, firstOffset=%d; expected %d and %d"

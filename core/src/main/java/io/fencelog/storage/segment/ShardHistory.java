@@ -248,6 +248,10 @@ public final class ShardHistory {
         return catalog.findRetentionOffset(retentionBytes);
     }
 
+    public long estimateLogBytes(long previousIndex, long toIndex) {
+        return catalog.estimateLogBytes(previousIndex, toIndex);
+    }
+
     public List<HistoryGap> getGaps() {
         return catalog.getGaps();
     }
