@@ -14,6 +14,10 @@ that index. All 15 of its first cases failed, for five reasons. Only the first w
 | A recovering replica's log ends at its own base, and the donor has not committed that index | The same, and it was the correct replica that joined the histories. This appeared once the first three were fixed |
 | A snapshot lists the tail's term, but ends it before the tail's first entry of that term | The installation dropped the tail |
 
+A random seed later found a sixth path, for committed entries. A leader that had filled a gap without records stored no entry at the replica's commit index, and an unknown
+digest counted as a match. The replica installed the new generation's snapshot over four lost entries, and as a leader served two records at one offset.
+`SnapshotReceiver` now looks that entry up in the snapshot's table of terms.
+
 ## What can be proved
 
 Two logs that both hold entries of a term are equal through the first of those. So a term that occurs in both logs after their first conflict

@@ -164,6 +164,9 @@ final class SnapshotReceiver extends ChunkReceiver {
     private void prepareInstall() {
         if (isObsolete()) {
             enterStep(Step.FINISHED);
+        } else if (isOfAnotherHistory()) {
+            replica.getRaft().getConflicts().add(donorId, donorTerm);
+            enterStep(Step.FINISHED);
         } else if (tryApplyTail()) {
             // After a loss of history, equal terms do not prove equal entries.
             if (getCommitIndex() == verifiedIndex || replica.getCatchUp().verifyDonor(donorId)) {
@@ -192,6 +195,12 @@ final class SnapshotReceiver extends ChunkReceiver {
         } else if (context.getNowMillis() - stepMillis >= DONOR_TIMEOUT_MILLIS) {
             enterStep(Step.FINISHED);
         }
+    }
+
+    /** A donor that no longer stores this replica's last committed index passes the comparison of digests. */
+    private boolean isOfAnotherHistory() {
+        LogBase committed = replica.getCommittedPrefix();
+        return Objects.requireNonNull(loadedState).state.getTerms().excludesEntry(committed.index(), committed.term());
     }
 
     private boolean isObsolete() {

@@ -262,7 +262,7 @@ final class ForkedHistory {
         return ids;
     }
 
-    private void sendCall(Request request) {
+    void sendCall(Request request) {
         CompletableFuture<Reply> reply = new CompletableFuture<>();
         client.core.call(SHARD, request, reply::complete);
         simulation.waitUntil("call-answered", reply::isDone);

@@ -3,6 +3,8 @@ package io.fencelog.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.RequestId;
+import io.fencelog.ledger.LedgerOperation;
+import io.fencelog.protocol.Command;
 import io.fencelog.protocol.EntryDigest;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.RaftMessage;
@@ -205,6 +207,22 @@ class LostHistoryScenarioTest {
 
         fork.checkLossReported();
         assertThat(ForkedHistory.readLostIds(holder)).isEqualTo(lostIds);
+    }
+
+    /** No peer has a digest of the holder's last entry, so only the snapshot's table of terms shows the conflict. */
+    @Test
+    void committedEntriesThatTheLeaderHasTrimmedAreSavedBeforeAnInstall() {
+        List<RequestId> lostIds = fork.injectFaults(REBUILT_FROM_SNAPSHOT);
+        simulation.cluster.getNodes().subList(0, 2).forEach(node -> node.crash(SimulatedNode.CrashMode.POWER_LOSS));
+        fork.sendCall(new Command.SetCheckpoint(LedgerOperation.Credit.RELAY_CONSUMER, Command.SetCheckpoint.DELETE));
+        fork.sendCall(new Command.Trim(300));
+        simulation.context.events().runFor(5000);
+
+        holder.start();
+
+        simulation.waitUntil("holder-loaded", () -> holder.findReplica(0).isPresent());
+        simulation.pollUntil("loss-reported", () -> ForkedHistory.reportsLoss(holder));
+        assertThat(ForkedHistory.readLostIds(holder)).containsAll(lostIds);
     }
 
     @Test

@@ -37,6 +37,11 @@ public final class CommittedTerms {
         return row >= 0 && entry.index() <= lastIndexes.getLong(row);
     }
 
+    /** Returns whether the table shows that no entry with {@code index} and {@code term} committed. */
+    public boolean excludesEntry(long index, long term) {
+        return term < terms.getLong(0) ? index >= lastIndexes.getLong(0) : !hasTermAfter(index - 1, term);
+    }
+
     /** Returns the last index with a term of at most {@code term}, or the end of the first term if the table begins later. */
     public long findEndIndex(long term) {
         int row = Collections.binarySearch(terms, term);
