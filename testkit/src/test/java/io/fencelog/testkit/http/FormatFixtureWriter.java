@@ -10,6 +10,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
@@ -19,6 +20,9 @@ import java.util.zip.ZipOutputStream;
  * has account 1 and shard 0 has account 4.
  */
 public final class FormatFixtureWriter {
+    private static final String CLUSTER_ID = "format-fixture";
+    private static final Set<Integer> REGISTERED_PORTS = Set.of(10_880, 10_890, 12_130, 12_380, 15_390);
+
     /** Together these deposits exceed one segment. Their memos are zeros, which keeps the archive small. */
     static final int BULK_DEPOSIT_COUNT = 130;
 
@@ -50,11 +54,20 @@ public final class FormatFixtureWriter {
         }
     }
 
+    /** Avoids the ports that fixtures have registered: a concurrent test's node would find its original running there. */
     static EmbeddedCluster startCluster() throws IOException {
-        return EmbeddedCluster.builder()
+        EmbeddedCluster cluster = EmbeddedCluster.builder()
                 .nodes(1)
-                .configure(config -> ClusterConfig.of("format-fixture", 2, 1, "ledger", config.nodes()))
+                .configure(config ->
+                        REGISTERED_PORTS.contains(config.getNode(1).listen().clientPort())
+                                ? config
+                                : ClusterConfig.of(CLUSTER_ID, 2, 1, "ledger", config.nodes()))
                 .start();
+        if (cluster.getConfig().clusterId().equals(CLUSTER_ID)) {
+            return cluster;
+        }
+        cluster.close();
+        return startCluster();
     }
 
     private static void writeSnapshottedHistory(JsonClient node) throws InterruptedException {
