@@ -83,17 +83,17 @@ class ForkedTailScenarioTest {
     /** The first conflict is between different terms, and the two runs of the reused term share no index. */
     @ParameterizedTest
     @CsvSource({
-        "LEADER_MEMORY,         2",
-        "DONOR_MEMORY,          2",
-        "LEADER_AFTER_EVICTION, 2",
-        "DONOR_AFTER_EVICTION,  2",
-        "LEADER_AFTER_RESTART,  2",
-        "DONOR_AFTER_RESTART,   2",
-        "LEADER_AFTER_RESTART,  6",
-        "DONOR_AFTER_RESTART,   6"
+        "LEADER_MEMORY,         0",
+        "DONOR_MEMORY,          0",
+        "LEADER_AFTER_EVICTION, 0",
+        "DONOR_AFTER_EVICTION,  0",
+        "LEADER_AFTER_RESTART,  0",
+        "DONOR_AFTER_RESTART,   0",
+        "LEADER_AFTER_RESTART,  300",
+        "DONOR_AFTER_RESTART,   300"
     })
-    void tailThatEndsWithTheReusedTermIsSaved(Source source, int secondCount) {
-        List<RequestId> lostIds = forkWithoutCommitMarks(secondCount, () -> {
+    void tailThatEndsWithTheReusedTermIsSaved(Source source, int laterCount) {
+        List<RequestId> lostIds = forkWithoutCommitMarks(2, () -> {
             List<RequestId> ids = new ArrayList<>(fork.commitRecords("earlier-term", 9));
             fork.restartNodes(List.of(1, 2, 3), 1);
             ids.addAll(fork.commitRecords("reused-term", 1));
@@ -101,6 +101,8 @@ class ForkedTailScenarioTest {
         });
         // A later term puts the second history ahead of the longer first one.
         fork.restartNodes(List.of(3, 4, 5), 1);
+        // Peers send a snapshot in place of 300 evicted records.
+        fork.commitRecords("later-term", laterCount);
 
         restartHolders(source);
 
