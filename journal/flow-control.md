@@ -72,14 +72,15 @@ A healthy call now reads the clock once instead of twice and allocates one objec
 
 The full-size scenario sometimes missed its 50,000 uncommitted records in all five attempts: it reached 13,362 on 8 cores, and 3,821 on 32 cores
 with a load average of 86. A tail cannot exceed the budget, and the budget grows only while the loop's and the WAL's mean delay is below 4 ms.
-3,821 records are the base budget. So the node did what it should, and the scenario depended on an idle machine.
+3,821 records are the base budget. The first guess, that the node was right and the scenario wrong, led to an injected fault.
 
 | Option | Verdict |
 | --- | --- |
 | Do not count calls that only wait for followers | Not built: a slow node would again apply a backlog of seconds before its next commit |
 | Send through the followers, whose budgets add up | Not built: five base budgets hold under 20,000 records |
 | A tuning key for the base | Not built: the recovery would run without the default flow control too |
-| An injected fault that hides the delay from one node, until its pause | Chosen. The first attempt reached 50,086 at a load average of 68 |
+| An injected fault that hides the delay from one node, until its pause | Built in `c1cf4d26`, and removed again. The first attempt reached 50,086 at a load average of 68 |
+| Tolerate a delay of an eighth of the calls' duration | Chosen, for `lock-stall` too. Without the injected fault, two first attempts reached 63,701 and 63,904 at load averages of 55 and 67 |
 
 ## Slow links and a slow disk
 

@@ -97,7 +97,6 @@ public final class Node {
     private final Interval maintenanceInterval = new Interval(1000);
     private final TimeSlice applySlice;
     private boolean hasUnfinishedFlush;
-    private boolean isQueueDelayIgnored;
 
     /**
      * Recovers every stored replica, as tasks on {@code recoveryExecutor}, and waits for them.
@@ -395,12 +394,7 @@ public final class Node {
                 .scheduler()
                 .setTransferLimit(metadataStore.getMetadata().getSetting(Setting.CATCH_UP_BYTES_PER_SECOND));
         ticker.tick(nowMillis, heartbeats.getPeerIds(), this::tickReplica);
-        if (isQueueDelayIgnored) {
-            callScheduler.tick(0, 0);
-        } else {
-            callScheduler.tick(
-                    getQueueDelayMicros(), 1000 * environment.storage().getLagMillis());
-        }
+        callScheduler.tick(getQueueDelayMicros(), 1000 * environment.storage().getLagMillis());
         router.tick();
         grantChecks.tick();
         delivery.tick();
@@ -478,11 +472,6 @@ public final class Node {
     public void beginShutdown() {
         health.beginShutdown();
         commitMarks.saveIfChanged();
-    }
-
-    /** Fault injection: the budgets grow as on an idle machine, so a busy one builds a long uncommitted tail too. See journal/flow-control.md. */
-    public void setQueueDelayIgnored(boolean isIgnored) {
-        isQueueDelayIgnored = isIgnored;
     }
 
     public boolean isLeadingAnyShard() {

@@ -33,7 +33,6 @@ import org.slf4j.LoggerFactory;
 public final class FencelogServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FencelogServer.class);
     private static final int MAX_RECOVERY_THREADS = 8;
-    private static final int QUEUE_DELAY_POLL_MILLIS = 500;
 
     private final NodeRuntime runtime;
 
@@ -157,9 +156,6 @@ public final class FencelogServer implements AutoCloseable {
             runtime.startNode(openedStorage, stateMachines, metrics, recoveryExecutor, threadCount);
         } finally {
             recoveryExecutor.shutdown();
-        }
-        if (config.faultInjection()) {
-            threads.repeatTask("queue-delay", runtime::reloadQueueDelayFault, QUEUE_DELAY_POLL_MILLIS);
         }
         BackgroundThreads.awaitResult(http);
         return runtime;

@@ -34,7 +34,6 @@ import io.fencelog.storage.Storage;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -78,7 +77,6 @@ final class NodeRuntime implements NodeService {
     private final AtomicBoolean probeQueued = new AtomicBoolean();
     private volatile @Nullable Storage openedStorage;
     private volatile Phase phase = Phase.STARTING;
-    private boolean isQueueDelayIgnored;
 
     NodeRuntime(
             ClusterConfig config,
@@ -154,15 +152,6 @@ final class NodeRuntime implements NodeService {
         Node node = BackgroundThreads.awaitResult(BackgroundThreads.runStep(
                 () -> new Node(nodeConfig.id(), seedMetadata, tuning, environment, recoveryExecutor), Runnable::run));
         BackgroundThreads.awaitResult(CompletableFuture.runAsync(() -> runNode(node), loop));
-    }
-
-    /** Applies the control file of {@link Node#setQueueDelayIgnored}. One thread calls it, after {@link #startNode}. */
-    void reloadQueueDelayFault() {
-        boolean isIgnored = Files.exists(nodeConfig.getIgnoreQueueDelayFile());
-        if (isIgnored != isQueueDelayIgnored) {
-            isQueueDelayIgnored = isIgnored;
-            loop.executeGuarded(() -> driver.getNode().setQueueDelayIgnored(isIgnored));
-        }
     }
 
     /** Moves this node's leaders away, and blocks until clients no longer depend on it. */

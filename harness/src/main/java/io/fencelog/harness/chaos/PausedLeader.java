@@ -54,8 +54,6 @@ final class PausedLeader implements Scenario {
         RecordedClient client = new RecordedClient(context);
         int leaderId = context.view.awaitLeader(SHARD);
         List<Integer> followerIds = context.getFollowers(leaderId);
-        // A leader whose event loop or disk is 4 ms behind would admit only about 4,000 records.
-        context.cluster.setQueueDelayIgnored(leaderId, true);
         List<ProxyClient.RuleHandle> rules = delayAcknowledgements(context, leaderId);
 
         CompletableFuture<BurstResult> replicatedBurst = sendParts(context, client, partSize);
@@ -71,7 +69,6 @@ final class PausedLeader implements Scenario {
         client.abandonRequests();
 
         ActiveFault pause = context.injectFault(Fault.Action.PAUSE, leaderId);
-        context.cluster.setQueueDelayIgnored(leaderId, false);
         double resumeSecond = context.run.getSecond() + PAUSE_DURATION.toSeconds();
         rules.forEach(ProxyClient.RuleHandle::endRule);
         resolvedIds.clear();

@@ -201,20 +201,6 @@ public final class LocalCluster {
         Files.writeString(readConfig().getNode(nodeId).getDiskDelayFile(), Integer.toString(delayMillis));
     }
 
-    /** Lets a node's budgets grow as on an idle machine, or ends that fault. It takes effect within half a second. */
-    public void setQueueDelayIgnored(int nodeId, boolean isIgnored) {
-        Path controlFile = readConfig().getNode(nodeId).getIgnoreQueueDelayFile();
-        try {
-            if (isIgnored) {
-                Files.createFile(controlFile);
-            } else {
-                Files.delete(controlFile);
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot change controlFile=" + controlFile + ": " + e, e);
-        }
-    }
-
     /** Adds a node to the configuration file unless it is listed. It neither starts the node nor changes the metadata. */
     public NodeInfo configureNode(int nodeId) throws IOException {
         ClusterConfig config = readConfig();

@@ -56,11 +56,6 @@ public record NodeConfig(
         return dataDirectory.resolveSibling("disk-delay-millis");
     }
 
-    /** Returns the second control file of {@link ClusterConfig#faultInjection()}, whose contents do not matter. */
-    public Path getIgnoreQueueDelayFile() {
-        return dataDirectory.resolveSibling("ignore-queue-delay");
-    }
-
     public NodeInfo toNodeInfo() {
         return new NodeInfo(
                 id,
