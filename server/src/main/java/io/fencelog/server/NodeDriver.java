@@ -42,7 +42,8 @@ final class NodeDriver implements NodeInput, TickScheduler.Target {
         recoveredNode.finishStartup(Objects.requireNonNull(monitor));
         monitor = null;
         node = recoveredNode;
-        loop.setNodeFlush(this::flushNode);
+        loop.setNodeFlush(recoveredNode::flush);
+        loop.setDeferredWork(this::runDeferredWork);
         ticks.start();
     }
 
@@ -103,9 +104,7 @@ final class NodeDriver implements NodeInput, TickScheduler.Target {
         loop.runGuarded(input);
     }
 
-    private void flushNode() {
-        getNode().flush();
-        loop.writeSockets();
+    private void runDeferredWork() {
         if (getNode().runDeferredWork()) {
             loop.executeGuarded(ticks::recordWork);
         }

@@ -24,6 +24,7 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
     private final Consumer<Throwable> fatalErrorHandler;
     private final ArrayDeque<Connection> connectionsToFlush = new ArrayDeque<>();
     private Runnable nodeFlush = () -> {};
+    private Runnable deferredWork = () -> {};
     private final SpinPolicy spinPolicy = new SpinPolicy();
     private boolean polling;
     private volatile boolean halted;
@@ -42,6 +43,11 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
     /** Sets what runs at the end of each iteration, before sockets are written. */
     public void setNodeFlush(Runnable nodeFlush) {
         this.nodeFlush = nodeFlush;
+    }
+
+    /** Sets what runs after sockets are written. Its output waits for the next iteration, which starts at once. */
+    public void setDeferredWork(Runnable deferredWork) {
+        this.deferredWork = deferredWork;
     }
 
     /** See {@link SpinPolicy#allowPollingWhile}. */
@@ -117,13 +123,12 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
 
     private void flushIteration() {
         nodeFlush.run();
-        writeSockets();
-    }
-
-    /** Writes once to each socket that has output. */
-    public void writeSockets() {
         while (!connectionsToFlush.isEmpty()) {
             connectionsToFlush.remove().flush();
+        }
+        deferredWork.run();
+        if (!connectionsToFlush.isEmpty()) {
+            executeGuarded(() -> {});
         }
     }
 
