@@ -1,5 +1,7 @@
 package io.fencelog.protocol.transport;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
@@ -27,6 +29,7 @@ final class CertificateGuard extends ChannelDuplexHandler {
     CertificateGuard(SslHandler tls, Supplier<TrustedAuthorities> currentAuthorities) {
         this.tls = tls;
         this.currentAuthorities = currentAuthorities;
+        tls.setCumulator(CertificateGuard::cumulateOnHeap);
     }
 
     @Override
@@ -50,6 +53,20 @@ final class CertificateGuard extends ChannelDuplexHandler {
         } else {
             ReferenceCountUtil.release(bytes);
             promise.tryFailure(refusal);
+        }
+    }
+
+    /** A cipher decrypts a heap buffer in place, but allocates two arrays for each record in a direct one. */
+    private static ByteBuf cumulateOnHeap(ByteBufAllocator allocator, ByteBuf cumulation, ByteBuf input) {
+        try {
+            if (cumulation.isReadable()) {
+                return cumulation.writeBytes(input);
+            }
+            ByteBuf copy = allocator.heapBuffer(input.readableBytes()).writeBytes(input);
+            cumulation.release();
+            return copy;
+        } finally {
+            input.release();
         }
     }
 
