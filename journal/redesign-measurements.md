@@ -46,3 +46,39 @@ establish a gain only at p50. The newer generator's send lag is about 0.25 ms hi
 
 The failed run had two `STATUS_AVAILABILITY` violations, of 1,787 and 1,248 ms. The three rows of a round shared a timeout of 155 s, which left
 too little time for that round's `capacity`. Each `kill` had 8 elections, and no other run with a result had any.
+
+## Keys, TLS and surge beside the model
+
+One machine, whose host withheld processors in bursts of a few minutes. Two `surge` runs and two keyed runs of 0.5.0 fell into those bursts, and 0.4.0
+timed out in them. So only the runs with little steal time compare the two. `production` was timed for 30 s instead of 60. The other rows ran with `--short`,
+because the check of a full run takes minutes: 40 s at up to 250,000 keyed/s did not finish within 90 s. 0.4.0 has no `cluster up --tls`. No run gave a wrong answer.
+
+| row | system | p50 | p99 | p99.9 | maximum | credit p99 | server cores | steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| production, 60 s | `78392302` | 3.5 | 12.2 | 20 | 44.1 | 19.9 | 7.98 | 65.4 |
+| production | model | 0.82 | 1.22 | 2.65 | 8.1 | | 3.85 | 1.75 |
+| production-plain | 0.4.0 | 2.87 | 7.43 | 22.8 | 54.8 | 12.6 | 8.03 | 5.9 |
+| production | `78392302` | 2.72 | 8.57 | 14.4 | 30.4 | 14.1 | 8.02 | 10.1 |
+| production | model | 0.95 | 2.08 | 3.49 | 7.7 | | 3.83 | 9.66 |
+| production-plain | 0.4.0 | 2.59 | 7.59 | 40.2 | 72.6 | 12.9 | 8.02 | 1.66 |
+| production | `78392302` | 2.49 | 6.96 | 12.3 | 24.6 | 12 | 8.1 | 1.41 |
+| production | model | 0.82 | 1.27 | 3.14 | 9 | | 3.89 | 0.61 |
+| production-plain | 0.4.0 | 2.19 | 5.57 | 10.8 | 31.5 | 9.11 | 7.96 | 2.15 |
+| production | `78392302` | 2.48 | 8.14 | 13.8 | 22.9 | 13.8 | 8.1 | 1.53 |
+| surge | model | 0.94 | 2.58 | 4.23 | 8.7 | | 5.26 | 8.33 |
+| surge | 0.4.0 | 7.43 | 74.2 | 122 | 172 | 124 | 10.3 | 14.4 |
+| surge | `78392302` | 12.9 | 48.9 | 61.3 | 90.9 | 86.9 | 9.94 | 111 |
+| surge | model | 1.68 | 6.73 | 9.59 | 15.3 | | 4.72 | 39.9 |
+| surge | 0.4.0 | timeout | | | | | | |
+| surge | `78392302` | 5.63 | 54.1 | 66 | 112 | 101 | 10.4 | 58.6 |
+| surge | model | 0.85 | 1.32 | 3.02 | 5.5 | | 5.15 | 1.06 |
+| surge | 0.4.0 | 4.9 | 53.6 | 112 | 142 | 71.7 | 9.94 | 0.75 |
+| surge | `78392302` | 2.95 | 11.9 | 33 | 46.5 | 20.9 | 10.5 | 1.43 |
+| capacity-keys, 150,000/s | model | 0.88 | 1.24 | 1.8 | 13.6 | | 5.05 | 0.18 |
+| capacity-keys, 150,000/s | 0.4.0 | 3.86 | 8.33 | 11.3 | 15.9 | 14.9 | 10.8 | 0.46 |
+| capacity-keys, 150,000/s | `78392302` | 3.02 | 10.8 | 15.2 | 20.9 | 19.2 | 10 | 0.62 |
+| capacity-keys, 150,000/s | 0.4.0 | 3.83 | 8.5 | 11.5 | 17.5 | 15 | 10.6 | 0.89 |
+| capacity-keys, 150,000/s | `78392302` | 9.97 | 32.1 | 46 | 76.6 | 55.3 | 10.2 | 77.2 |
+| capacity-keys, 150,000/s | 0.4.0 | timeout | | | | | | |
+| capacity-keys, 150,000/s | `78392302` | 9.28 | 29.3 | 39.5 | 49.5 | 51.8 | 10.2 | 73.4 |
+| capacity, 300,000/s | `78392302` | 12.8 | 35.5 | 44.9 | 65.3 | 60 | 12 | 54.2 |
