@@ -121,4 +121,4 @@ request timeout early, and blocked queues wait for a message or a tick. One prof
 | these changes, and no joined Resolves (`experiments/unjoined-resolves.patch`) | 6.0, 6.0, 5.9 | 49, 49, 45 |
 | these changes, with later nodes | 6.1, 6.6 | 32, 31 |
 
-So joined Resolves stay, and **the stall did not improve**. The collector of `bench` takes 1.5 to 1.9 cores in those seconds, with 1.4 million pending transfers.
+The stalls near 6 s were [capped by the checker](restart-cost.md#a-third-trace). So joined Resolves stay, and **the stall did not improve**. The collector of `bench` takes 1.5 to 1.9 cores in those seconds, with 1.4 million pending transfers.

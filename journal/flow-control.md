@@ -93,4 +93,4 @@ eighth of the calls' mean duration, it was 1.0 s. Calls under 32 ms are treated 
 **Wrong guess:** that this was the regression. The real scenario still had a wait of 8.5 s. Its backlog grew for 8 s by the share of the node with the slow disk,
 and ended when that node gave up its leaders. The budget of appends reached zero at a disk backlog of 1.5 times `maxUncommittedBytes`, but leaders moved only at twice that limit.
 In between, the node led with one call at a time. Leaders now move at 1.25 times the limit, where a third of the budget remains. In `DiskBacklogScenarioTest`, pending
-payments fell from 635 to under 100. A lower threshold would move leaders during bursts. The effect on an overload that saturates all disks was not measured.
+payments fell from 635 to under 100. One run of the real scenario then had a longest wait of 1.7 s. A lower threshold would move leaders during bursts. The effect on an overload that saturates all disks was not measured.

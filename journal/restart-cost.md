@@ -151,8 +151,19 @@ The shards of a node that led 15 to 20 of them committed one by one, up to 2.5 s
 They now get half as long as they waited, up to 50 ms. In alternating restarts, the longest stall was 3.7, 3.8 and 4.1 s against 4.2, 4.3 and 4.3 s,
 and the median shard's was 3.7, 3.7 and 3.8 s against 3.5, 3.6 and 3.9 s. Two of the old runs also had second elections.
 
+On `c717e322`, which also sends short backlogs from segments, one run per row on another 8-core machine gave these stalls. **Four of seven exceed 5 s**, and the others have no margin.
+
+| `trimmed-verdicts` | `wiped-disk` | `power-loss` | `keys-restart` | `old-disk` | `random --seed 9102` | `sessions-restart` |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4.6 | 4.9 | 4.98 | 6.4 | 7.3 | 9.7 | 10.4 |
+
+Earlier runs with the kept options gave 4.6 and 6.5 s for `keys-restart`, 6.6 s for `old-disk`, 11.3 s for the seed and 8.1 s for `sessions-restart`.
+At peak with a million accounts, from second 20 to 50, the nodes took 5.2 cores with the new options and 4.9 with the old ones. p50 was 5.4 against 5.9 ms, and p99 19 against 20 ms, in one run each.
+
 ## What remains after it
+
+These observations are of the earlier runs.
 
 - `sessions-restart` stalled for 8.1 s. A node replayed 98 MB and had a tail of 86 MB, against 6 and 20 MB at peak, because snapshots fall behind an overload. `bench` took 13.6 of the first 37 processor seconds.
 - In `old-disk`, the returning node was elected for 28 shards after 1.9 s, and served nearly all at once 1.8 s later. The last first commit took another 2.8 s. Neither wait is traced.
-- With seed 9102, five nodes took 13.9 processor seconds to load only 6 MB of log each, after 7 s of downtime. Page faults in memory that the host had reclaimed are a guess. Two lagging voters then fetched snapshots.
+- With seed 9102, five nodes took 13.9 processor seconds to load only 6 MB of log each, after 7 s of downtime. The later run took 15.8, so a profile of that load is the next step. Page faults in memory that the host had reclaimed are a guess. Two lagging voters then fetched snapshots.
