@@ -3,15 +3,15 @@ package io.fencelog.harness.chaos;
 import io.fencelog.harness.bench.workload.Transfer;
 import io.fencelog.harness.cluster.LocalCluster;
 import io.fencelog.storage.file.FileName;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -37,14 +37,11 @@ record DataFiles(Path directory) {
 
     /** Returns a byte of the first copy of {@code transfer} in each file of these kinds. The node must not be running. */
     List<Position> findTransfer(Transfer transfer, FileName.Kind... kinds) {
-        // Entries may be compressed, so only the random padding in the middle of the payload is stored verbatim.
-        int middleIndex = transfer.payload().length / 2;
-        byte[] bytes = Arrays.copyOfRange(transfer.payload(), middleIndex, middleIndex + SEARCH_BYTES);
+        String bytes = selectVerbatimBytes(transfer.payload());
         List<Position> positions = new ArrayList<>();
         for (Path file : listFiles(kinds)) {
             try {
-                int index = ByteBufUtil.indexOf(
-                        Unpooled.wrappedBuffer(bytes), Unpooled.wrappedBuffer(Files.readAllBytes(file)));
+                int index = Files.readString(file, StandardCharsets.ISO_8859_1).indexOf(bytes);
                 if (index >= 0) {
                     positions.add(new Position(file, index));
                 }
@@ -53,6 +50,14 @@ record DataFiles(Path directory) {
             }
         }
         return positions;
+    }
+
+    /** Compression changes the start of a payload and omits runs of zeros, so this takes random padding between two zeros. */
+    private static String selectVerbatimBytes(byte[] payload) {
+        String padding = new String(payload, payload.length / 2, SEARCH_BYTES, StandardCharsets.ISO_8859_1);
+        return Arrays.stream(padding.split("\0", -1))
+                .max(Comparator.comparingInt(String::length))
+                .orElseThrow();
     }
 
     /** Copies every file into the new directory {@code target}. */
