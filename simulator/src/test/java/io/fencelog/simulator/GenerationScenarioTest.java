@@ -223,9 +223,11 @@ class GenerationScenarioTest {
         auditHistory(Set.of());
     }
 
-    @Test
-    void snapshotOfALaterGenerationReplacesTheKeysOfALostHistory() {
-        startCluster(Profile.createFixed(1));
+    /** A snapshot of format 2 has no table of terms, by which its receiver could recognize its own history as lost. */
+    @ParameterizedTest
+    @EnumSource(names = {"CURRENT", "FORMAT_2"})
+    void snapshotOfALaterGenerationReplacesTheKeysOfALostHistory(Release release) {
+        startCluster(Profile.createFixed(1), release);
         stopNodes(List.of(5));
         KeyedPayment lost = commitKeyed(false);
         simulation.context.events().runFor(500);
@@ -234,7 +236,8 @@ class GenerationScenarioTest {
         stopNodes(List.of(1, 2, 3, 4));
         cluster.getNode(5).start();
         startClosedGeneration(Access.ONLINE, createDecision(1, 2, 3, 4));
-        operator.reconcileKeys();
+        checker.awaitReply(
+                SHARD, new Command.ReconcileKeys(getLeader().getState().getLostGeneration(), 0));
         List<KeyedPayment> later =
                 Stream.generate(() -> commitKeyed(true)).limit(600).toList();
         // No entry remains by which the returning nodes could recognize their history as lost.
@@ -281,7 +284,11 @@ class GenerationScenarioTest {
     }
 
     private void startCluster(Profile profile) {
-        simulation = new Simulation(profile, Scenario.createRandom());
+        startCluster(profile, Release.CURRENT);
+    }
+
+    private void startCluster(Profile profile, Release release) {
+        simulation = new Simulation(profile, Scenario.createRandom(), release);
         cluster = simulation.cluster;
         checker = new GenerationChecker(simulation);
         operator = new RecoveryOperator(simulation);
