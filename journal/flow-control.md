@@ -80,7 +80,7 @@ with a load average of 86. A tail cannot exceed the budget, and the budget grows
 | Send through the followers, whose budgets add up | Not built: five base budgets hold under 20,000 records |
 | A tuning key for the base | Not built: the recovery would run without the default flow control too |
 | An injected fault that hides the delay from one node, until its pause | Built in `c1cf4d26`, and removed again. The first attempt reached 50,086 at a load average of 68 |
-| Tolerate a delay of an eighth of the calls' duration | Chosen, for `lock-stall` too. Without the injected fault, two first attempts reached 63,701 and 63,904 at load averages of 55 and 67 |
+| Tolerate a delay of an eighth of the calls' duration | Chosen, for `lock-stall` too. Without the injected fault, two first attempts reached 63,701 and 63,904 at load averages of 55 and 67. **That is not enough on 8 cores**, where three attempts reached 17,928 to 31,750. The injected fault was not tried there |
 
 ## Slow links and a slow disk
 

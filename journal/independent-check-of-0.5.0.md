@@ -1,7 +1,7 @@
 # An independent check of 0.5.0
 
 The [promise check](../tools/promise-check/README.md) was compared with the [guarantees](../docs/guarantees.md), extended, and run.
-It found no violation by the product.
+It found no violation of safety. In [the last run](#the-final-code), one status answer was late.
 
 ## Promises
 
@@ -61,9 +61,15 @@ that is out of order. The hash, the filter blocks and the run format are unchang
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | `78392302` | 300001 | 3,000 | 2,000 | 2,000 | 1,500 | 1 | 126 of 126 |
 | `0eb67679` | 310001 | 5,000 | 3,000 | 4,000 | 1,000 | 0 | 129 of 129 |
+| `dbadcd39` | 320001 | 4,000 | 2,000 | 3,000 | 1,500 | 0 | not run |
+| `562ed7ff` | 330001 | 5,000 | 4,000 | 6,000 | 1,000 | 0 | 131 of 133 |
+| `cec81df1` | 340001 | 3,000 | 1,500 | 2,000 | 600 | 0 | 132 of 133 |
 
 Seed 300684 of `generations` was a bug of the test. The operator ran `unsafe-recover` 0.4 s after a majority stopped, the leader that had yet to step
 down refused it, and the test took that leader for a recovered one.
+
+Both surviving bugs are now caught. The test of `forked-tail-replaced-by-snapshot` no longer reached a snapshot. That of `key-of-lost-history-kept` no longer
+reached the deletion of the keys, because the table of terms reveals the lost history first; it now runs in format 2 too.
 
 ## Tests that changed with the code
 
@@ -106,3 +112,25 @@ Each Jazzer target ran for 40 or 90 s.
 
 All findings need a faulty peer, or damage with a valid checksum. `InvalidCallScenarioTest` sends a cluster requests of every type with extreme
 values. In 440 runs of up to 5,000 calls, also on closed shards and earlier formats, each was answered and no replica halted.
+
+## The final code
+
+These runs are of `cec81df1`, once each. The power losses used [the earlier method](separate-machines.md): five virtual machines with 4 cores,
+`bench` on a sixth with 8, and a start 1 s after each loss. They cannot reveal a missing fsync after a direct write.
+
+| Load | Losses of all machines | Transfers; credits, millions | Balances checked | Violations | Longest stall with a majority | Longest wait of a transfer |
+| --- | --- | --- | --- | --- | --- | --- |
+| 120,000/s, sessions | 3, one during a recovery | 5.75; 5.61 | all 1 million | 0 | 3.4 s | 25.6 s |
+| 60,000/s, random keys, 5% duplicates | 2 | 2.52; 2.46 | all 1 million | 0 | 2.9 s | 8.8 s |
+
+A stall counts from the nodes' first status answers, about 1 s after their start. In the first run, the clients' buffers filled and refused 491,112 transfers.
+No node logged a copied, restored or damaged directory.
+
+The promise check still has a check for each row of the guarantees' table. It and `chaos` ran on the machine with 8 cores.
+
+| Run | Result |
+| --- | --- |
+| Promise check, seed 701, 190 s, 15 of the 16 faults | 155,445 calls, 2 restores. 22 checks passed, but **`status_latency` failed**: one answer took 1.24 s, 0.9 s after its node had started together with two others. The cause was not traced |
+| Full-size `chaos paused-leader` | **No result.** Three attempts reached only 31,750, 17,928 and 22,542 of the 50,000 records, and the run was stopped at a time limit of 135 s, before its history was checked |
+
+No other `chaos` scenario ran on this commit.
