@@ -81,6 +81,7 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
+          <forkCount>${fencelog.clusterForkCount}</forkCount>
           <systemPropertyVariables>
             <fencelog.archive>${project.build.directory}/fencelog-${project.version}.tar.gz</fencelog.archive>
           </systemPropertyVariables>
