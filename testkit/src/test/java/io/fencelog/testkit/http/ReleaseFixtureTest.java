@@ -13,22 +13,27 @@ import io.fencelog.testkit.EmbeddedCluster;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
 import tools.jackson.databind.JsonNode;
 
-/** Opens the data directory and the backup that release 0.4.0 wrote. Later releases must pass with the same ZIP files. */
+/** Opens the data directories and the backups that releases wrote. Later releases must pass with the same ZIP files. */
 class ReleaseFixtureTest {
-    @Test
-    void opensDataDirectory() throws Exception {
-        try (EmbeddedCluster cluster = ReleasedDirectoryTest.startOnFixture("data-directory-0.4.0.zip")) {
+    static final List<String> RELEASES = List.of("0.4.0", "1e01aa45");
+
+    @ParameterizedTest
+    @FieldSource("RELEASES")
+    void opensDataDirectory(String release) throws Exception {
+        try (EmbeddedCluster cluster = ReleasedDirectoryTest.startOnFixture("data-directory-" + release + ".zip")) {
             checkContents(JsonClient.of(cluster, 1));
         }
     }
 
-    @Test
-    void verifiesReadsAndRestoresBackup(@TempDir Path directory) throws Exception {
-        ReleasedDirectoryTest.extractFixture("backup-0.4.0.zip", directory);
+    @ParameterizedTest
+    @FieldSource("RELEASES")
+    void verifiesReadsAndRestoresBackup(String release, @TempDir Path directory) throws Exception {
+        ReleasedDirectoryTest.extractFixture("backup-" + release + ".zip", directory);
         BackupDirectory backups = BackupDirectory.open(new LocalDisk(directory));
         assertThat(BackupVerifier.findProblems(new BackupInventory(backups), LedgerStateMachine::new, bytes -> {}))
                 .isEmpty();
