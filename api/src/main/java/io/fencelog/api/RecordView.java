@@ -36,7 +36,7 @@ public interface RecordView {
      * Writes this record's request ID for {@link RequestId#decode}, without allocation, so that a message can name its cause.
      *
      * @return the length, at most {@link RequestId#MAX_ENCODED_BYTES}; 0 for an administrator's change, and while the shard
-     *     has the format of a release before 0.5.0
+     *     has the format of a release before 1e01aa45
      */
     default int encodeRequestId(byte[] output, int startIndex) {
         return 0;

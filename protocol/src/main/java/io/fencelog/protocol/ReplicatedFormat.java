@@ -11,10 +11,13 @@ public final class ReplicatedFormat {
     /** Release 0.4.0. */
     public static final int V2 = 2;
 
-    /** Release 0.5.0. */
+    /** Release 1e01aa45. */
     public static final int V3 = 3;
 
-    public static final int CURRENT = V3;
+    /** Release 0.5.0. */
+    public static final int V4 = 4;
+
+    public static final int CURRENT = V4;
 
     private ReplicatedFormat() {}
 }

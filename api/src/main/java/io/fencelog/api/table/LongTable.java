@@ -36,7 +36,7 @@ public final class LongTable {
     static final int FIRST_SLOT = 4;
     private static final int PAGE_LENGTH = FIRST_SLOT + 2 * SLOT_COUNT;
 
-    /** Starts a snapshot of pages. Releases before 0.5.0 wrote the size there, and then a key and a value per entry. */
+    /** Starts a snapshot of pages. Releases before 1e01aa45 wrote the size there, and then a key and a value per entry. */
     private static final long PAGED_LAYOUT = -1;
 
     private static final long PROCESS_SEED = new SplittableRandom().nextLong();

@@ -19,7 +19,7 @@ public record FileName(Kind kind, List<Long> fields) {
 
     /** What a file holds. */
     public enum Kind {
-        /** Before release 0.5.0: a WAL file that may be sparse, and is kept while segments refer to its entries. */
+        /** Before release 1e01aa45: a WAL file that may be sparse, and is kept while segments refer to its entries. */
         WAL("wal-data", 1),
         /** A WAL file to which no segment refers, so that it is free as soon as the log releases it. */
         RESERVE_WAL("wal-reserve", 1),

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the released WAL files that no segment pins, and rewrites the segments that waste space. Event loop only.
  *
- * <p>Only segments of releases before 0.5.0 pin WAL files. Plans are made on the segment writer, which owns the segments.
+ * <p>Only segments of releases before 1e01aa45 pin WAL files. Plans are made on the segment writer, which owns the segments.
  */
 public final class Compactor {
     private static final int PLAN_INTERVAL_MILLIS = 250;

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * per entry: int64 term, int8 kind, int32 recordCount, int32 dataLength, int32 resultsLength, data, results
  * </pre>
  *
- * If {@code dataLength} is -1, a {@link WalReference} replaces the data. Only releases before 0.5.0 wrote references, and
+ * If {@code dataLength} is -1, a {@link WalReference} replaces the data. Only releases before 1e01aa45 wrote references, and
  * blocks sent to peers hold none.
  */
 final class EntryBlocks {

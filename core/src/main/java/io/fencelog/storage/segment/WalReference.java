@@ -4,7 +4,7 @@ import io.fencelog.storage.file.FileBytes;
 import java.nio.ByteBuffer;
 
 /**
- * Stands for an entry's data in a block that a release before 0.5.0 wrote.
+ * Stands for an entry's data in a block that a release before 1e01aa45 wrote.
  *
  * <pre>
  * int64 fileId, int32 position, int32 length, int32 CRC32C of the data          (little-endian)

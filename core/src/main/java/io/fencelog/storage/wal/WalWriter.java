@@ -70,7 +70,7 @@ public final class WalWriter {
             WalFile file = files.openFile(live.getValue());
             // A killed process may have left a complete frame without its fsync. Recovery has used that frame.
             file.file().sync();
-            // A release before 0.5.0 allocated only one page after the last frame of a sparse file. The file ends
+            // A release before 1e01aa45 allocated only one page after the last frame of a sparse file. The file ends
             // with that page, so that no write can run out of space.
             boolean isSparseHead = file.isSparse() && live.getKey() == headSequence;
             liveFiles.put(live.getKey(), isSparseHead ? file.limitTo(headPosition + Disk.PAGE_BYTES) : file);
