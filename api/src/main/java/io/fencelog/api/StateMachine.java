@@ -25,6 +25,14 @@ public interface StateMachine {
     default void checkKeyedRecord(RecordView record) {}
 
     /**
+     * Checks the record key of an append, a Resolve or a lookup whose idempotency key has no verdict. A machine should refuse
+     * another spelling of a valid key, under which a Resolve would answer never for a committed request. It must not change state.
+     *
+     * @throws IllegalArgumentException to refuse the call, which leaves its idempotency key unsettled
+     */
+    default void checkRecordKey(byte[] recordKey) {}
+
+    /**
      * Applies an administrator's change, which has a payload but no key, offset or request ID. It may send messages. A caller
      * that gets no answer sends it again, so it must be idempotent.
      *

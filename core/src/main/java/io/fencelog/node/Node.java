@@ -86,6 +86,7 @@ public final class Node {
     private final MembershipReconciler reconciler;
     private final HeartbeatSender heartbeats;
     private final MetadataSync metadataSync;
+    private final MetadataReads metadataReads = new MetadataReads(new Host());
     private final RaftDispatcher raftDispatcher;
     private final ShardMaintenance maintenance;
     private final SnapshotScheduler snapshots;
@@ -215,7 +216,14 @@ public final class Node {
         raftDispatcher = new RaftDispatcher(
                 replicas, peers, positions, enrollment, directory, forwarder, reconciler, metadataSync);
         maintenance = new ShardMaintenance(
-                nodeId, metadataStore, replicas, peers, divergence, environment.storage(), machineVersion);
+                nodeId,
+                metadataStore,
+                metadataReads,
+                replicas,
+                peers,
+                divergence,
+                environment.storage(),
+                machineVersion);
         snapshots = new SnapshotScheduler(
                 metadataStore, replicas, clock, environment.random(), environment.loaderThreadCount());
         statusCollector = new StatusCollector(
@@ -419,6 +427,7 @@ public final class Node {
         }
         divergence.tick(nowMillis, heartbeats.getPeerIds());
         metadataSync.tick();
+        metadataReads.tick();
         enrollment.tick(metadataSync);
         snapshots.tick();
         replicas.evictLogs(tuning.logCacheBytes());
@@ -550,6 +559,11 @@ public final class Node {
         @Override
         public ClusterMetadata getMetadata() {
             return metadataStore.getMetadata();
+        }
+
+        @Override
+        public void readMetadata(Consumer<@Nullable ClusterMetadata> callback) {
+            metadataReads.readMetadata(callback);
         }
 
         @Override

@@ -18,6 +18,7 @@ final class ShardMaintenance {
 
     private final int localNodeId;
     private final MetadataStore metadataStore;
+    private final MetadataReads metadataReads;
     private final ReplicaSet replicas;
     private final PeerTable peers;
     private final DivergenceDetector divergence;
@@ -28,6 +29,7 @@ final class ShardMaintenance {
     ShardMaintenance(
             int localNodeId,
             MetadataStore metadataStore,
+            MetadataReads metadataReads,
             ReplicaSet replicas,
             PeerTable peers,
             DivergenceDetector divergence,
@@ -35,6 +37,7 @@ final class ShardMaintenance {
             int machineVersion) {
         this.localNodeId = localNodeId;
         this.metadataStore = metadataStore;
+        this.metadataReads = metadataReads;
         this.replicas = replicas;
         this.peers = peers;
         this.divergence = divergence;
@@ -66,14 +69,25 @@ final class ShardMaintenance {
         }
     }
 
+    /** Trims only what was due before a linearizable read confirmed the setting, so a later record outlives its removal. */
     private void enforceRetention(Replica replica) {
         long retentionBytes = metadataStore.getMetadata().getSetting(Setting.RETENTION_BYTES);
         ShardStore store = storage.getShards().get(replica.getShard());
         long offset = retentionBytes == 0 || store == null ? 0 : store.findRetentionOffset(retentionBytes);
         long trimOffset = replica.getState().getTrimOffset();
         // A blocked trim would be logged every second, until no disk reserve is left. That test visits every pair.
-        if (offset > trimOffset && replica.getState().computeTrimOffset(offset) > trimOffset) {
-            replica.propose(new Command.Trim(offset));
+        if (offset > trimOffset
+                && replica.canEnforceRetention()
+                && replica.getState().computeTrimOffset(offset) > trimOffset) {
+            long term = replica.getTerm();
+            metadataReads.readMetadata(metadata -> {
+                if (metadata != null
+                        && metadata.getSetting(Setting.RETENTION_BYTES) == retentionBytes
+                        && replica.getTerm() == term
+                        && replica.canEnforceRetention()) {
+                    replica.propose(new Command.Trim(offset));
+                }
+            });
         }
     }
 

@@ -1,7 +1,6 @@
 package io.fencelog.replica;
 
 import io.fencelog.protocol.Command;
-import io.fencelog.protocol.Membership;
 import io.fencelog.protocol.Setting;
 import io.fencelog.replica.state.ShardState;
 
@@ -15,25 +14,29 @@ final class KeyExpiry {
 
     private static final int INTERVALS_PER_RETENTION = 16;
 
+    private final Replica replica;
     private final ReplicaContext context;
     private final ShardState state;
     private final ProposalQueue proposals;
+    private final long term;
     private final long startWallMillis;
     private final long startMillis;
     private long proposalMillis;
     private long nextCheckMillis;
 
-    KeyExpiry(ReplicaContext context, ShardState state, ProposalQueue proposals) {
+    KeyExpiry(Replica replica, ReplicaContext context, ProposalQueue proposals) {
+        this.replica = replica;
         this.context = context;
-        this.state = state;
         this.proposals = proposals;
+        state = replica.getState();
+        term = replica.getTerm();
         startWallMillis = context.time().getWallMillis();
         startMillis = context.getNowMillis();
         proposalMillis = startMillis;
     }
 
-    void tick(Membership membership) {
-        if (context.getNowMillis() < nextCheckMillis) {
+    void tick() {
+        if (context.getNowMillis() < nextCheckMillis || !canExpireKeys()) {
             return;
         }
         nextCheckMillis = context.getNowMillis() + context.tuning().quorumTimeoutMillis() / 2;
@@ -46,7 +49,7 @@ final class KeyExpiry {
             return;
         }
         long nowMillis = context.getNowMillis();
-        long wallMillis = context.host().getTimestampSource().findTimestampMillis(membership);
+        long wallMillis = context.host().getTimestampSource().findTimestampMillis(replica.getMembership());
         long elapsedMillis = nowMillis - proposalMillis;
         if (wallMillis != TimestampSource.UNKNOWN
                 && (clockMillis == 0
@@ -58,10 +61,27 @@ final class KeyExpiry {
         }
     }
 
+    /** Until a loss of history is reconciled, a lost key must stay valid for its replay. */
+    private boolean canExpireKeys() {
+        return replica.canEnforceRetention() && state.getKeys().isReconciled(state.getLostGeneration());
+    }
+
+    /** Proposes {@code expiry} if a linearizable read, which starts after its clock was taken, confirms its retention. */
     private void proposeExpiry(Command.ExpireKeys expiry) {
         long dueMillis = nextCheckMillis;
+        long requestMillis = context.getNowMillis();
         nextCheckMillis = Long.MAX_VALUE;
-        proposalMillis = context.getNowMillis();
-        proposals.add(expiry, reply -> nextCheckMillis = dueMillis);
+        context.host().readMetadata(metadata -> {
+            if (metadata == null
+                    || metadata.getSetting(Setting.KEY_RETENTION_MILLIS) != expiry.retentionMillis()
+                    || replica.getTerm() != term
+                    || !canExpireKeys()) {
+                nextCheckMillis = dueMillis;
+                return;
+            }
+            proposalMillis = requestMillis;
+            proposals.add(expiry, reply -> nextCheckMillis = dueMillis);
+            replica.requestFlush();
+        });
     }
 }

@@ -2,6 +2,7 @@ package io.fencelog.replica;
 
 import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.IdempotencyKey;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.RecordBatch;
@@ -81,7 +82,9 @@ final class KeyRequests {
                         stopFailure != null
                                 ? stopFailure
                                 : Objects.requireNonNullElseGet(
-                                        findReply(search, lookup, null, false), Reply.Done::new)));
+                                        findReply(search, lookup, null, false),
+                                        () -> Objects.requireNonNullElseGet(
+                                                findRecordKeyRefusal(request.key()), Reply.Done::new))));
     }
 
     /** Gives up only the keys that this leader lacks, so that every other key is still repaired and backed up. */
@@ -149,11 +152,11 @@ final class KeyRequests {
         if (stage != RecoveryStage.OPEN) {
             return isReplay && stage == RecoveryStage.REPLAYS ? null : stage.findRefusal(replica.getShard());
         }
-        long lostGeneration = state.getLostGeneration();
-        return lostGeneration == 0
-                ? null
-                : state.getKeys()
-                        .findUnreconciledLoss(id, lostGeneration, context.time().getWallMillis());
+        return state.getKeys().findUnreconciledLoss(state.getLostGeneration());
+    }
+
+    private Reply.@Nullable Failure findRecordKeyRefusal(@Nullable IdempotencyKey key) {
+        return key == null ? null : state.findRecordKeyRefusal(key.recordKey());
     }
 
     private static RecordVerdict createVerdict(KeyLookup.Settled settled, @Nullable Command command) {
@@ -237,7 +240,7 @@ final class KeyRequests {
 
         private Reply.@Nullable Failure findRefusal() {
             if (!(command instanceof Command.Append append)) {
-                return null;
+                return command instanceof Command.Resolve resolve ? findRecordKeyRefusal(resolve.key()) : null;
             }
             Reply.Failure refusal = state.findKeyedRefusal(append.batch());
             if (refusal != null) {

@@ -52,7 +52,7 @@ final class LeaderService {
         sessions = new SessionRequests(replica, context, applied, proposals, opener, growth);
         keys = new KeyRequests(replica, context, proposals, growth);
         orphans = new OrphanSearch(replica, context, proposals, keys);
-        keyExpiry = new KeyExpiry(context, state, proposals);
+        keyExpiry = new KeyExpiry(replica, context, proposals);
         destinations = new DestinationChecks(replica, context.host());
         deliveryWaits = new DeliveryWaits(replica, context, applied);
         backupCuts = new BackupCuts(replica, context, proposals, reads);
@@ -68,7 +68,7 @@ final class LeaderService {
     }
 
     private void serve(Request request, boolean isReplay, Consumer<Reply> callback) {
-        if (request instanceof Command.AbandonRecords command) {
+        if (!isReplay && request instanceof Command.AbandonRecords command) {
             // Precedes the next check: a confirmed copy awaits its learners, which cannot vote while they have a gap.
             abandonRecords(command, callback);
             return;

@@ -24,6 +24,7 @@ import io.fencelog.raft.RaftLog;
 import io.fencelog.replica.messages.MessageCommands;
 import io.fencelog.replica.state.EntryBuilder;
 import io.fencelog.replica.state.RecordReader;
+import io.fencelog.replica.state.RecoveryStage;
 import io.fencelog.replica.state.ShardState;
 import io.fencelog.storage.ReserveLevel;
 import io.fencelog.storage.ShardStore;
@@ -180,7 +181,7 @@ public final class Replica {
         if (service != null) {
             service.reads.servePolls();
             service.deliveryWaits.serveWaits();
-            service.keyExpiry.tick(getMembership());
+            service.keyExpiry.tick();
             service.orphans.tick();
             service.backupCuts.tick();
         }
@@ -285,6 +286,11 @@ public final class Replica {
     /** Returns whether this replica serves, in a format with messages, and has logged any loss of history before its term. */
     public boolean canExchangeMessages() {
         return isServing() && getState().hasMessages() && !isAwaitingGeneration();
+    }
+
+    /** Returns whether this replica serves an open shard. A closed one needs its records and keys for the recovery. */
+    public boolean canEnforceRetention() {
+        return isServing() && !isAwaitingGeneration() && getState().getRecoveryStage() == RecoveryStage.OPEN;
     }
 
     /** Sets what receives the destinations of the messages that each flush has sent. */

@@ -11,7 +11,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The node around a {@link Replica}. */
 public interface ReplicaHost {
+    /** Returns this node's copy, which may be stale. An irreversible step needs {@link #readMetadata}. */
     ClusterMetadata getMetadata();
+
+    /** Reads the metadata linearizably. {@code callback} runs exactly once, later, and receives null if the read failed. */
+    void readMetadata(Consumer<@Nullable ClusterMetadata> callback);
 
     /** Creates an empty state machine for {@code shard}. Called from any thread. */
     StateMachine createMachine(int shard);

@@ -68,6 +68,21 @@ public final class Accounts {
         return key.length - startIndex;
     }
 
+    /** Throws {@link IllegalArgumentException} if {@code key} reads as an account's number, but is not its {@link #getKey}. */
+    static void checkSpelling(byte[] key) {
+        String text = new String(key, StandardCharsets.UTF_8);
+        long account;
+        try {
+            account = Long.parseLong(text.strip());
+        } catch (NumberFormatException notAnAccount) {
+            return;
+        }
+        if (account >= 0 && !Arrays.equals(key, getKey(account))) {
+            throw new IllegalArgumentException("key=\"%s\" is not the record key of account=%d; expected key=%d"
+                    .formatted(text, account, account));
+        }
+    }
+
     static void checkAccount(String field, long account) {
         Limits.checkRange(field, account, 0, Long.MAX_VALUE);
     }

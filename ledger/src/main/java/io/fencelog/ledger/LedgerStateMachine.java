@@ -135,6 +135,11 @@ public final class LedgerStateMachine implements StateMachine, MigrationHooks {
         }
     }
 
+    @Override
+    public void checkRecordKey(byte[] recordKey) {
+        Accounts.checkSpelling(recordKey);
+    }
+
     /** Posts a missing credit. The shard sends it to itself, so that subscribers see it; the result has that message's number. */
     @Override
     public byte[] applyChange(RecordView change) {

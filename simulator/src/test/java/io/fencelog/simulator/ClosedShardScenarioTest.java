@@ -87,9 +87,9 @@ class ClosedShardScenarioTest {
     }
 
     @Test
-    void unreconciledLossOfAnEarlierReleaseRefusesOnlyEarlierKeys() {
+    void unreconciledLossOfAnEarlierReleaseRefusesAbsentKeysOfAnyTime() {
         startCluster(Release.FORMAT_2);
-        KeyedPayment lost = createPayment(0);
+        KeyedPayment lost = createPayment(55_000);
         assertVerdict(lost.createAppend(), RecordVerdict.Status.APPLIED);
         loseHistory(Access.ONLINE);
         simulation.healAll();
@@ -98,6 +98,10 @@ class ClosedShardScenarioTest {
         operator.awaitConvergence();
 
         assertRefused(lost.createAppend());
+        assertRefused(createPayment(0).createAppend());
+        assertRefused(createPayment(-3_600_000).createAppend());
+        long generation = ((Reply.ShardInfo) checker.awaitReply(SHARD, new Request.Describe())).generation();
+        checker.awaitReply(SHARD, new Command.ReconcileKeys(generation, 0));
         assertVerdict(createPayment(0).createAppend(), RecordVerdict.Status.APPLIED);
     }
 

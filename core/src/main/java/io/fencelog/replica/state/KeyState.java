@@ -4,7 +4,6 @@ import io.fencelog.api.ErrorCode;
 import io.fencelog.api.StateMachine;
 import io.fencelog.api.table.Hashing;
 import io.fencelog.protocol.Command;
-import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Reply;
@@ -23,9 +22,6 @@ import org.jspecify.annotations.Nullable;
  * does not look keys up: a leader proposes a record or a fence only for a key that is absent.
  */
 public final class KeyState {
-    /** A key with a later time than this from now does not show when it was created. */
-    private static final long MAX_CLOCK_LEAD_MILLIS = 60_000;
-
     private final List<SettledKey> unindexedKeys = new ArrayList<>();
     private long count;
     private long contentHash;
@@ -75,13 +71,12 @@ public final class KeyState {
     }
 
     /**
-     * Returns a refusal if the absent key {@code id} may have been settled before a generation that release 0.4.0 started, or
-     * null. Such a shard is open without {@link Command.ReconcileKeys}, and must go on serving new keys after its upgrade.
+     * Returns a refusal if an absent key may have been settled before a generation that release 0.4.0 started, or
+     * null. Such a shard is open without {@link Command.ReconcileKeys}. The time in a key proves nothing,
+     * because its caller's clock may be ahead.
      */
-    public Reply.@Nullable Failure findUnreconciledLoss(KeyId id, long lostGeneration, long wallMillis) {
-        if (isReconciled(lostGeneration)
-                || (id.timeMillis() >= Generation.getStartMillis(lostGeneration)
-                        && id.timeMillis() <= wallMillis + MAX_CLOCK_LEAD_MILLIS)) {
+    public Reply.@Nullable Failure findUnreconciledLoss(long lostGeneration) {
+        if (isReconciled(lostGeneration)) {
             return null;
         }
         return new Reply.Failure(

@@ -290,12 +290,24 @@ public final class ShardState {
         return growing;
     }
 
-    /** Returns why {@link StateMachine#checkKeyedRecord} refuses the record of a valid keyed batch, or null. */
+    /** Returns why the machine refuses the record of a valid keyed batch, or null. */
     public Reply.@Nullable Failure findKeyedRefusal(byte[] records) {
         view.setContext(records, timestampMillis, versions.getMachineVersion());
         batch.wrap(records, 0).next();
-        try {
+        return runMachineCheck(() -> {
             machine.checkKeyedRecord(view.setRecord(-1, batch));
+            machine.checkRecordKey(view.copyKey());
+        });
+    }
+
+    /** Returns why {@link StateMachine#checkRecordKey} refuses {@code recordKey}, or null. */
+    public Reply.@Nullable Failure findRecordKeyRefusal(byte[] recordKey) {
+        return runMachineCheck(() -> machine.checkRecordKey(recordKey));
+    }
+
+    private static Reply.@Nullable Failure runMachineCheck(Runnable check) {
+        try {
+            check.run();
             return null;
         } catch (Throwable exception) {
             MachineFailures.rethrowIfFatal(exception);
