@@ -56,7 +56,7 @@ class ClientTransportTest {
     @CsvSource(
             delimiter = '|',
             value = {
-                "99 | test | 0 | expected wireVersion=3..3, found 99..99",
+                "99 | test | 0 | expected wireVersion=4..4, found 99..99",
                 "3 | other | 0 | expected clusterId=test, found other",
                 "3 | test | 2 | this is a client port"
             })

@@ -58,7 +58,7 @@ class HandshakeTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 1", "1, 2", "4, 9"})
+    @CsvSource({"1, 1", "1, 2", "3, 3", "5, 9"})
     void refusesDisjointVersionRange(int minVersion, int maxVersion) throws IOException {
         try (BlockingConnection peer = BlockingConnection.open(node.peerAddress)) {
             peer.send(createHello(minVersion, maxVersion, BOOT_ID, 0));
@@ -66,7 +66,7 @@ class HandshakeTest {
             assertFailure(
                     peer.receive(),
                     ErrorCode.INVALID_REQUEST,
-                    "expected wireVersion=3..3, found " + minVersion + ".." + maxVersion);
+                    "expected wireVersion=4..4, found " + minVersion + ".." + maxVersion);
         }
     }
 
