@@ -353,6 +353,7 @@
     <field name="observedDiskPosition" id="7" type="int64"/>
     <field name="leaderKnown" id="8" type="flag"/>
     <field name="majorityComplete" id="10" type="flag"/>
+    <field name="senderState" id="11" type="ordinal"/>
     <data name="committedMembership" id="9" type="bytes" description="As Membership.encode returns it"/>
   </sbe:message>
   <sbe:message name="LogFetch" id="309">

@@ -24,6 +24,7 @@ public final class StartupMonitor {
 
     private final PeerNetwork network;
     private final LoopClock clock;
+    private final StartupDonor donor;
     private final Interval pollInterval = new Interval(100);
     private final Set<Integer> peerIds = new TreeSet<>();
     private final SortedMap<Integer, Shard> shards = new TreeMap<>();
@@ -34,6 +35,7 @@ public final class StartupMonitor {
     public StartupMonitor(int nodeId, ClusterMetadata seedMetadata, NodeEnvironment environment) {
         network = environment.network();
         clock = new LoopClock(environment.time());
+        donor = new StartupDonor(environment);
         ClusterMetadata metadata = MetadataStore.loadMetadata(environment.storage(), seedMetadata);
         environment.metadataListener().accept(metadata);
         long nonceBase = environment.random().nextLong();
@@ -47,12 +49,16 @@ public final class StartupMonitor {
         });
     }
 
-    /** Notes that the sender is loading or running. Any message but the answer to a probe is lost, which peers tolerate. */
+    /** Notes that the sender is loading or running. Any message but those of a recovery is lost, which peers tolerate. */
     public void onPeerMessage(int senderId, PeerMessage message) {
         if (STARTUP_POLL.equals(message)) {
             shards.values().forEach(shard -> shard.probes().onPeerLoading(senderId));
         } else if (message instanceof PeerMessage.Heartbeat) {
             shards.values().forEach(shard -> shard.probes().onPeerLoaded(senderId));
+        } else if (message instanceof RaftMessage.Probe probe) {
+            donor.onProbe(senderId, probe);
+        } else if (message instanceof RaftMessage.LogFetch fetch) {
+            donor.onLogFetch(senderId, fetch);
         } else if (message instanceof RaftMessage.ProbeReply answer) {
             Shard shard = shards.get(answer.shard());
             if (shard != null) {
@@ -76,7 +82,10 @@ public final class StartupMonitor {
 
     /** Returns false for the messages that a node also sends while it loads. */
     static boolean isFromRunningNode(PeerMessage message) {
-        return !STARTUP_POLL.equals(message) && !(message instanceof RaftMessage.Probe probe && probe.term() == 0);
+        return !STARTUP_POLL.equals(message)
+                && !(message instanceof RaftMessage.Probe probe && probe.term() == 0)
+                && !(message instanceof RaftMessage.ProbeReply answer && answer.isSenderLoading())
+                && !(message instanceof RaftMessage.LogChunk);
     }
 
     void passProbesTo(RaftDispatcher raftDispatcher) {

@@ -188,8 +188,9 @@ final class LogCopier {
                 : Optional.of(ahead.get(Math.floorMod(context.shard() + abandonedCount, (int) bestCount)));
     }
 
+    /** A loading peer ranks last, because it can supply only the entries in its WAL. */
     private long getLatencyRank(int peerId) {
-        return probes.hasStoppedAnswering(peerId)
+        return probes.hasStoppedAnswering(peerId) || probes.isLoading(peerId)
                 ? Long.MAX_VALUE
                 : probes.getRoundTripMillis(peerId) / ROUND_TRIP_UNIT_MILLIS;
     }

@@ -45,6 +45,7 @@ public final class PeerProbes {
         long loadingMillis = NEVER;
         long contactMillis = NEVER;
         long contactStartMillis;
+        long firstContactMillis = Long.MAX_VALUE;
     }
 
     /** {@code nonceBase} must be random per boot. */
@@ -83,12 +84,16 @@ public final class PeerProbes {
         answers.put(senderId, answer);
         peer.probeMillis = probeMillis;
         peer.roundTripMillis = getElapsedMillis() - probeMillis;
+        if (answer.isSenderLoading()) {
+            onPeerLoading(senderId);
+            return;
+        }
         peer.loading = false;
         recordContact(
                 peer, peer.contactMillis == peer.loadingMillis ? MAX_LOAD_END_GAP_MILLIS : MAX_CONTACT_GAP_MILLIS);
     }
 
-    /** Notes that {@code peerId} runs, but cannot answer until it has loaded its replicas. */
+    /** Notes that {@code peerId} runs, but can answer only from its WAL until it has loaded its replicas. */
     public void onPeerLoading(int peerId) {
         Peer peer = getPeer(peerId);
         peer.loading = true;
@@ -172,7 +177,15 @@ public final class PeerProbes {
         return peerCount == 0 ? nowMillis : nowMillis - startMillis[peerCount - 1];
     }
 
+    /** Returns how many of {@code peerIds} first answered or reported loading at least {@code minAgeMillis} ago. */
+    long countContactsOlderThan(List<Integer> peerIds, long minAgeMillis) {
+        return peerIds.stream()
+                .filter(peerId -> getPeer(peerId).firstContactMillis <= getElapsedMillis() - minAgeMillis)
+                .count();
+    }
+
     private void recordContact(Peer peer, long maxGapMillis) {
+        peer.firstContactMillis = Math.min(peer.firstContactMillis, getElapsedMillis());
         if (getElapsedMillis() - peer.contactMillis > maxGapMillis) {
             peer.contactStartMillis = getElapsedMillis();
         }

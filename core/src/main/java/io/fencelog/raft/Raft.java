@@ -85,7 +85,7 @@ public final class Raft {
                 roles.startElection(true);
             }
         } else if (message instanceof RaftMessage.Probe probe) {
-            context.send(senderId, donor.answerProbe(senderId, probe, roles.getRole()));
+            context.send(senderId, donor.answerProbe(senderId, probe, roles.getRole(), recovery.isFinished()));
             if (probe.term() > 0) {
                 recovery.onPeerLoaded(senderId);
             }

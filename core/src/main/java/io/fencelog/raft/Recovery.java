@@ -30,8 +30,14 @@ final class Recovery {
     /** A voter that answers no probe for this long, while a majority is in contact, counts as a fault. */
     private static final long VOTER_TIMEOUT_MILLIS = 1000;
 
-    /** The timeout of a voter whose other messages arrive, so that its answer is probably in transit. */
+    /** The timeout of a voter that was loading, or whose other messages arrive, so that its answer is probably only late. */
     private static final long SLOW_VOTER_TIMEOUT_MILLIS = 2000;
+
+    /**
+     * How long a bare majority that has restarted as a whole waits for the other voters, from its first contact. One old disk
+     * in it can hide an acknowledged entry, so this is all of the 5 s until writes resume that the start and the election do not need.
+     */
+    private static final long BARE_MAJORITY_WAIT_MILLIS = 3000;
 
     private final ShardContext context;
     private final RaftLog log;
@@ -272,11 +278,25 @@ final class Recovery {
                 .anyMatch(answer -> answer.getValue().leaderKnown() && !probes.hasStoppedAnswering(answer.getKey()));
     }
 
-    /** Returns whether a majority has answered in {@code minTerm} or later, and every other voter counts as a fault. */
+    /** Returns whether a majority has answered in {@code minTerm} or later, and no other voter is awaited. */
     private boolean areAnswersSufficient(Membership membership, long minTerm) {
         return hasMajorityAnswered(membership, minTerm)
                 && streamAwaitedPeers(membership)
-                        .allMatch(voterId -> hasAnswered(voterId, minTerm) || isFaulty(voterId, membership));
+                        .allMatch(voterId -> hasAnswered(voterId, minTerm)
+                                || canRecoverDuringLoad(voterId)
+                                || isFaulty(voterId, membership));
+    }
+
+    /**
+     * A loading voter is no fault, so its log counts, however long the load takes. Its answer needs no particular term,
+     * because it is in no majority until it has recovered itself. The wait lets a replica that is about to load take part.
+     */
+    private boolean canRecoverDuringLoad(int voterId) {
+        RaftMessage.ProbeReply answer = probes.getAnswers().get(voterId);
+        return answer != null
+                && answer.isSenderLoading()
+                && probes.isLoading(voterId)
+                && context.getNowMillis() - majorityLoadedMillis >= VOTER_TIMEOUT_MILLIS;
     }
 
     /** The sole voter that starts a generation asks the placed nodes too, because its disk may predate their promotion. */
@@ -287,20 +307,29 @@ final class Recovery {
     }
 
     /**
-     * Silence counts only while a majority is in contact, because otherwise the fault may be this replica's own. Nodes that
-     * start together load at different speeds, so the timeout of a loading voter starts when a majority has loaded.
+     * Silence counts only while a majority is in contact, because otherwise the fault may be this replica's own. A voter
+     * that reports that it is loading is not silent.
      */
     private boolean isFaulty(int voterId, Membership membership) {
-        int ownVoteCount = membership.voters().contains(context.getNodeId()) ? 1 : 0;
-        boolean slow = context.getPeers().isAlive(voterId) && !probes.isLoading(voterId);
+        int peerCount = membership.getMajority() - (membership.voters().contains(context.getNodeId()) ? 1 : 0);
+        boolean slow = context.getPeers().isAlive(voterId) || probes.isLoading(voterId);
         long timeoutMillis = Math.max(
                 slow ? SLOW_VOTER_TIMEOUT_MILLIS : VOTER_TIMEOUT_MILLIS,
                 context.getPeers().getFailureTimeoutMillis(voterId));
         return probes.getAnswerAgeMillis(voterId) >= timeoutMillis
-                && probes.getContactMillis(membership.voters(), membership.getMajority() - ownVoteCount)
-                        >= timeoutMillis
-                && Math.max(probes.getLoadingAgeMillis(voterId), context.getNowMillis() - majorityLoadedMillis)
-                        >= timeoutMillis;
+                && probes.getContactMillis(membership.voters(), peerCount) >= timeoutMillis
+                && probes.getLoadingAgeMillis(voterId) >= timeoutMillis
+                && (probes.countContactsOlderThan(membership.voters(), BARE_MAJORITY_WAIT_MILLIS) >= peerCount
+                        || !isRestartedBareMajority(membership, peerCount));
+    }
+
+    /** Returns whether at most {@code peerCount} other voters have reported their logs, and none of them has recovered. */
+    private boolean isRestartedBareMajority(Membership membership, int peerCount) {
+        List<RaftMessage.SenderState> states = probes.getAnswers().entrySet().stream()
+                .filter(answer -> membership.voters().contains(answer.getKey()))
+                .map(answer -> answer.getValue().senderState())
+                .toList();
+        return states.size() <= peerCount && !states.contains(RaftMessage.SenderState.RECOVERED);
     }
 
     /** Returns this log's membership, unless a peer has committed a later one. */

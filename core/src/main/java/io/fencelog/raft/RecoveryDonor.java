@@ -22,7 +22,7 @@ final class RecoveryDonor {
         this.context = context;
     }
 
-    RaftMessage answerProbe(int senderId, RaftMessage.Probe probe, Role role) {
+    RaftMessage answerProbe(int senderId, RaftMessage.Probe probe, Role role, boolean recovered) {
         RaftLog log = context.log();
         Membership committed = log.getMembershipAt(log.getCommitIndex());
         return new RaftMessage.ProbeReply(
@@ -35,7 +35,8 @@ final class RecoveryDonor {
                 context.getPeers().getObservedDiskPosition(senderId),
                 role.getLeaderId() != NodeInfo.NO_NODE,
                 role instanceof Leader leader && leader.hasCompleteMajority(committed.voters()),
-                committed);
+                committed,
+                recovered ? RaftMessage.SenderState.RECOVERED : RaftMessage.SenderState.RECOVERING);
     }
 
     /** Invariant: no answer to a probe precedes the chunk, so the peer fetches that again only if it was lost. */

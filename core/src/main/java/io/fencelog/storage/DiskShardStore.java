@@ -142,6 +142,16 @@ final class DiskShardStore implements ShardStore {
     }
 
     @Override
+    public StoredLog getStoredLog() {
+        Manifest manifest = log.getManifest();
+        return new StoredLog(
+                manifest.hardState().term(),
+                manifest.syncPoint().index(),
+                manifest.syncedDigest(),
+                log.getTailSlices());
+    }
+
+    @Override
     public long appendLastEntry(EntryChunk chunk) {
         prepareWrite();
         space.addUnmeasuredBytes(chunk.getSlice(chunk.getLastIndex()).length());

@@ -1,5 +1,6 @@
 package io.fencelog.storage;
 
+import io.fencelog.protocol.EntryDigest;
 import io.fencelog.protocol.EntrySlice;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.raft.EntryChunk;
@@ -53,10 +54,14 @@ final class ShardLog {
     }
 
     List<LogEntry> getTail() {
-        List<LogEntry> entries = new ArrayList<>();
+        return getTailSlices().stream().map(EntrySlice::toEntry).toList();
+    }
+
+    List<EntrySlice> getTailSlices() {
+        List<EntrySlice> entries = new ArrayList<>();
         for (TailRange range : tail) {
             for (long index = range.firstIndex; index <= range.lastIndex; index++) {
-                entries.add(range.chunk.getSlice(index).toEntry());
+                entries.add(range.chunk.getSlice(index));
             }
         }
         return entries;
@@ -91,7 +96,7 @@ final class ShardLog {
 
     /** Drops the entries through the sync point of {@code next}, which fsynced segments hold. */
     long saveManifest(Manifest next) {
-        manifest = next;
+        manifest = addSyncedDigest(next);
         while (!tail.isEmpty() && tail.getFirst().lastIndex <= next.syncPoint().index()) {
             tail.removeFirst();
         }
@@ -99,7 +104,21 @@ final class ShardLog {
             tail.getFirst().firstIndex =
                     Math.max(tail.getFirst().firstIndex, next.syncPoint().index() + 1);
         }
-        return wal.append(WalRecord.ofBytes(WalRecord.Type.MANIFEST, shard, next.encode()));
+        return wal.append(WalRecord.ofBytes(WalRecord.Type.MANIFEST, shard, manifest.encode()));
+    }
+
+    private Manifest addSyncedDigest(Manifest next) {
+        long index = next.syncPoint().index();
+        for (TailRange range : tail) {
+            if (index < range.firstIndex) {
+                break;
+            }
+            if (index <= range.lastIndex) {
+                return next.withSyncedDigest(
+                        EntryDigest.of(range.chunk.getSlice(index).toEntry()));
+            }
+        }
+        return next;
     }
 
     /** Stores {@code next} and discards all entries, in one record. */

@@ -32,6 +32,9 @@ public interface ShardStore extends RaftStore {
      */
     RecoveredLog recover(SnapshotLoader loader, Consumer<LogEntry> replay) throws IOException;
 
+    /** Returns what the WAL holds. Unlike the other methods, it may be called before {@link #recover}. */
+    StoredLog getStoredLog();
+
     /** Adds the next applied entry to the history. Not called for entries that {@link #recover} replayed. */
     void appendApplied(AppliedEntry entry);
 

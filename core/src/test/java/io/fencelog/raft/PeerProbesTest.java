@@ -49,6 +49,7 @@ class PeerProbesTest {
         List<RaftMessage> sent = new ArrayList<>();
         sender.sendProbes(List.of(2), 0, (peerId, probe) -> sent.add(probe));
         long nonce = ((RaftMessage.Probe) sent.get(0)).nonce();
-        return new RaftMessage.ProbeReply(0, term, nonce, 1, 1, 0, 0, false, false, Membership.EMPTY);
+        return new RaftMessage.ProbeReply(
+                0, term, nonce, 1, 1, 0, 0, false, false, Membership.EMPTY, RaftMessage.SenderState.RECOVERED);
     }
 }

@@ -89,8 +89,21 @@ public sealed interface RaftMessage extends PeerMessage {
             long observedDiskPosition,
             boolean leaderKnown,
             boolean majorityComplete,
-            Membership committedMembership)
-            implements RaftMessage {}
+            Membership committedMembership,
+            SenderState senderState)
+            implements RaftMessage {
+        /** Returns whether the sender answered from its WAL, without moving to the term of the probe. */
+        public boolean isSenderLoading() {
+            return senderState == SenderState.LOADING;
+        }
+    }
+
+    /** How far the replica that sends a {@link ProbeReply} has come since its node started. */
+    enum SenderState {
+        LOADING,
+        RECOVERING,
+        RECOVERED
+    }
 
     /** Requests the entries after {@code previousIndex} of the log that ends at {@code lastIndex} and {@code lastTerm}. */
     record LogFetch(int shard, long term, long nonce, long previousIndex, long lastIndex, long lastTerm)

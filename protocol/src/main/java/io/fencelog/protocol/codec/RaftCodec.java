@@ -32,6 +32,8 @@ import java.util.List;
 
 /** Maps each {@link RaftMessage} that is no row of a bundle to its SBE message. */
 final class RaftCodec {
+    private static final RaftMessage.SenderState[] SENDER_STATES = RaftMessage.SenderState.values();
+
     private static final LogEntry.Kind[] ENTRY_KINDS = LogEntry.Kind.values();
 
     static {
@@ -103,6 +105,7 @@ final class RaftCodec {
                     .observedDiskPosition(probeReply.observedDiskPosition())
                     .leaderKnown(toFlag(probeReply.leaderKnown()))
                     .majorityComplete(toFlag(probeReply.majorityComplete()))
+                    .senderState(MessageOutput.toOrdinal(probeReply.senderState()))
                     .putCommittedMembership(membership, 0, membership.length);
         } else if (message instanceof RaftMessage.LogFetch logFetch) {
             output.begin(logFetchEncoder)
@@ -172,7 +175,8 @@ final class RaftCodec {
                         fields.observedDiskPosition(),
                         fields.leaderKnown() != 0,
                         fields.majorityComplete() != 0,
-                        Membership.decode(input.readBytes()));
+                        Membership.decode(input.readBytes()),
+                        SENDER_STATES[fields.senderState()]);
             }
             case LogFetchDecoder.TEMPLATE_ID -> {
                 LogFetchDecoder fields = input.begin(logFetchDecoder);

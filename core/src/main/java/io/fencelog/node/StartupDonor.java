@@ -1,0 +1,111 @@
+package io.fencelog.node;
+
+import io.fencelog.protocol.EntryDigest;
+import io.fencelog.protocol.LogEntry;
+import io.fencelog.protocol.Membership;
+import io.fencelog.protocol.RaftMessage;
+import io.fencelog.protocol.TrafficClass;
+import io.fencelog.replica.PeerNetwork;
+import io.fencelog.storage.CommitMark;
+import io.fencelog.storage.StoredLog;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Answers the requests of recovering peers from the WAL, while this node loads its replicas. The peers wait for the end
+ * of the load only if they need an entry that has left the WAL.
+ */
+final class StartupDonor {
+    private static final int CHUNK_BYTES = 256 << 10;
+
+    private final PeerNetwork network;
+    private final DiskPositions positions;
+    private final Map<Integer, StoredLog> logsByShard = new HashMap<>();
+    private final Map<Integer, CommitMark> marksByShard = new HashMap<>();
+
+    /** Reads the storage, so it must precede the construction of the {@link Node}. */
+    StartupDonor(NodeEnvironment environment) {
+        network = environment.network();
+        positions = new DiskPositions(environment.storage(), environment.time());
+        environment.storage().getShards().forEach((shard, store) -> logsByShard.put(shard, store.getStoredLog()));
+        CommitMark.readMarks(environment.storage()).forEach(mark -> marksByShard.put(mark.shard(), mark));
+    }
+
+    /** Does not answer if the WAL lacks the term of the last entry. */
+    void onProbe(int senderId, RaftMessage.Probe probe) {
+        StoredLog log = getLog(probe.shard());
+        long lastTerm = findLastTerm(probe.shard());
+        if (lastTerm < 0) {
+            return;
+        }
+        network.send(
+                senderId,
+                TrafficClass.CONTROL,
+                new RaftMessage.ProbeReply(
+                        probe.shard(),
+                        Math.max(log.term(), lastTerm),
+                        probe.nonce(),
+                        log.getLastIndex(),
+                        lastTerm,
+                        0,
+                        positions.getPeerPosition(senderId),
+                        false,
+                        false,
+                        Membership.EMPTY,
+                        RaftMessage.SenderState.LOADING));
+    }
+
+    /** Sends no entries unless the WAL holds the digest of the preceding one, which the peer compares. */
+    void onLogFetch(int senderId, RaftMessage.LogFetch fetch) {
+        StoredLog log = getLog(fetch.shard());
+        long previousIndex = fetch.previousIndex();
+        EntryDigest previous = log.findDigest(previousIndex);
+        boolean isAvailable = previous.isKnown()
+                && previousIndex < fetch.lastIndex()
+                && fetch.lastIndex() <= log.getLastIndex()
+                && log.getEntry(fetch.lastIndex()).term() == fetch.lastTerm();
+        network.send(
+                senderId,
+                TrafficClass.BULK,
+                new RaftMessage.LogChunk(
+                        fetch.shard(),
+                        Math.max(log.term(), findLastTerm(fetch.shard())),
+                        fetch.nonce(),
+                        previousIndex,
+                        previous.term(),
+                        previous.checksum(),
+                        false,
+                        isAvailable ? copyChunk(log, previousIndex) : List.of()));
+    }
+
+    private static List<LogEntry> copyChunk(StoredLog log, long previousIndex) {
+        List<LogEntry> entries = new ArrayList<>();
+        long bytes = 0;
+        for (long index = previousIndex + 1; index <= log.getLastIndex() && bytes < CHUNK_BYTES; index++) {
+            entries.add(log.getEntry(index).toEntry());
+            bytes += log.getEntry(index).length();
+        }
+        return entries;
+    }
+
+    /** Returns a negative number if only a segment or a snapshot holds that term. */
+    private long findLastTerm(int shard) {
+        StoredLog log = getLog(shard);
+        if (log.getLastIndex() == 0) {
+            return 0;
+        }
+        if (!log.tail().isEmpty()) {
+            return log.getEntry(log.getLastIndex()).term();
+        }
+        CommitMark mark = marksByShard.get(shard);
+        return mark != null && mark.index() == log.getLastIndex()
+                ? mark.term()
+                : log.syncedDigest().term();
+    }
+
+    private StoredLog getLog(int shard) {
+        return logsByShard.getOrDefault(shard, StoredLog.EMPTY);
+    }
+}
