@@ -226,11 +226,18 @@ final class ChunkDonor {
             readHistory(fetch, read);
         } else if (read.request instanceof FetchKeys fetch
                 && isCurrent
-                && fetch.generation() == Generation.of(replica.getTerm())) {
+                && fetch.generation() == getKeyGeneration(read)) {
             readKeys(fetch, read);
         } else {
             read.finish(Chunk.UNAVAILABLE);
         }
+    }
+
+    /** A peer names the generation of its term. A backup names that of the state, which a restore raises without the term. */
+    private long getKeyGeneration(Read read) {
+        return read.receiverId == BACKUP_RECEIVER_ID
+                ? replica.getState().getLostGeneration()
+                : Generation.of(replica.getTerm());
     }
 
     private void readHistory(FetchHistory fetch, Read read) {
