@@ -204,9 +204,6 @@ final class BackupCommand {
                         .formatted(expectedOffset, records.get(0).offset() - 1));
             }
             format.printRecords(output, records);
-            if (System.out.checkError()) {
-                throw new IllegalStateException("cannot write to standard output");
-            }
         });
     }
 

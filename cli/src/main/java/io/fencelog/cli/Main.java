@@ -53,6 +53,8 @@ public final class Main {
             UnsafeRecoverCommand.class,
             ConfigCommand.class);
 
+    private static final List<String> HELP_OPTIONS = List.of("-h", "--help", "-V", "--version");
+
     private Main() {}
 
     public static void main(String[] arguments) {
@@ -73,12 +75,29 @@ public final class Main {
         (named.isEmpty() ? SUBCOMMANDS : named).forEach(commandLine::addSubcommand);
         return commandLine
                 .setExpandAtFiles(false)
+                .setPosixClusteredShortOptionsAllowed(false)
+                .setExecutionStrategy(Main::executeParsedCommand)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .registerConverter(String.class, Main::checkText)
                 .registerConverter(Duration.class, Main::parseDuration)
                 .registerConverter(RequestId.class, Main::parseRequestId)
                 .setExecutionExceptionHandler((exception, failed, parseResult) -> reportFailure(exception))
                 .execute(arguments);
+    }
+
+    /** A key or payload can equal a help option, and exit code 0 would then report a write that was never sent. */
+    private static int executeParsedCommand(CommandLine.ParseResult parsed) {
+        if (!CommandLine.printHelpIfRequested(parsed)) {
+            return new CommandLine.RunLast().execute(parsed);
+        }
+        // The root command has no argument, so equal sizes leave one argument besides the names of subcommands.
+        if (parsed.originalArgs().size() == parsed.asCommandLineList().size()
+                && parsed.originalArgs().stream().anyMatch(HELP_OPTIONS::contains)) {
+            return ExitCodes.SUCCESS;
+        }
+        Output.printProgress(
+                "error: the command was not executed, because it has --help or --version beside other arguments; put -- before a parameter that starts with a hyphen");
+        return CommandLine.ExitCode.USAGE;
     }
 
     private static int reportFailure(Exception exception) {

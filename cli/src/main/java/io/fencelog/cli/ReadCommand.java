@@ -60,6 +60,7 @@ final class ReadCommand extends TransportCommand {
             System.out.println("nextOffset=" + lastPage.nextOffset() + " endOffset=" + lastPage.endOffset()
                     + (lastPage.generation() == 0 ? "" : " generation=" + lastPage.generation()));
         }
+        Output.checkStandardOutput();
         return ExitCodes.SUCCESS;
     }
 

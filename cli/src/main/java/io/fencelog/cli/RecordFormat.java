@@ -86,7 +86,7 @@ final class RecordFormat {
         if (scope != null) {
             fields.putAll(scope.createFields());
         }
-        output.printResult(fields, scope == null ? text : text + " " + scope);
+        output.printOutcome(fields, scope == null ? text : text + " " + scope);
     }
 
     static String describeNextStep(RequestId id, boolean never) {
@@ -132,6 +132,7 @@ final class RecordFormat {
             lines.write('\n');
         }
         System.out.writeBytes(lines.toByteArray());
+        Output.checkStandardOutput();
     }
 
     private String formatRecord(LogRecord record) {

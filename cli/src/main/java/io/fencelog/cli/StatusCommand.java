@@ -41,7 +41,7 @@ final class StatusCommand implements Callable<Integer> {
             reports.forEach(report -> report.checkClusterId(members.clusterId()));
             ClusterHealth health = ClusterHealth.of(nodes, reports);
             output.printResult(health, StatusTable.formatHealth(health, showShards));
-            if (!watch || System.out.checkError()) {
+            if (!watch) {
                 return ExitCodes.of(health.healthy());
             }
             nodes = health.nodes().isEmpty()

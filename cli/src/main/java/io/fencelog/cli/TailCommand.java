@@ -44,7 +44,7 @@ final class TailCommand extends TransportCommand {
             long count = Math.min(records.size(), maxRecords - startedCount.getAndAdd(records.size()));
             if (count > 0) {
                 format.printRecords(output, records.subList(0, (int) count));
-                if (printedCount.addAndGet(count) == maxRecords || System.out.checkError()) {
+                if (printedCount.addAndGet(count) == maxRecords) {
                     finished.complete(true);
                 }
             }
