@@ -57,8 +57,8 @@ class ClientTransportTest {
             delimiter = '|',
             value = {
                 "99 | test | 0 | expected wireVersion=4..4, found 99..99",
-                "3 | other | 0 | expected clusterId=test, found other",
-                "3 | test | 2 | this is a client port"
+                "4 | other | 0 | expected clusterId=test, found other",
+                "4 | test | 2 | this is a client port"
             })
     void refusesMismatchedHello(int version, String clusterId, int nodeId, String expectedText) throws Exception {
         try (TestNode node = new TestNode(1, null);
