@@ -6,7 +6,6 @@ Usage: transfer.py CLIENT_ID DEBIT_ACCOUNT CREDIT_ACCOUNT AMOUNT NODE_URL...
 
 import argparse
 import http.client
-import itertools
 import json
 import secrets
 import sys
