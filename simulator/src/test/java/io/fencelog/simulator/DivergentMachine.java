@@ -23,6 +23,7 @@ final class DivergentMachine implements InvocationHandler {
     private long hashError;
     private boolean invertsTransfers;
     private boolean corrupted;
+    private boolean failsRecovery;
     private Consumer<byte[]> queryResultListener = result -> {};
 
     private DivergentMachine(StateMachine delegate, Runnable applyListener) {
@@ -45,6 +46,11 @@ final class DivergentMachine implements InvocationHandler {
     /** Makes {@code replica} refuse the transfers of an odd amount that have funds, and post those that have none. */
     static void invertOddTransfers(Replica replica) {
         of(replica).invertsTransfers = true;
+    }
+
+    /** Sets whether {@link StateMachine#recoverMessages} throws. */
+    static void setRecoveryFailure(Replica replica, boolean failsRecovery) {
+        of(replica).failsRecovery = failsRecovery;
     }
 
     static void observeQueryResults(Replica replica, Consumer<byte[]> listener) {
@@ -70,6 +76,9 @@ final class DivergentMachine implements InvocationHandler {
         if (method.getName().equals("apply")) {
             applyListener.run();
             FanOut.sendMessage((RecordView) arguments[0]);
+        }
+        if (failsRecovery && method.getName().equals("recoverMessages")) {
+            throw new IllegalStateException("injected failure of recoverMessages");
         }
         if (invertsTransfers
                 && method.getName().equals("apply")

@@ -29,6 +29,7 @@ final class Backfill {
     private static final long FIRST_PASS_RECORDS = 1024;
     private static final int PAGE_RECORDS = 1024;
     private static final long RETRY_MILLIS = 250;
+    private static final long FAILURE_RETRY_MILLIS = 5000;
 
     private final ShardSender source;
     private final Set<PairSender> waitingSenders = new LinkedHashSet<>();
@@ -123,7 +124,10 @@ final class Backfill {
         } catch (Throwable exception) {
             MachineFailures.rethrowIfFatal(exception);
             LOG.error("shard={}: recoverMessages failed at offset={}", source.getShard(), nextOffset, exception);
-            source.replica.halt("shard=" + source.getShard() + " halted in recoverMessages: " + exception);
+            // The call changes no state, and would fail on the next leader too. So only these pairs wait, and the pass
+            // is repeated.
+            removeParticipants(participant -> true);
+            retryMillis = source.host.getNowMillis() + FAILURE_RETRY_MILLIS;
             return;
         }
         for (Participant participant : participantsByDestination.values()) {

@@ -1,0 +1,27 @@
+package io.fencelog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class BackfillFailureScenarioTest extends MessageScenario {
+    @Test
+    void exceptionInRecoverMessagesDelaysOnlyItsPair() {
+        startFundedCluster(Release.PREVIOUS);
+        commitTransfers(1, 5);
+        ActiveFault outage = stopShard(1);
+        new Upgrade(simulation).restartNodes();
+        commitPayments(1);
+        ALL_NODE_IDS.forEach(nodeId -> DivergentMachine.setRecoveryFailure(getReplica(nodeId), true));
+
+        outage.heal();
+        events.runFor(8000);
+
+        assertThat(ALL_NODE_IDS).allMatch(nodeId -> getReplica(nodeId).getHaltReason() == null);
+        assertThat(countCredits(1)).isZero();
+        commitTransfers(2, 1);
+        awaitCredits(2, 1, 5000);
+        ALL_NODE_IDS.forEach(nodeId -> DivergentMachine.setRecoveryFailure(getReplica(nodeId), false));
+        awaitCredits(1, 5, 10_000);
+    }
+}
