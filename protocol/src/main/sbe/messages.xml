@@ -200,7 +200,6 @@
     <data name="change" id="1" type="bytes"/>
   </sbe:message>
   <sbe:message name="GetEpoch" id="112">
-    <field name="relayCount" id="2" type="int32"/>
     <data name="clientId" id="1" type="text"/>
   </sbe:message>
   <sbe:message name="Describe" id="113"/>
@@ -244,6 +243,9 @@
     <data name="idempotencyKey" id="6" type="text"/>
   </sbe:message>
   <sbe:message name="Replay" id="162" description="Followed by one request"/>
+  <sbe:message name="Relay" id="137" description="Followed by one request">
+    <field name="relayCount" id="1" type="int32"/>
+  </sbe:message>
   <sbe:message name="EncodedCommand" id="199" description="A command without a message of its own, as the log stores it">
     <field name="commandType" id="1" type="int8"/>
     <data name="body" id="2" type="bytes"/>

@@ -1,5 +1,6 @@
 package io.fencelog.node;
 
+import io.fencelog.api.ErrorCode;
 import io.fencelog.node.flow.CallEndpoint;
 import io.fencelog.node.flow.CallScheduler;
 import io.fencelog.node.flow.CallSource;
@@ -32,7 +33,7 @@ final class CallHandler {
     private final PeerNetwork network;
     private final ReplicaMetrics metrics;
     private final CallRouter router;
-    private final GrantChecks grantChecks;
+    private final ShardCalls shardCalls;
     private final GenerationStarter generations;
     /** The peers that wait for replies, with their number of calls. They get heartbeats meanwhile. */
     private final SortedMap<Integer, Integer> waitingPeers = new TreeMap<>();
@@ -47,10 +48,10 @@ final class CallHandler {
             PeerNetwork network,
             ReplicaMetrics metrics,
             CallRouter router,
-            GrantChecks grantChecks,
+            ShardCalls shardCalls,
             GenerationStarter generations) {
         this.generations = generations;
-        this.grantChecks = grantChecks;
+        this.shardCalls = shardCalls;
 
         this.scheduler = scheduler;
         this.metadataStore = metadataStore;
@@ -85,8 +86,13 @@ final class CallHandler {
     }
 
     private void dispatchCall(int shard, Request request, boolean forwarded, Consumer<Reply> callback) {
-        if (forwarded && request instanceof Request.GetEpoch check && check.relayCount() > 0) {
-            grantChecks.relayCheck(check, callback);
+        if (request instanceof Request.Relay relay) {
+            if (forwarded) {
+                shardCalls.relayCall(shard, relay, callback);
+            } else {
+                callback.accept(new Reply.Failure(
+                        ErrorCode.FORBIDDEN, "Relay is internal to the cluster, and no client may send it"));
+            }
         } else if (request instanceof Request.ForceRecovery recovery) {
             generations.forceRecovery(shard, recovery, callback);
         } else {

@@ -37,7 +37,7 @@ final class GenerationStarter {
     private final PeerTable peers;
     private final ClusterClock clusterClock;
     private final TimeSource time;
-    private final CallRouter router;
+    private final ShardCalls shardCalls;
     private final LostHistory lostHistory;
 
     /** The shards with an unanswered call to the metadata shard. */
@@ -56,7 +56,7 @@ final class GenerationStarter {
             PeerTable peers,
             ClusterClock clusterClock,
             TimeSource time,
-            CallRouter router,
+            ShardCalls shardCalls,
             LostHistory lostHistory) {
         this.localNodeId = localNodeId;
         this.metadataStore = metadataStore;
@@ -65,7 +65,7 @@ final class GenerationStarter {
         this.peers = peers;
         this.clusterClock = clusterClock;
         this.time = time;
-        this.router = router;
+        this.shardCalls = shardCalls;
         this.lostHistory = lostHistory;
     }
 
@@ -157,7 +157,7 @@ final class GenerationStarter {
         if (!isMetadataShard && metadataStore.getMetadata().getLostGeneration(shard) < generation) {
             // The instance ID shows that the metadata shard has the format for this change.
             if (ClusterIdentity.of(metadataStore.getMetadata()).instanceId() != 0 && reportingShards.add(shard)) {
-                router.route(ClusterMetadata.METADATA_SHARD, report, false, reply -> reportingShards.remove(shard));
+                shardCalls.callShard(ClusterMetadata.METADATA_SHARD, report, reply -> reportingShards.remove(shard));
             }
         } else if (!isWaitingForReplicas(replica.getMembership())) {
 

@@ -12,12 +12,12 @@ final class GrowthChecks {
 
     private final ReplicaSet replicas;
     private final StateLimit stateLimit;
-    private final CallRouter router;
+    private final ShardCalls shardCalls;
 
-    GrowthChecks(ReplicaSet replicas, StateLimit stateLimit, CallRouter router) {
+    GrowthChecks(ReplicaSet replicas, StateLimit stateLimit, ShardCalls shardCalls) {
         this.replicas = replicas;
         this.stateLimit = stateLimit;
-        this.router = router;
+        this.shardCalls = shardCalls;
     }
 
     /** A local replica saves the call if it finds no growth. It may lag, so only the leader's answer refuses a record. */
@@ -33,7 +33,7 @@ final class GrowthChecks {
     }
 
     private void askLeader(int shard, Request.CheckGrowth request, int attemptCount, Consumer<Reply> callback) {
-        router.route(shard, request, false, reply -> {
+        shardCalls.callShard(shard, request, reply -> {
             if (!(reply instanceof Reply.Failure)) {
                 stateLimit.reportFull(shard, reply instanceof Reply.Value);
             } else if (attemptCount > 1) {

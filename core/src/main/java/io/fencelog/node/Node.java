@@ -75,7 +75,7 @@ public final class Node {
     private final LeaderDirectory directory;
     private final Forwarder forwarder;
     private final CallRouter router;
-    private final GrantChecks grantChecks;
+    private final ShardCalls shardCalls;
     private final GenerationStarter generations;
     private final CallScheduler callScheduler;
     private final CallHandler callHandler;
@@ -152,7 +152,7 @@ public final class Node {
                 tuning, clock, peers, environment.network(), environment.random(), environment.metrics(), directory);
         leaderPolicy = new LeaderPolicy(nodeId, tuning, metadataStore, replicas, clock, peers, health);
         router = new CallRouter(nodeId, metadataStore, replicas, clock, directory, forwarder, health);
-        grantChecks = new GrantChecks(nodeId, metadataStore, replicas, clock, router, forwarder);
+        shardCalls = new ShardCalls(nodeId, metadataStore, replicas, clock, router, forwarder);
         generations = new GenerationStarter(
                 nodeId,
                 metadataStore,
@@ -161,7 +161,7 @@ public final class Node {
                 peers,
                 clusterClock,
                 environment.time(),
-                router,
+                shardCalls,
                 environment.storage().getLostHistory());
         Admission admission = new Admission(environment.storage(), tuning, diskLimit::findRefusal);
         CallLimits callLimits = new CallLimits(
@@ -183,9 +183,9 @@ public final class Node {
                 environment.network(),
                 environment.metrics(),
                 router,
-                grantChecks,
+                shardCalls,
                 generations);
-        growthChecks = new GrowthChecks(replicas, stateLimit, router);
+        growthChecks = new GrowthChecks(replicas, stateLimit, shardCalls);
         delivery = new MessageDelivery(new NodeDeliveryHost(
                 nodeId,
                 metadataStore,
@@ -404,7 +404,7 @@ public final class Node {
         ticker.tick(nowMillis, heartbeats.getPeerIds(), this::tickReplica);
         callScheduler.tick(getQueueDelayMicros(), 1000 * environment.storage().getLagMillis());
         router.tick();
-        grantChecks.tick();
+        shardCalls.tick();
         delivery.tick();
         leaderPolicy.tick();
         if (placementInterval.tryRestart(nowMillis)) {
@@ -578,7 +578,7 @@ public final class Node {
 
         @Override
         public void fetchGrantedEpoch(int openingShard, String clientId, Consumer<Reply> callback) {
-            grantChecks.fetchGrantedEpoch(openingShard, clientId, callback);
+            shardCalls.fetchGrantedEpoch(openingShard, clientId, callback);
         }
 
         @Override
@@ -604,7 +604,7 @@ public final class Node {
 
         @Override
         public void callShard(int shard, Request request, Consumer<Reply> callback) {
-            router.route(shard, request, false, callback);
+            shardCalls.callShard(shard, request, callback);
         }
 
         @Override

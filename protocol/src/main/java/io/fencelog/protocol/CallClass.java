@@ -31,6 +31,8 @@ public enum CallClass {
             return resolve.session().isMessageStream() ? POLL : FENCE;
         } else if (request instanceof Request.Replay replay) {
             return of(replay.request());
+        } else if (request instanceof Request.Relay relay) {
+            return of(relay.request());
         } else if (request instanceof Request.AwaitDelivery || request instanceof Request.AwaitReceipt) {
             return POLL;
         }
@@ -39,6 +41,9 @@ public enum CallClass {
 
     /** Returns the bytes of its window that {@code request} occupies until it is answered. Accepts an invalid one too. */
     public static int getCost(Request request) {
+        if (request instanceof Request.Relay relay) {
+            return getCost(relay.request());
+        }
         if (of(request) == POLL) {
             return 0;
         }

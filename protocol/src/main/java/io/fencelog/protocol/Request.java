@@ -11,6 +11,7 @@ public sealed interface Request
                 Request.Query,
                 Request.LookUpKey,
                 Request.Replay,
+                Request.Relay,
                 Request.GetEpoch,
                 Request.Describe,
                 Request.GetMembership,
@@ -59,14 +60,18 @@ public sealed interface Request
     record LookUpKey(
             SessionId session, long sequence, @Nullable IdempotencyKey key) implements Request {}
 
+    /** A linearizable read of the last granted epoch on the client's home shard; answered with {@link Reply.Epoch}. */
+    record GetEpoch(String clientId) implements Request {}
+
     /**
-     * A linearizable read of the last granted epoch on the client's home shard; answered with {@link Reply.Epoch}.
+     * A node's call that a peer passes on to the shard's leader. It is answered as {@code request} is.
      *
-     * @param relayCount how many more nodes may forward this call after a peer has sent it
+     * @param relayCount how many nodes may forward this call, including its receiver
      */
-    record GetEpoch(String clientId, int relayCount) implements Request {
-        public GetEpoch(String clientId) {
-            this(clientId, 0);
+    record Relay(int relayCount, Request request) implements Request {
+        @Override
+        public int getPayloadBytes() {
+            return request.getPayloadBytes();
         }
     }
 

@@ -45,6 +45,8 @@ import io.fencelog.protocol.codec.sbe.QueryDecoder;
 import io.fencelog.protocol.codec.sbe.QueryEncoder;
 import io.fencelog.protocol.codec.sbe.ReadDecoder;
 import io.fencelog.protocol.codec.sbe.ReadEncoder;
+import io.fencelog.protocol.codec.sbe.RelayDecoder;
+import io.fencelog.protocol.codec.sbe.RelayEncoder;
 import io.fencelog.protocol.codec.sbe.ReplayDecoder;
 import io.fencelog.protocol.codec.sbe.ReplayEncoder;
 import io.fencelog.protocol.codec.sbe.ResolveDecoder;
@@ -83,6 +85,7 @@ final class RequestCodec {
     private final DescribePairEncoder describePairEncoder = new DescribePairEncoder();
     private final AwaitReceiptEncoder awaitReceiptEncoder = new AwaitReceiptEncoder();
     private final CheckGrowthEncoder checkGrowthEncoder = new CheckGrowthEncoder();
+    private final RelayEncoder relayEncoder = new RelayEncoder();
     private final ReplayEncoder replayEncoder = new ReplayEncoder();
     private final EncodedBackupRequestEncoder backupEncoder = new EncodedBackupRequestEncoder();
     private final AppendDecoder appendDecoder = new AppendDecoder();
@@ -108,6 +111,7 @@ final class RequestCodec {
     private final CheckGrowthDecoder checkGrowthDecoder = new CheckGrowthDecoder();
     private final LookUpKeyEncoder lookUpKeyEncoder = new LookUpKeyEncoder();
     private final LookUpKeyDecoder lookUpKeyDecoder = new LookUpKeyDecoder();
+    private final RelayDecoder relayDecoder = new RelayDecoder();
     private final ReplayDecoder replayDecoder = new ReplayDecoder();
     private final EncodedBackupRequestDecoder backupDecoder = new EncodedBackupRequestDecoder();
 
@@ -157,7 +161,7 @@ final class RequestCodec {
         } else if (request instanceof Command.Administer administer) {
             output.begin(administerEncoder).putChange(administer.change(), 0, administer.change().length);
         } else if (request instanceof Request.GetEpoch getEpoch) {
-            output.begin(getEpochEncoder).relayCount(getEpoch.relayCount()).clientId(getEpoch.clientId());
+            output.begin(getEpochEncoder).clientId(getEpoch.clientId());
         } else if (request instanceof Request.Describe) {
             output.begin(describeEncoder);
         } else if (request instanceof Request.GetMembership) {
@@ -200,6 +204,9 @@ final class RequestCodec {
         } else if (request instanceof Request.Replay replay) {
             output.begin(replayEncoder);
             encode(replay.request(), output);
+        } else if (request instanceof Request.Relay relay) {
+            output.begin(relayEncoder).relayCount(relay.relayCount());
+            encode(relay.request(), output);
         } else if (request instanceof Command command) {
             byte[] body = command.encodeBody();
             output.begin(encodedCommandEncoder)
@@ -279,8 +286,8 @@ final class RequestCodec {
                         fields.wholeCopy() != 0);
             }
             case GetEpochDecoder.TEMPLATE_ID -> {
-                int relayCount = input.begin(getEpochDecoder).relayCount();
-                yield new Request.GetEpoch(input.readText(), relayCount);
+                input.begin(getEpochDecoder);
+                yield new Request.GetEpoch(input.readText());
             }
             case DescribeDecoder.TEMPLATE_ID -> {
                 input.begin(describeDecoder);
@@ -323,10 +330,18 @@ final class RequestCodec {
                         fields.sequence(),
                         readKey(input, fields.hasKey() != 0));
             }
+            case RelayDecoder.TEMPLATE_ID -> {
+                int relayCount = input.begin(relayDecoder).relayCount();
+                if (input.peekTemplateId() == RelayDecoder.TEMPLATE_ID) {
+                    throw input.createUnknownTemplateError("relayed Request");
+                }
+                yield new Request.Relay(relayCount, decode(input));
+            }
             case ReplayDecoder.TEMPLATE_ID -> {
                 input.begin(replayDecoder);
                 // Unbounded nesting would overflow the stack.
-                if (input.peekTemplateId() == ReplayDecoder.TEMPLATE_ID) {
+                if (input.peekTemplateId() == ReplayDecoder.TEMPLATE_ID
+                        || input.peekTemplateId() == RelayDecoder.TEMPLATE_ID) {
                     throw input.createUnknownTemplateError("replayed Request");
                 }
                 yield new Request.Replay(decode(input));

@@ -115,6 +115,9 @@ final class MessageGenerator {
     }
 
     private Object generateRecord(Class<?> type) {
+        if (type == Request.Relay.class) {
+            return new Request.Relay(random.nextInt(), (Request) generateValue(Command.class));
+        }
         if (type == Request.Replay.class) {
             return new Request.Replay((Request) generateValue(Command.class));
         }
