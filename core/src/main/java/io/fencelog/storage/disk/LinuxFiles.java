@@ -1,8 +1,8 @@
 package io.fencelog.storage.disk;
 
 import com.sun.jna.Function;
-import com.sun.jna.LastErrorException;
 import com.sun.jna.Memory;
+import com.sun.jna.Native;
 import com.sun.jna.Platform;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -15,6 +15,8 @@ import java.util.concurrent.TimeUnit;
  */
 public final class LinuxFiles {
     private static final int ENOENT = 2;
+    private static final int ENOSPC = 28;
+    private static final int EDQUOT = 122;
     private static final int AT_FDCWD = -100;
     private static final int STATX_BASIC_STATS = 0x7FF;
     private static final int STATX_BTIME = 0x800;
@@ -48,18 +50,27 @@ public final class LinuxFiles {
         }
     }
 
+    /** Returns whether {@code error} is ENOSPC or EDQUOT. The JDK reports errno only as the localized text of strerror(3). */
+    static boolean isOutOfSpace(IOException error) {
+        String message = String.valueOf(error.getMessage());
+        return message.endsWith(describeErrno(ENOSPC)) || message.endsWith(describeErrno(EDQUOT));
+    }
+
+    private static String describeErrno(int errno) {
+        return Function.getFunction(Platform.C_LIBRARY_NAME, "strerror").invokeString(new Object[] {errno}, false);
+    }
+
     private static long decodeNanos(Memory result, long field) {
         return TimeUnit.SECONDS.toNanos(result.getLong(field)) + result.getInt(field + Long.BYTES);
     }
 
     private static void invokeCall(String name, Path path, Object... arguments) throws IOException {
-        try {
-            Function.getFunction(Platform.C_LIBRARY_NAME, name, Function.THROW_LAST_ERROR)
-                    .invokeInt(arguments);
-        } catch (LastErrorException e) {
-            throw e.getErrorCode() == ENOENT
+        // A call that succeeds may set errno too.
+        if (Function.getFunction(Platform.C_LIBRARY_NAME, name).invokeInt(arguments) != 0) {
+            int errno = Native.getLastError();
+            throw errno == ENOENT
                     ? new NoSuchFileException(path.toString())
-                    : new IOException(name + " failed for path=" + path + ": " + e.getMessage(), e);
+                    : new IOException(name + " failed for path=" + path + ": " + describeErrno(errno));
         }
     }
 }

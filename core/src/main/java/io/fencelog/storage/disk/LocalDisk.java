@@ -6,7 +6,6 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -28,12 +27,6 @@ public final class LocalDisk implements Disk {
     private static final Set<PosixFilePermission> FILE_PERMISSIONS = PosixFilePermissions.fromString("rw-------");
     private static final Set<PosixFilePermission> DIRECTORY_PERMISSIONS = PosixFilePermissions.fromString("rwx------");
     private static final OpenOption DIRECT = loadDirectOption();
-
-    /**
-     * The JDK reports errno only as localized text, so an error that extends a file also counts as a full disk when
-     * less than this is free.
-     */
-    private static final long EXHAUSTED_BYTES = 1 << 20;
 
     /** Closing any descriptor of a file releases the process's lock on it, so a held lock file is never reopened. */
     private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
@@ -200,10 +193,8 @@ public final class LocalDisk implements Disk {
         return directory.toString();
     }
 
-    private IOException classifyAllocationError(String name, IOException error) {
-        boolean isFull = String.valueOf(error.getMessage()).contains("No space left")
-                || (!(error instanceof NoSuchFileException) && getFreeBytes() < EXHAUSTED_BYTES);
-        return isFull ? new DiskFullException(name, error) : error;
+    static IOException classifyAllocationError(String name, IOException error) {
+        return LinuxFiles.isOutOfSpace(error) ? new DiskFullException(name, error) : error;
     }
 
     /** Uses reflection because javac 25 warns about the class, and that warning cannot be suppressed. */

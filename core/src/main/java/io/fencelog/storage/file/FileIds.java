@@ -64,7 +64,7 @@ public final class FileIds {
         return fileId;
     }
 
-    /** Makes the stored bound cover all allocated IDs. Blocks. */
+    /** Makes the stored bound cover all allocated IDs, or removes it if space ran out. Blocks. */
     public void storeBound(Creator... creators) throws IOException {
         try (DiskFile file = disk.open(FILE_NAME, Disk.Mode.WRITE)) {
             for (Creator creator : creators) {
@@ -72,7 +72,10 @@ public final class FileIds {
             }
             file.sync();
         } catch (DiskFullException e) {
-            // Only the first write of a page needs space, and readBound ignores a file that lacks a page.
+            // A stale bound would make later files look like those of a restore. readBound ignores a missing file, and
+            // one that lacks the page of any creator.
+            disk.delete(FILE_NAME);
+            disk.syncDirectory();
         }
     }
 

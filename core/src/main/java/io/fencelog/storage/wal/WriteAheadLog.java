@@ -86,14 +86,12 @@ public final class WriteAheadLog {
     /**
      * Writes the first records on the calling thread, and returns whether they are durable. On a full disk they stay
      * queued, ahead of all later writes.
+     *
+     * @throws IOException if the write of a frame fails, also for lack of space: its records have left the queue
      */
     public boolean flushAtStartup() throws IOException {
         submitGroup();
-        try {
-            writeAllFrames();
-        } catch (DiskFullException e) {
-            LoggerFactory.getLogger(WriteAheadLog.class).warn("writes wait for free space: {}", e.getMessage());
-        }
+        writeQueuedFrames();
         writer.takeReleasedFiles().forEach(releaseListener);
         onProgress(writer.getProgress());
         return !writer.hasQueuedRecords();
@@ -104,7 +102,9 @@ public final class WriteAheadLog {
 
         submitGroup();
         return runner.stop(() -> {
-            writeAllFrames();
+            if (!writeQueuedFrames()) {
+                throw new DiskFullException("the next WAL file", null);
+            }
             writer.enqueueGroup(List.of(MARKER));
             writer.writeFrame();
         });
@@ -178,14 +178,26 @@ public final class WriteAheadLog {
         }
     }
 
-    private void writeAllFrames() throws IOException {
+    /** Returns false if records remain queued, because there is no space for another file. */
+    private boolean writeQueuedFrames() throws IOException {
         while (writer.hasQueuedRecords()) {
-            if (!writer.writeFrame()) {
-                WalFiles.Allocation allocation = writer.files.new Allocation(FileIds.Creator.WAL_WRITER);
-                for (boolean isComplete = false; !isComplete; ) {
-                    isComplete = allocation.extendFile();
-                }
+            if (!writer.writeFrame() && !tryAllocateFile()) {
+                return false;
             }
+        }
+        return true;
+    }
+
+    private boolean tryAllocateFile() throws IOException {
+        WalFiles.Allocation allocation = writer.files.new Allocation(FileIds.Creator.WAL_WRITER);
+        try {
+            for (boolean isComplete = false; !isComplete; ) {
+                isComplete = allocation.extendFile();
+            }
+            return true;
+        } catch (DiskFullException e) {
+            LoggerFactory.getLogger(WriteAheadLog.class).warn("writes wait for free space: {}", e.getMessage());
+            return false;
         }
     }
 
