@@ -208,7 +208,7 @@ public final class LocalDisk implements Disk {
         }
     }
 
-    private final class LocalFile implements DiskFile {
+    private static final class LocalFile implements DiskFile {
         private final String name;
         private final FileChannel channel;
         private final Mode mode;

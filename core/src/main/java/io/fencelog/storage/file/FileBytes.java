@@ -11,6 +11,8 @@ import java.util.zip.CRC32C;
 
 /** Checksums, and reads that report missing bytes as damage. Thread-safe. */
 public final class FileBytes {
+    private static final int COPY_BYTES = 256 << 10;
+
     private FileBytes() {}
 
     /** Returns the CRC32C of {@code buffer} from {@code fromIndex} up to {@code endIndex}. */
@@ -35,6 +37,16 @@ public final class FileBytes {
             throw new DamagedFileException("invalid range: position=" + position + ", length=" + length);
         }
         return fillBuffer(file, position, LittleEndian.wrap(new byte[length]));
+    }
+
+    /** Writes the bytes of {@code source} from {@code fromPosition} on to the start of {@code target}, and fsyncs them. */
+    public static void copyBytes(DiskFile source, long fromPosition, DiskFile target) throws IOException {
+        for (long position = fromPosition; position < source.getSize(); position += COPY_BYTES) {
+            target.write(
+                    readExactly(source, position, (int) Math.min(COPY_BYTES, source.getSize() - position)),
+                    position - fromPosition);
+        }
+        target.sync();
     }
 
     /** Fills {@code buffer} up to its limit, and returns it flipped. */

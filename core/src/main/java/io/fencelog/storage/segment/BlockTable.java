@@ -1,5 +1,7 @@
 package io.fencelog.storage.segment;
 
+import io.fencelog.raft.BinarySearch;
+
 /** The sparse index of a segment by log index and offset: one row per entry block. Rows before {@code firstBlock} are cut off. */
 record BlockTable(IndexRows rows, int firstBlock) {
     private static final int FIRST_INDEX = 0;
@@ -48,6 +50,24 @@ record BlockTable(IndexRows rows, int firstBlock) {
 
     int getLength(int block) {
         return (int) rows.get(block, LENGTH);
+    }
+
+    /** Returns the first offset of the last block from which {@code retainedBytes} of the file remain, or 0. */
+    long findRetentionOffset(long retainedBytes) {
+        int firstSmallerBlock =
+                BinarySearch.findFirstIndex(getBlockCount(), block -> getBytesFrom(block) < retainedBytes);
+        return firstSmallerBlock == 0 ? 0 : getExtent(firstSmallerBlock - 1).firstOffset();
+    }
+
+    /** Returns the share of the bytes in blocks whose records all precede {@code offset}. */
+    double getShareBefore(long offset) {
+        int block = findBlock(0, offset + 1);
+        return block == getBlockCount() ? 1 : 1 - (double) getBytesFrom(block) / getBytesFrom(0);
+    }
+
+    private long getBytesFrom(int block) {
+        int lastBlock = getBlockCount() - 1;
+        return getPosition(lastBlock) + getLength(lastBlock) - getPosition(block);
     }
 
     /** Returns the number of rows in the segment's {@link SequenceTable} for the blocks before {@code block}. */

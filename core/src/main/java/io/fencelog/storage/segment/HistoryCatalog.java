@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -117,19 +118,27 @@ final class HistoryCatalog {
                                         gap.fromIndex() <= last.lastIndex() && last.lastIndex() <= gap.toIndex()));
     }
 
-    /** Assumes records of equal size within a segment. */
-    long findRetentionOffset(long retentionBytes) {
+    /** Rounds down to the start of a block, or to that of a segment for which {@code findTable} returns nothing. */
+    long findRetentionOffset(long retentionBytes, Function<Segment, Optional<BlockTable>> findTable) {
         long remainingBytes = retentionBytes;
         for (int position = segments.size() - 1; position >= 0; position--) {
             Segment segment = segments.get(position);
             Extent extent = segment.extent();
-            if (extent.lastIndex() > appliedIndex) {
+            // The size of a cut segment is an estimate.
+            if (extent.lastIndex() > appliedIndex || segment.cutBytes() > 0) {
                 continue;
             }
+            if (remainingBytes == 0) {
+                return extent.endOffset();
+            }
             if (segment.getTotalBytes() >= remainingBytes) {
-                double retainedShare = (double) remainingBytes / segment.getTotalBytes();
-                return extent.endOffset()
-                        - (long) Math.ceil(retainedShare * (extent.endOffset() - extent.firstOffset()));
+                long retainedBytes = remainingBytes;
+                return Math.max(
+                        extent.firstOffset(),
+                        findTable
+                                .apply(segment)
+                                .map(table -> table.findRetentionOffset(retainedBytes))
+                                .orElse(0L));
             }
             remainingBytes -= segment.getTotalBytes();
         }

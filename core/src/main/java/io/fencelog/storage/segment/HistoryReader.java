@@ -9,6 +9,7 @@ import io.fencelog.storage.file.ReplicaId;
 import io.fencelog.storage.file.StorageContext;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Runs reads of one replica's history on the reader. {@code ShardStore} documents them. Event loop only. */
@@ -19,14 +20,24 @@ public final class HistoryReader {
     private final HistoryCatalog catalog;
     private final Quarantine quarantine;
 
+    private final SegmentTasks tasks;
     private long scrubIndex;
+
+    /** Entries that are stored during a pass wait for the next one, or the pass of a busy shard would never end. */
+    private long lastScrubIndex;
 
     @FunctionalInterface
     private interface HistoryRead<T> {
         T run(HistoryView view) throws IOException;
     }
 
-    HistoryReader(SegmentResources resources, ReplicaId replica, HistoryCatalog catalog, Quarantine quarantine) {
+    HistoryReader(
+            SegmentResources resources,
+            ReplicaId replica,
+            HistoryCatalog catalog,
+            SegmentTasks tasks,
+            Quarantine quarantine) {
+        this.tasks = tasks;
         this.resources = resources;
         this.replica = replica;
         this.catalog = catalog;
@@ -62,18 +73,36 @@ public final class HistoryReader {
     /** Verifies up to {@code ioBytes} more. {@code callback} receives true when a pass is complete. */
     public void scrub(Consumer<Boolean> callback) {
         long fromIndex = scrubIndex;
+        if (fromIndex == 0) {
+            lastScrubIndex = catalog.appliedIndex;
+        }
         read(
                 context.uncachedFiles,
                 view -> {
                     List<Segment> remaining = view.getSegmentsFrom(fromIndex, 0);
                     return remaining.isEmpty()
                             ? 0L
-                            : view.scrubSegment(remaining.get(0), fromIndex, context.options.ioBytes());
+                            : view.scrubSegment(
+                                    remaining.get(0), fromIndex, context.options.ioBytes(), this::restoreMissingFiles);
                 },
                 nextIndex -> {
-                    scrubIndex = nextIndex;
-                    callback.accept(nextIndex == 0);
+                    scrubIndex = nextIndex > lastScrubIndex ? 0 : nextIndex;
+                    callback.accept(scrubIndex == 0);
                 });
+    }
+
+    /** Called on the reader. */
+    private void restoreMissingFiles() {
+        context.reader.postCompletion(() -> tasks.changeFiles(tasks.writer::restoreMissingFiles, () -> {}));
+    }
+
+    /** {@code callback} receives nothing if {@code segment} is no longer readable. */
+    void readBlockTable(Segment segment, Consumer<Optional<BlockTable>> callback) {
+        read(
+                view -> view.segments().contains(segment)
+                        ? Optional.of(view.readSegment(segment, SegmentReader::readBlockTable))
+                        : Optional.empty(),
+                callback);
     }
 
     HistoryView createView(FileSource source, List<Segment> segments, long lastReadableIndex) {

@@ -114,11 +114,13 @@ record HistoryView(
     }
 
     /** Like {@link #verifySegment}, but reads an open segment through {@link #disk} too, not through its writer's file. */
-    long scrubSegment(Segment segment, long fromIndex, long maxBytes) throws IOException {
+    long scrubSegment(Segment segment, long fromIndex, long maxBytes, Runnable missingFileListener) throws IOException {
         try (DiskFile file = disk.openForReading(segment.getFileName(replica).toString())) {
             return verifySegment(segment.withOpenFile(file), fromIndex, maxBytes);
         } catch (NoSuchFileException e) {
-            // The segment was sealed since this view was created, or its file is missing, which this call reports.
+            // This call reports a missing sealed file. An open one is readable without its name, and may be sealed by
+            // now.
+            missingFileListener.run();
             return verifySegment(segment, fromIndex, maxBytes);
         }
     }

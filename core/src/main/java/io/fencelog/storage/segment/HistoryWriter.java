@@ -5,6 +5,7 @@ import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.DiskFile;
 import io.fencelog.storage.disk.DiskFullException;
 import io.fencelog.storage.file.DamagedFileException;
+import io.fencelog.storage.file.FileBytes;
 import io.fencelog.storage.file.FileIds;
 import io.fencelog.storage.file.FileName;
 import io.fencelog.storage.file.ReplicaId;
@@ -22,6 +23,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Owns the segment files of one replica. After start-up only the segment writer calls it. Every operation skips entries
@@ -291,14 +293,47 @@ final class HistoryWriter {
         if (writer == null || writer.isEmpty()) {
             return;
         }
-        Segment open = writer.createView();
         Segment sealed = sealFile(writer);
-        removeSegment(open);
+        removeSegment(writer.createView());
         putSegment(sealed);
+    }
+
+    /** Creates the files of open segments again that another process has deleted. Their descriptors still hold the bytes. */
+    void restoreMissingFiles() throws IOException {
+        for (SegmentWriter writer : writers.values()) {
+            restoreIfMissing(writer);
+        }
+    }
+
+    private void restoreIfMissing(SegmentWriter writer) throws IOException {
+        FileName name = replica.getFileName(FileName.Kind.OPEN, writer.getFileId());
+        try {
+            context.disk.openForReading(name.toString()).close();
+        } catch (NoSuchFileException e) {
+            LoggerFactory.getLogger(HistoryWriter.class)
+                    .error("{} was deleted while it was open, and is written again", name);
+            restoreFile(writer, name);
+        }
+    }
+
+    private void restoreFile(SegmentWriter writer, FileName name) throws IOException {
+        try (DiskFile copy = context.disk.open(name.toString(), Disk.Mode.WRITE)) {
+            FileBytes.copyBytes(writer.getFile(), 0, copy);
+        } catch (DiskFullException e) {
+            context.disk.delete(name.toString());
+            throw e;
+        }
+        context.disk.syncDirectory();
+        unusedHandles.add(writer.getFile());
+        writer.replaceFile(context.openFiles.openFile(name, Disk.Mode.WRITE));
+        if (writers.containsValue(writer) && !writer.isEmpty()) {
+            putSegment(writer.createView());
+        }
     }
 
     /** The fsync precedes the rename, so a file with a sealed name is complete after any crash. */
     private Segment sealFile(SegmentWriter writer) throws IOException {
+        restoreIfMissing(writer);
         Segment sealed = writer.seal();
         context.disk.rename(
                 replica.getFileName(FileName.Kind.OPEN, writer.getFileId()).toString(),

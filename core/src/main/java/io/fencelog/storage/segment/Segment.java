@@ -49,7 +49,7 @@ record Segment(
                         new OpenState(file, open.blocks, open.sequences, open.syncedLength));
     }
 
-    /** Returns this sealed segment with fewer entries. Assumes records of equal size, as retention does. */
+    /** Returns this sealed segment with fewer entries. Assumes records of equal size. */
     Segment cutTo(Extent kept) {
         double keptShare =
                 (kept.endOffset() - kept.firstOffset() + 1.0) / (extent.endOffset() - extent.firstOffset() + 1);

@@ -31,7 +31,7 @@ final class SegmentWriter {
     private static final int MAX_FOOTERS = 256;
 
     private final long fileId;
-    private final DiskFile file;
+    private DiskFile file;
     private final BlockTable blocks = new BlockTable();
     private final SequenceTable sequences = new SequenceTable();
     private WalUsage walUsage = WalUsage.NONE;
@@ -77,6 +77,11 @@ final class SegmentWriter {
 
     DiskFile getFile() {
         return file;
+    }
+
+    /** Continues in {@code copy}, which has the bytes of {@link #getFile}. */
+    void replaceFile(DiskFile copy) {
+        file = copy;
     }
 
     boolean isEmpty() {

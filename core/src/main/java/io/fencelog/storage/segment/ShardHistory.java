@@ -36,6 +36,7 @@ public final class ShardHistory {
     private final SegmentTasks tasks;
     private final Quarantine quarantine;
     private final SegmentCutter cutter;
+    private final BlockTableCache blockTables;
 
     private boolean isLoaded;
     private long snapshotEndOffset;
@@ -60,7 +61,8 @@ public final class ShardHistory {
         cutter = new SegmentCutter(writer, replica);
         tasks = new SegmentTasks(resources, writer, cutter, catalog);
         quarantine = new Quarantine(context, replica, catalog, tasks);
-        reader = new HistoryReader(resources, replica, catalog, quarantine);
+        reader = new HistoryReader(resources, replica, catalog, tasks, quarantine);
+        blockTables = new BlockTableCache(resources, reader);
         appender = new HistoryAppender(resources, replica.shard(), catalog, tasks, quarantine, syncListener);
         resources.histories.add(this);
     }
@@ -235,8 +237,14 @@ public final class ShardHistory {
         }
         Segment first = catalog.segments.get(0);
         return first.extent().getShareBefore(catalog.trimOffset)
-                        + (double) first.cutBytes() / (first.cutBytes() + first.getTotalBytes())
-                >= policy.minTrimmedShare;
+                                + (double) first.cutBytes() / (first.cutBytes() + first.getTotalBytes())
+                        >= policy.minTrimmedShare
+                || (policy.minTrimmedShare <= 1
+                        && first.extent().firstOffset() < catalog.trimOffset
+                        && blockTables
+                                .findTable(first)
+                                .filter(table -> table.getShareBefore(catalog.trimOffset) >= policy.minTrimmedShare)
+                                .isPresent());
     }
 
     /** Returns whether replay still needs trimmed records. */
@@ -245,7 +253,7 @@ public final class ShardHistory {
     }
 
     public long findRetentionOffset(long retentionBytes) {
-        return catalog.findRetentionOffset(retentionBytes);
+        return catalog.findRetentionOffset(retentionBytes, blockTables::findTable);
     }
 
     public long estimateLogBytes(long previousIndex, long toIndex) {

@@ -65,7 +65,7 @@ final class PageInputStream extends InputStream {
             ByteBuffer nextPages =
                     pages.duplicate().order(pages.order()).clear().limit(getNextReadBytes());
             pages = SnapshotPages.verifyPages(
-                    FileBytes.fillBuffer(file, nextPagePosition, nextPages), nextPagePosition);
+                    FileBytes.fillBuffer(file, nextPagePosition, nextPages), nextPagePosition, previousChecksum);
         }
         int start = pages.position();
         int length = pages.getInt(start + SnapshotPages.LENGTH_FIELD);
@@ -73,7 +73,7 @@ final class PageInputStream extends InputStream {
         boolean hasExpectedLength = isLastPage
                 ? length >= 0 && length < SnapshotPages.PAYLOAD_BYTES
                 : length == SnapshotPages.PAYLOAD_BYTES;
-        if (!hasExpectedLength || pages.getInt(start + SnapshotPages.PREVIOUS_CHECKSUM_FIELD) != previousChecksum) {
+        if (!hasExpectedLength) {
             throw new DamagedFileException("the page at position=" + nextPagePosition
                     + " does not belong there in a file of " + fileBytes + " bytes");
         }

@@ -35,16 +35,26 @@ final class SnapshotPages {
 
     /** Reads and verifies the pages from {@code position}, a page boundary, that hold {@code length} bytes. */
     static ByteBuffer readPages(DiskFile file, long position, long length) throws IOException {
-        return verifyPages(FileBytes.readExactly(file, position, (int) Disk.alignToPage(length)), position);
+        int previousChecksum = position == 0
+                ? 0
+                : FileBytes.readExactly(file, position - Integer.BYTES, Integer.BYTES)
+                        .getInt();
+        return verifyPages(
+                FileBytes.readExactly(file, position, (int) Disk.alignToPage(length)), position, previousChecksum);
     }
 
-    /** Verifies and returns {@code pages}, which were read at {@code position}. */
-    static ByteBuffer verifyPages(ByteBuffer pages, long position) throws DamagedFileException {
+    /** Verifies and returns {@code pages}, which were read at {@code position}, after a page with {@code previousChecksum}. */
+    static ByteBuffer verifyPages(ByteBuffer pages, long position, int previousChecksum) throws DamagedFileException {
+        int expectedChecksum = previousChecksum;
         for (int start = 0; start < pages.limit(); start += Disk.PAGE_BYTES) {
             if (pages.getInt(start + CHECKSUM_FIELD)
                     != FileBytes.computeChecksum(pages, start, start + CHECKSUM_FIELD)) {
                 throw new DamagedFileException("the page at position=" + (position + start) + " has a wrong checksum");
             }
+            if (pages.getInt(start + PREVIOUS_CHECKSUM_FIELD) != expectedChecksum) {
+                throw new DamagedFileException("the page at position=" + (position + start) + " does not belong there");
+            }
+            expectedChecksum = pages.getInt(start + CHECKSUM_FIELD);
         }
         return pages;
     }
