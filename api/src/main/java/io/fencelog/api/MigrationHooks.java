@@ -17,7 +17,7 @@ public interface MigrationHooks {
         return Set.of();
     }
 
-    /** Returns the consumers whose checkpoints a shard drops, and ignores from then on, once it can send messages. */
+    /** Returns the consumers whose checkpoints a shard drops at the entry from which it can send messages. */
     default Set<String> getRetiredConsumers() {
         return Set.of();
     }

@@ -1,8 +1,14 @@
 package io.fencelog.replica;
 
+import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.Generation;
+import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Setting;
+import io.fencelog.replica.state.RecoveryStage;
 import io.fencelog.replica.state.ShardState;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /**
  * Advances a shard's key clock while it leads. The clock starts at the wall clock when a retention is set, and then gains no
@@ -59,6 +65,44 @@ final class KeyExpiry {
             proposeExpiry(
                     new Command.ExpireKeys(Math.max(clockMillis, Math.min(wallMillis, limitMillis)), retentionMillis));
         }
+    }
+
+    /**
+     * Runs {@code opening} once every key that the lost history can have expired is expired again. That history ended before its
+     * successor's generation began, and had the logged retention or the current one. A failure goes to {@code callback}.
+     */
+    void restoreHorizon(Command.ReconcileKeys reconciliation, Consumer<Reply> callback, Runnable opening) {
+        long generation = state.getLostGeneration();
+        if (canExpireKeys()
+                || reconciliation.generation() != generation
+                || reconciliation.abandonedCount() != 0
+                || state.getRecoveryStage() == RecoveryStage.ORPHANS) {
+            opening.run();
+            return;
+        }
+        context.host().readMetadata(metadata -> {
+            long wallMillis = context.host().getTimestampSource().findTimestampMillis(replica.getMembership());
+            if (metadata == null
+                    || wallMillis == TimestampSource.UNKNOWN
+                    || replica.getTerm() != term
+                    || !replica.isServing()) {
+                callback.accept(
+                        new Reply.Failure(
+                                ErrorCode.UNAVAILABLE,
+                                "shard=" + replica.getShard()
+                                        + " opens only after its leader has read idempotencyKeyRetentionMillis from the metadata shard"));
+                return;
+            }
+            long clockMillis = Math.max(
+                    state.getKeys().getClockMillis(), Math.min(wallMillis, Generation.getStartMillis(generation)));
+            LongStream.of(state.getKeys().getRetentionMillis(), metadata.getSetting(Setting.KEY_RETENTION_MILLIS))
+                    .filter(retentionMillis -> retentionMillis > 0)
+                    .min()
+                    .ifPresent(
+                            retentionMillis -> replica.propose(new Command.ExpireKeys(clockMillis, retentionMillis)));
+            opening.run();
+            replica.requestFlush();
+        });
     }
 
     /** Until a loss of history is reconciled, a lost key must stay valid for its replay. */

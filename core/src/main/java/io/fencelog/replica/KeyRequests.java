@@ -1,6 +1,8 @@
 package io.fencelog.replica;
 
 import io.fencelog.api.ErrorCode;
+import io.fencelog.protocol.AppliedEntry;
+import io.fencelog.protocol.AppliedRecordCursor;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.IdempotencyKey;
 import io.fencelog.protocol.KeyId;
@@ -14,6 +16,7 @@ import io.fencelog.replica.state.RecoveryStage;
 import io.fencelog.replica.state.ShardState;
 import io.fencelog.storage.keys.KeyIndex;
 import io.fencelog.storage.keys.KeyLookup;
+import io.fencelog.storage.keys.PayloadHash;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -165,7 +168,7 @@ final class KeyRequests {
         }
         if (command instanceof Command.Append append) {
             RecordBatch batch = new RecordBatch().wrap(append.batch(), 0);
-            if (batch.next() && KeyLookup.Settled.hashPayload(batch) != settled.payloadHash()) {
+            if (batch.next() && !PayloadHash.matchesPayload(settled.payloadHash(), batch)) {
                 return RecordVerdict.of(RecordVerdict.Status.PAYLOAD_MISMATCH);
             }
         }
@@ -203,7 +206,7 @@ final class KeyRequests {
             }
             Attempt holder = reservations.putIfAbsent(search.id(), this);
             if (holder == null) {
-                search.findVerdict(KeyRequests.this::searchIndex, this::onLookup);
+                search.findVerdict(KeyRequests.this::searchIndex, this::addMissingDigest);
             } else {
                 holder.waiters.add(this);
             }
@@ -216,6 +219,29 @@ final class KeyRequests {
             }
         }
 
+        /** A caller can forge the checksum of a key from before format 4, so an append is compared with the retained record. */
+        private void addMissingDigest(KeyLookup lookup) {
+            if (stopFailure != null
+                    || !(command instanceof Command.Append)
+                    || !(lookup instanceof KeyLookup.Settled settled)
+                    || !settled.lacksDigest()
+                    || settled.offset() < state.getTrimOffset()) {
+                onLookup(lookup);
+                return;
+            }
+            replica.getStore().readByOffset(settled.offset(), 1, 1, entries -> {
+                for (AppliedEntry entry : entries) {
+                    for (AppliedRecordCursor records = new AppliedRecordCursor(entry); records.next(); ) {
+                        if (records.getOffset() == settled.offset()) {
+                            onLookup(KeyLookup.Settled.ofRecord(records));
+                            return;
+                        }
+                    }
+                }
+                onLookup(replica.getStore().getGaps().isEmpty() ? settled : KeyLookup.Missing.UNKNOWN);
+            });
+        }
+
         private void onLookup(KeyLookup lookup) {
             if (stopFailure != null) {
                 return;
@@ -225,7 +251,8 @@ final class KeyRequests {
             if (reply == null) {
                 proposals.addAttempt(command, this);
                 replica.requestFlush();
-            } else if (lookup instanceof KeyLookup.Settled) {
+            } else if (lookup instanceof KeyLookup.Settled settled
+                    && (command instanceof Command.Append || !settled.lacksDigest())) {
                 // With one lookup each, retries could arrive faster than a slow disk answers them.
                 List<Attempt> repetitions =
                         waiters.stream().filter(this::hasSameSearch).toList();

@@ -104,7 +104,7 @@ final class LeaderService {
                 && resolve.session().isKeyed()) {
             keys.resolve(resolve, isReplay, callback);
         } else if (request instanceof Command.ReconcileKeys reconciliation) {
-            keys.reconcileKeys(reconciliation, callback);
+            keyExpiry.restoreHorizon(reconciliation, callback, () -> keys.reconcileKeys(reconciliation, callback));
         } else if (request instanceof Command.FinishOrphans finish) {
             orphans.skipOrphans(finish, callback);
         } else if (request instanceof Command.CloseStreams && backupCuts.isHoldingMessages()) {

@@ -10,7 +10,7 @@ import java.util.function.Predicate;
 public enum ReserveLevel {
     /** Clients' records; history and keys from peers; merges of key runs; files of lost history; restores. */
     APPENDS(100),
-    /** Resolves of requests and keys that have no verdict yet, and the keys of orphans. */
+    /** Resolves of requests and keys that have no verdict yet, and the keys that a recovery stores. */
     FENCES(75),
     /** Messages from other shards. */
     DELIVERIES(50),
@@ -32,7 +32,7 @@ public enum ReserveLevel {
     public static ReserveLevel of(Command command, Predicate<Command.SetCheckpoint> releasesRecords) {
         return switch (command.getType()) {
             case APPEND -> APPENDS;
-            case RESOLVE, STORE_LOST_KEY -> FENCES;
+            case RESOLVE, STORE_LOST_KEY, STORE_KEY -> FENCES;
             case GRANT_EPOCH, OPEN, CLOSE -> TRIM_PREREQUISITES;
             case SET_CHECKPOINT -> releasesRecords.test((Command.SetCheckpoint) command) ? ALWAYS : TRIM_PREREQUISITES;
             // Only administrators and nodes send these.
@@ -48,6 +48,8 @@ public enum ReserveLevel {
                     CLOSE_STREAMS,
                     ABANDON_RECORDS,
                     RECONCILE_KEYS,
+                    ABANDON_KEYS,
+                    ADVANCE_SPELLING_SCAN,
                     FINISH_ORPHANS -> ALWAYS;
         };
     }

@@ -13,11 +13,13 @@ import io.fencelog.storage.keys.KeyChunk;
 import io.fencelog.storage.keys.KeyIndex;
 import io.fencelog.storage.keys.KeyLookup;
 import io.fencelog.storage.keys.KeyTransfer;
+import io.fencelog.storage.keys.PayloadHash;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -196,12 +198,12 @@ class KeyIndexTest {
             KeyLookup.Settled actual = (KeyLookup.Settled) lookUpKey(fixture, ordinal);
             assertThat(List.of(
                             actual.offset(),
-                            actual.payloadHash(),
+                            ByteBuffer.wrap(actual.payloadHash()),
                             ByteBuffer.wrap(actual.result()),
                             lookUpKey(fixture, count + ordinal)))
                     .isEqualTo(List.of(
                             expected.offset(),
-                            expected.payloadHash(),
+                            ByteBuffer.wrap(expected.payloadHash()),
                             ByteBuffer.wrap(expected.result()),
                             KeyLookup.Missing.ABSENT));
         }
@@ -225,6 +227,12 @@ class KeyIndexTest {
         Arrays.fill(result, (byte) ordinal);
         return ordinal % 7 == 0
                 ? KeyLookup.Settled.FENCE
-                : new KeyLookup.Settled((long) ordinal << 20, -ordinal, result);
+                : new KeyLookup.Settled((long) ordinal << 20, createPayloadHash(ordinal), result);
+    }
+
+    private static byte[] createPayloadHash(int ordinal) {
+        byte[] hash = new byte[ordinal % 2 == 0 ? PayloadHash.CHECKSUM_BYTES : PayloadHash.DIGEST_BYTES];
+        new SplittableRandom(ordinal).nextBytes(hash);
+        return hash;
     }
 }

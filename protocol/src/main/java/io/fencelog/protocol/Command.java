@@ -232,13 +232,36 @@ public sealed interface Command extends Request {
     /**
      * Makes absent idempotency keys count as new after the loss of history at {@code generation}; answered with {@link Reply.Done}.
      *
-     * @param abandonedCount those of the shard's first keys that the leader lacks count as absent too
+     * @param abandonedCount 0, except in entries before format 4, which used this command for {@link AbandonKeys} too
      */
     record ReconcileKeys(long generation, long abandonedCount) implements Command {
         @Override
         public void checkFields() {
             Limits.checkRange("abandonedCount", abandonedCount, 0, Long.MAX_VALUE);
         }
+    }
+
+    /**
+     * Gives up those of the shard's first {@code abandonedCount} keys that neither a replica's index nor a retained entry has;
+     * answered with {@link Reply.Done}. It opens no shard.
+     *
+     * @param readIndex from a {@link Reply.ShardInfo} that the sender read before its first attempt. The leader answers
+     *     {@code FENCED} if it found keys missing after that
+     */
+    record AbandonKeys(long generation, long abandonedCount, long readIndex) implements Command {
+        @Override
+        public void checkFields() {
+            Limits.checkRange("abandonedCount", abandonedCount, 1, Long.MAX_VALUE);
+        }
+    }
+
+    /** Proposed by leaders only. Adds a verdict that a stored entry shows, and that the key index lacks under {@code id}. */
+    record StoreKey(KeyId id, long offset, byte[] payloadHash, byte[] result) implements Command {}
+
+    /** Proposed by leaders only. Each mixed-case key in a retained entry below {@code nextIndex} is stored in lower case too. */
+    record AdvanceSpellingScan(long nextIndex) implements Command {
+        /** The {@code nextIndex} of a finished scan. */
+        public static final long FINISHED = Long.MAX_VALUE;
     }
 
     /**

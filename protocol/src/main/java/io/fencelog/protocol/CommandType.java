@@ -29,6 +29,9 @@ public enum CommandType {
     CLOSE_STREAMS(36, Command.CloseStreams.class, Sender.NODE, ReplicatedFormat.V3),
     EXPIRE_KEYS(60, Command.ExpireKeys.class, Sender.LEADER, ReplicatedFormat.V2),
     RECONCILE_KEYS(61, Command.ReconcileKeys.class, Sender.CLIENT, ReplicatedFormat.V2),
+    STORE_KEY(62, Command.StoreKey.class, Sender.LEADER, ReplicatedFormat.V4),
+    ADVANCE_SPELLING_SCAN(63, Command.AdvanceSpellingScan.class, Sender.LEADER, ReplicatedFormat.V4),
+    ABANDON_KEYS(64, Command.AbandonKeys.class, Sender.CLIENT, ReplicatedFormat.V4),
     STORE_LOST_KEY(70, Command.StoreLostKey.class, Sender.LEADER, ReplicatedFormat.V3),
     FINISH_ORPHANS(71, Command.FinishOrphans.class, Sender.CLIENT, ReplicatedFormat.V3),
     ;

@@ -66,6 +66,11 @@ public record KeyId(long timeMillis, long highBits, long lowBits) implements Com
                 batch.getFirstSequence());
     }
 
+    /** Returns this thread's SHA-256 instance. The caller must finish its digest before any other use. */
+    public static MessageDigest getThreadDigest() {
+        return SHA_256.get();
+    }
+
     public static boolean isKeyEpoch(long epoch) {
         return (epoch - FIRST_EPOCH) >>> HIGH_BIT_COUNT == 0;
     }

@@ -6,6 +6,7 @@ import io.fencelog.api.table.Hashing;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.RecordVerdict;
+import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.protocol.Reply;
 import io.fencelog.storage.keys.KeyIndex;
 import io.fencelog.storage.keys.KeyLookup;
@@ -15,6 +16,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,11 @@ public final class KeyState {
     private long clockMillis;
     private long horizonMillis;
     private long reconciledGeneration;
+
+    // Snapshots and the state hash have the following two fields from format 4 on.
+    private boolean hasFormat4;
+    private long retentionMillis;
+    private long spellingScanIndex;
 
     private record SettledKey(KeyId id, KeyLookup.Settled verdict) {}
 
@@ -43,6 +50,16 @@ public final class KeyState {
 
     public long getHorizonMillis() {
         return horizonMillis;
+    }
+
+    /** Returns the retention of the last {@link Command.ExpireKeys}, or 0 while the clock is stopped. */
+    public long getRetentionMillis() {
+        return retentionMillis;
+    }
+
+    /** See {@link Command.AdvanceSpellingScan}. */
+    public long getSpellingScanIndex() {
+        return spellingScanIndex;
     }
 
     public boolean isReconciled(long lostGeneration) {
@@ -107,8 +124,29 @@ public final class KeyState {
         return new Reply.Done();
     }
 
+    Reply storeKey(Command.StoreKey command) {
+        if (!command.id().isExpired(horizonMillis)) {
+            settleKey(command.id(), new KeyLookup.Settled(command.offset(), command.payloadHash(), command.result()));
+        }
+        return new Reply.Done();
+    }
+
+    Reply advanceSpellingScan(Command.AdvanceSpellingScan command) {
+        spellingScanIndex = Math.max(spellingScanIndex, command.nextIndex());
+        return new Reply.Done();
+    }
+
+    /** An earlier snapshot lacks the retention, so every replica continues from its lower bound. */
+    void raiseFormat(int formatVersion) {
+        if (!hasFormat4 && formatVersion >= ReplicatedFormat.V4) {
+            hasFormat4 = true;
+            retentionMillis = clockMillis == 0 ? 0 : Math.max(1, clockMillis - horizonMillis);
+        }
+    }
+
     Reply expireKeys(Command.ExpireKeys expiry) {
         clockMillis = expiry.clockMillis();
+        retentionMillis = expiry.retentionMillis();
         horizonMillis = Math.max(horizonMillis, expiry.clockMillis() - expiry.retentionMillis());
         return new Reply.Done();
     }
@@ -136,15 +174,23 @@ public final class KeyState {
         return StateMachine.Snapshot.ofLongs(getFields());
     }
 
-    void restore(DataInput input) throws IOException {
+    void restore(DataInput input, int formatVersion) throws IOException {
         count = input.readLong();
         contentHash = input.readLong();
         clockMillis = input.readLong();
         horizonMillis = input.readLong();
         reconciledGeneration = input.readLong();
+        hasFormat4 = formatVersion >= ReplicatedFormat.V4;
+        if (hasFormat4) {
+            retentionMillis = input.readLong();
+            spellingScanIndex = input.readLong();
+        }
     }
 
     private long[] getFields() {
-        return new long[] {count, contentHash, clockMillis, horizonMillis, reconciledGeneration};
+        return LongStream.concat(
+                        LongStream.of(count, contentHash, clockMillis, horizonMillis, reconciledGeneration),
+                        hasFormat4 ? LongStream.of(retentionMillis, spellingScanIndex) : LongStream.empty())
+                .toArray();
     }
 }

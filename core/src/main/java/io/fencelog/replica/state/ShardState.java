@@ -26,6 +26,7 @@ import io.fencelog.replica.messages.MessageCommands;
 import io.fencelog.replica.messages.Outbox;
 import io.fencelog.replica.messages.ShardMessages;
 import io.fencelog.storage.keys.KeyLookup;
+import io.fencelog.storage.keys.PayloadHash;
 import io.fencelog.storage.segment.HistoryGap;
 import io.fencelog.storage.segment.SequenceRows;
 import java.io.DataInput;
@@ -131,7 +132,7 @@ public final class ShardState {
             state.retention.setGeneration(state.getLostGeneration());
         }
         if (state.hasKeys()) {
-            state.keys.restore(input);
+            state.keys.restore(input, state.getFormatVersion());
         }
         if (state.normalizesKeys()) {
             state.caseSensitiveKeyCount = input.readLong();
@@ -513,7 +514,9 @@ public final class ShardState {
                     id,
                     new KeyLookup.Settled(
                             endOffset - 1,
-                            KeyLookup.Settled.hashPayload(batch),
+                            getFormatVersion() >= ReplicatedFormat.V4
+                                    ? PayloadHash.computeDigest(batch)
+                                    : PayloadHash.computeChecksum(batch),
                             Results.copyResult(results.getArray(), resultIndex)));
         }
         if (replies != null && (isDeferred || endOffset - firstOffset < newCount)) {
@@ -599,6 +602,10 @@ public final class ShardState {
             case RESUME_MESSAGES -> resumeMessages((Command.ResumeMessages) command);
             case EXPIRE_KEYS -> keys.expireKeys((Command.ExpireKeys) command);
             case RECONCILE_KEYS -> reconcileKeys((Command.ReconcileKeys) command);
+            case STORE_KEY -> keys.storeKey((Command.StoreKey) command);
+            case ADVANCE_SPELLING_SCAN -> keys.advanceSpellingScan((Command.AdvanceSpellingScan) command);
+            // The leader then fills the gaps of its key index, which is no part of this state.
+            case ABANDON_KEYS -> new Reply.Done();
             case CLOSE_STREAMS -> messages.closeStreams((Command.CloseStreams) command);
             case STORE_LOST_KEY -> keys.storeLostKey(((Command.StoreLostKey) command).id());
             case FINISH_ORPHANS -> finishOrphans(((Command.FinishOrphans) command).generation());
@@ -623,6 +630,7 @@ public final class ShardState {
         int previousFormatVersion = getFormatVersion();
         versions.raise(raise.formatVersion(), raise.machineVersion());
         retention.raiseFormat(getFormatVersion());
+        keys.raiseFormat(getFormatVersion());
         if (previousFormatVersion == ReplicatedFormat.V2 && normalizesKeys()) {
             caseSensitiveKeyCount = keys.getCount();
         }
@@ -708,8 +716,10 @@ public final class ShardState {
         return new Reply.Done();
     }
 
+    /** Formats 2 and 3 acknowledged and ignored such a checkpoint. */
     private boolean isRetired(String consumer) {
         return getFormatVersion() > ReplicatedFormat.V1
+                && getFormatVersion() < ReplicatedFormat.V4
                 && migration.getRetiredConsumers().contains(consumer);
     }
 

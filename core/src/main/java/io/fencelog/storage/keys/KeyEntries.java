@@ -13,8 +13,10 @@ import java.util.function.IntPredicate;
  *
  * <pre>
  * int48 timeMillis, int64 highBits, int64 lowBits,
- * int48 ordinal, int48 offset (-1: fence, -2: lost), int48 payloadHash, int16 resultLength, result          (little-endian)
+ * int48 ordinal, int48 offset (-1: fence, -2: lost), 6 bytes of payloadHash, int16 tailLength, tail          (little-endian)
  * </pre>
+ *
+ * The tail is the result. If bit 15 of {@code tailLength} is set, the other 10 bytes of the payload hash precede it.
  */
 final class KeyEntries {
     static final int ID_BYTES = 22;
@@ -25,7 +27,8 @@ final class KeyEntries {
     private static final int LOW_FIELD = 14;
     private static final int OFFSET_FIELD = 28;
     private static final int PAYLOAD_HASH_FIELD = 34;
-    private static final int RESULT_LENGTH_FIELD = 40;
+    private static final int TAIL_LENGTH_FIELD = 40;
+    private static final int DIGEST_FLAG = 1 << 15;
 
     private KeyEntries() {}
 
@@ -47,20 +50,34 @@ final class KeyEntries {
         putId(array, index, id);
         LittleEndian.putLong(array, index + ID_BYTES, ordinal);
         LittleEndian.putLong(array, index + OFFSET_FIELD, verdict.offset());
-        LittleEndian.putLong(array, index + PAYLOAD_HASH_FIELD, verdict.payloadHash());
-        LittleEndian.putShort(array, index + RESULT_LENGTH_FIELD, (short) verdict.result().length);
-        System.arraycopy(verdict.result(), 0, array, index + FIXED_BYTES, verdict.result().length);
+        byte[] hash = verdict.payloadHash();
+        int hashTailBytes = hash.length - PayloadHash.CHECKSUM_BYTES;
+        int tailLength = hashTailBytes + verdict.result().length;
+        System.arraycopy(hash, 0, array, index + PAYLOAD_HASH_FIELD, PayloadHash.CHECKSUM_BYTES);
+        LittleEndian.putShort(
+                array, index + TAIL_LENGTH_FIELD, (short) (tailLength | (hashTailBytes > 0 ? DIGEST_FLAG : 0)));
+        System.arraycopy(hash, PayloadHash.CHECKSUM_BYTES, array, index + FIXED_BYTES, hashTailBytes);
+        System.arraycopy(verdict.result(), 0, array, index + FIXED_BYTES + hashTailBytes, verdict.result().length);
     }
 
     static KeyLookup.Settled decodeVerdict(byte[] array, int index) {
+        boolean hasDigest = (LittleEndian.getShort(array, index + TAIL_LENGTH_FIELD) & DIGEST_FLAG) != 0;
+        byte[] hash = new byte[hasDigest ? PayloadHash.DIGEST_BYTES : PayloadHash.CHECKSUM_BYTES];
+        int hashTailBytes = hash.length - PayloadHash.CHECKSUM_BYTES;
+        System.arraycopy(array, index + PAYLOAD_HASH_FIELD, hash, 0, PayloadHash.CHECKSUM_BYTES);
+        System.arraycopy(array, index + FIXED_BYTES, hash, PayloadHash.CHECKSUM_BYTES, hashTailBytes);
         return new KeyLookup.Settled(
                 getInt48(array, index + OFFSET_FIELD),
-                getInt48(array, index + PAYLOAD_HASH_FIELD),
-                Arrays.copyOfRange(array, index + FIXED_BYTES, index + getLength(array, index)));
+                hash,
+                Arrays.copyOfRange(array, index + FIXED_BYTES + hashTailBytes, index + getLength(array, index)));
+    }
+
+    static int computeLength(KeyLookup.Settled verdict) {
+        return FIXED_BYTES + verdict.payloadHash().length - PayloadHash.CHECKSUM_BYTES + verdict.result().length;
     }
 
     static int getLength(byte[] array, int index) {
-        return FIXED_BYTES + Short.toUnsignedInt(LittleEndian.getShort(array, index + RESULT_LENGTH_FIELD));
+        return FIXED_BYTES + (LittleEndian.getShort(array, index + TAIL_LENGTH_FIELD) & (DIGEST_FLAG - 1));
     }
 
     static long getTimeMillis(byte[] array, int index) {

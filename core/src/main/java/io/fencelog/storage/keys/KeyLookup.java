@@ -1,8 +1,6 @@
 package io.fencelog.storage.keys;
 
-import io.fencelog.protocol.RecordBatch;
-import java.util.zip.CRC32;
-import java.util.zip.CRC32C;
+import io.fencelog.protocol.AppliedRecordCursor;
 
 /** What an index knows about one key. */
 public sealed interface KeyLookup {
@@ -16,20 +14,22 @@ public sealed interface KeyLookup {
         UNKNOWN
     }
 
-    /** The verdict of a key: its record's offset and result, a fence, or a loss. */
-    record Settled(long offset, long payloadHash, byte[] result) implements KeyLookup {
-        public static final Settled FENCE = new Settled(-1, 0, new byte[0]);
+    /** The verdict of a key: its record's offset, {@link PayloadHash} and result, a fence, or a loss. */
+    record Settled(long offset, byte[] payloadHash, byte[] result) implements KeyLookup {
+        public static final Settled FENCE = new Settled(-1, new byte[PayloadHash.CHECKSUM_BYTES], new byte[0]);
 
         /** The record was lost with the shard's history, after another shard had applied its message. */
-        public static final Settled LOST = new Settled(-2, 0, new byte[0]);
+        public static final Settled LOST = new Settled(-2, new byte[PayloadHash.CHECKSUM_BYTES], new byte[0]);
 
-        /** Returns 48 bits of two CRCs with different polynomials, over the current record's payload. */
-        public static long hashPayload(RecordBatch batch) {
-            CRC32C low = new CRC32C();
-            CRC32 high = new CRC32();
-            low.update(batch.getArray(), batch.getPayloadIndex(), batch.getPayloadLength());
-            high.update(batch.getArray(), batch.getPayloadIndex(), batch.getPayloadLength());
-            return ((long) (short) high.getValue() << Integer.SIZE) | low.getValue();
+        /** Returns whether this is a record's verdict with a {@link PayloadHash#computeChecksum}. */
+        public boolean lacksDigest() {
+            return offset >= 0 && payloadHash.length != PayloadHash.DIGEST_BYTES;
+        }
+
+        /** Returns the verdict of the current record of {@code records}. */
+        public static Settled ofRecord(AppliedRecordCursor records) {
+            return new Settled(
+                    records.getOffset(), PayloadHash.computeDigest(records.getBatch()), records.copyResult());
         }
 
         public boolean isFence() {

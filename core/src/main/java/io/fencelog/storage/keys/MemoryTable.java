@@ -27,7 +27,7 @@ final class MemoryTable {
     }
 
     void addEntry(KeyId id, KeyLookup.Settled verdict) {
-        int endIndex = length + KeyEntries.FIXED_BYTES + verdict.result().length;
+        int endIndex = length + KeyEntries.computeLength(verdict);
         if (endIndex > entries.length) {
             entries = Arrays.copyOf(entries, endIndex + endIndex / 2);
         }

@@ -174,9 +174,9 @@ class LedgerClientTest {
     }
 
     @Test
-    void ignoresTheCheckpointOfAnOldRelay() {
+    void savesACheckpointUnderTheNameOfTheOldRelay() {
         assertThat(client.setCheckpoint(Credit.RELAY_CONSUMER, 0, 0).join().checkpoints())
-                .isEmpty();
+                .containsOnlyKeys(Credit.RELAY_CONSUMER);
     }
 
     private LedgerStatus appendCredit(Credit credit) {
