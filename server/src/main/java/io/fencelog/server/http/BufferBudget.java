@@ -1,24 +1,28 @@
 package io.fencelog.server.http;
 
 import io.fencelog.api.ErrorCode;
-import io.fencelog.server.config.ClusterConfig;
-import io.fencelog.server.config.Limit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Counts the request and response bytes that one connection holds, against its own limit and that of all connections. */
 final class BufferBudget {
-    /** Admitted whatever other connections hold, so that large uploads and reads cannot starve transfers and status. */
-    private static final int GUARANTEED_BYTES = 64 << 10;
+    /** A connection with at most this much may use the reserve, so that large uploads and reads cannot starve transfers. */
+    private static final int MAX_RESERVE_SHARE_BYTES = 64 << 10;
+
+    /** The reserve beyond the total limit is this fraction of it. */
+    private static final int RESERVE_DIVISOR = 4;
+
+    /** Admitted whatever other connections hold; enough for one transfer. */
+    private static final int GUARANTEED_BYTES = 1 << 10;
 
     private final AtomicLong totalBytes;
     private final int maxConnectionBytes;
     private final int maxTotalBytes;
     private long connectionBytes;
 
-    BufferBudget(AtomicLong totalBytes, ClusterConfig config) {
+    BufferBudget(AtomicLong totalBytes, int maxConnectionBytes, int maxTotalBytes) {
         this.totalBytes = totalBytes;
-        maxConnectionBytes = config.getLimit(Limit.MAX_CONNECTION_BUFFER_BYTES);
-        maxTotalBytes = config.getLimit(Limit.MAX_TOTAL_BUFFER_BYTES);
+        this.maxConnectionBytes = maxConnectionBytes;
+        this.maxTotalBytes = maxTotalBytes;
     }
 
     void acquire(long byteCount) {
@@ -39,7 +43,13 @@ final class BufferBudget {
     }
 
     boolean isTotalLimitExceeded() {
-        return connectionBytes > GUARANTEED_BYTES && totalBytes.get() > maxTotalBytes;
+        return connectionBytes > MAX_RESERVE_SHARE_BYTES
+                ? totalBytes.get() > maxTotalBytes
+                : connectionBytes > GUARANTEED_BYTES && isReserveExhausted();
+    }
+
+    boolean isReserveExhausted() {
+        return totalBytes.get() - maxTotalBytes > maxTotalBytes / RESERVE_DIVISOR;
     }
 
     ApiException createRefusal() {

@@ -11,6 +11,7 @@ import io.fencelog.server.security.Caller;
 import io.fencelog.server.service.NodeService;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import io.netty.channel.socket.DuplexChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -34,10 +35,14 @@ final class Gateway {
     /** With the last attempt, a wait for a message still ends before the usual client timeout of 2 s. */
     private static final long DELIVERY_WINDOW_MILLIS = 1000;
 
+    /** The node cannot cancel a poll, so this is the longest that the poll of a closed connection counts against its limits. */
+    private static final int MAX_POLL_MILLIS = 1000;
+
     private final NodeService service;
     private final RetryQueue retryQueue;
     private final ReplyQueue replyQueue;
     private final Caller caller;
+    private final Channel channel;
     private final EventLoop eventLoop;
 
     /** Set during {@link #batchCalls}. */
@@ -47,6 +52,7 @@ final class Gateway {
         this.service = service;
         this.retryQueue = retryQueue;
         this.replyQueue = replyQueue;
+        this.channel = channel;
         caller = Caller.of(channel);
         eventLoop = channel.eventLoop();
     }
@@ -65,6 +71,23 @@ final class Gateway {
         PendingCall call = new PendingCall(shard, request);
         call.sendAttempt();
         return call.result.thenApply(replyType::cast);
+    }
+
+    /** Reads a page. A long wait is a series of short polls, which ends once the caller has closed its side of the connection. */
+    CompletableFuture<Reply.Entries> readPage(int shard, Request.Read read) {
+        long deadlineMillis = TimeSource.SYSTEM.getMonotonicMillis() + read.waitMillis();
+        return call(shard, copyWithWait(read, Math.min(read.waitMillis(), MAX_POLL_MILLIS)), Reply.Entries.class)
+                .thenCompose(page -> {
+                    int remainingMillis = (int) (deadlineMillis - TimeSource.SYSTEM.getMonotonicMillis());
+                    boolean isInputClosed = channel instanceof DuplexChannel socket && socket.isInputShutdown();
+                    return page.endOffset() > read.fromOffset() || remainingMillis <= 0 || isInputClosed
+                            ? CompletableFuture.completedFuture(page)
+                            : readPage(shard, copyWithWait(read, remainingMillis));
+                });
+    }
+
+    private static Request.Read copyWithWait(Request.Read read, int waitMillis) {
+        return new Request.Read(read.fromOffset(), read.maxRecords(), read.maxBytes(), waitMillis, read.generation());
     }
 
     /** Submits the calls that {@code action} makes together, so that they share entries, messages and fsyncs. */

@@ -12,9 +12,11 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -29,10 +31,10 @@ import org.slf4j.LoggerFactory;
 final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
 
-    /** Reading stops at this many unanswered requests. Those that the last read brought in are still served. */
+    /** Reading stops at this many unanswered requests. */
     private static final int MAX_PIPELINED_REQUESTS = 1024;
 
-    /** Larger than any verdict, so a full buffer replaces only the responses of reads with an error. */
+    /** Larger than any single verdict. No response up to this size is replaced with an error. */
     static final int SMALL_RESPONSE_BYTES = 4096;
 
     private static final Response CONTINUE = new Response(HttpResponseStatus.CONTINUE, Map.of(), new byte[0]);
@@ -41,6 +43,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     private final Function<Channel, Gateway> gatewayFactory;
     private final MetricsExporter exporter;
     private final BufferBudget budget;
+    private final InputQueue input;
     private final Deque<Slot> slots = new ArrayDeque<>();
     private @Nullable Gateway gateway;
 
@@ -50,15 +53,36 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     /** Reading continues after a request with {@code Connection: close}, so that {@link Gateway} sees its caller leave. */
     private boolean readingEnded;
 
+    /** Decides what becomes of a large response while buffers are full. */
+    private enum RequestKind {
+        STATUS,
+        READ,
+        WRITE;
+
+        static RequestKind of(FullHttpRequest request) {
+            String path = new QueryStringDecoder(request.uri()).rawPath();
+            if (path.equals("/v1/status")) {
+                return STATUS;
+            }
+            return request.method().equals(HttpMethod.GET)
+                            || request.method().equals(HttpMethod.HEAD)
+                            || (request.method().equals(HttpMethod.POST) && path.endsWith("/query"))
+                    ? READ
+                    : WRITE;
+        }
+    }
+
     /** The position of one request in the order of responses. */
     private static final class Slot {
         final int requestBytes;
         final HttpVersion version;
+        final RequestKind kind;
 
         @Nullable
         Response response;
 
-        Slot(int requestBytes, HttpVersion version) {
+        Slot(int requestBytes, HttpVersion version, RequestKind kind) {
+            this.kind = kind;
             this.requestBytes = requestBytes;
             this.version = version;
         }
@@ -68,20 +92,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
             HttpRouter router,
             Function<Channel, Gateway> gatewayFactory,
             MetricsExporter exporter,
-            BufferBudget budget) {
+            BufferBudget budget,
+            InputQueue input) {
         super(FullHttpRequest.class);
         this.router = router;
         this.gatewayFactory = gatewayFactory;
         this.exporter = exporter;
         this.budget = budget;
-    }
-
-    /** Accounts for a part of a request body, or throws {@link ApiException} if all connections hold too much. */
-    void onBodyReceived(int byteCount) {
-        budget.acquire(byteCount);
-        if (byteCount > 0 && budget.isTotalLimitExceeded()) {
-            throw budget.createRefusal();
-        }
+        this.input = input;
     }
 
     /** Sends {@code 100 Continue} after the responses to all earlier requests. */
@@ -102,18 +120,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
             endReading(context);
             return;
         }
-        CompletableFuture<Response> response;
-        if (request.decoderResult().isSuccess()) {
-            response = router.dispatch(request, getGateway(context.channel()));
-        } else if (request.decoderResult().cause() instanceof ApiException refusal) {
-            response = completedFuture(refusal.toResponse());
-        } else {
-            throw new ApiException(
-                    ErrorCode.INVALID_REQUEST,
-                    "malformed HTTP request: " + request.decoderResult().cause().getMessage());
-        }
+        input.onRequestDispatched();
+        CompletableFuture<Response> response = request.decoderResult().cause() instanceof ApiException refusal
+                ? completedFuture(refusal.toResponse())
+                : router.dispatch(request, getGateway(context.channel()));
         closing = !HttpUtil.isKeepAlive(request);
-        Slot slot = new Slot(request.content().readableBytes(), request.protocolVersion());
+        Slot slot = new Slot(request.content().capacity(), request.protocolVersion(), RequestKind.of(request));
         slots.addLast(slot);
         response.thenAccept(completed -> completeSlot(context, slot, completed));
         updateAutoRead(context);
@@ -171,7 +183,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     }
 
     private void addResponse(ChannelHandlerContext context, Response response) {
-        slots.addLast(new Slot(0, HttpVersion.HTTP_1_1));
+        slots.addLast(new Slot(0, HttpVersion.HTTP_1_1, RequestKind.READ));
         completeSlot(context, slots.getLast(), response);
     }
 
@@ -180,12 +192,33 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
             context.executor().execute(() -> completeSlot(context, slot, response));
         } else if (context.channel().isActive()) {
             budget.release(slot.requestBytes);
-            boolean refused = response.body().length > SMALL_RESPONSE_BYTES
-                    && (budget.isConnectionLimitExceeded() || budget.isTotalLimitExceeded());
-            slot.response = refused ? budget.createRefusal().toResponse() : response;
+            slot.response = limitResponse(slot.kind, response);
             budget.acquire(slot.response.body().length);
             writeCompletedResponses(context);
+            updateAutoRead(context);
         }
+    }
+
+    /** {@code OVERLOADED} tells the sender of a batch that nothing was written, so it never replaces the response of a write. */
+    private Response limitResponse(RequestKind kind, Response response) {
+        if (response.body().length <= SMALL_RESPONSE_BYTES) {
+            return response;
+        }
+        boolean isOverLimit = budget.isConnectionLimitExceeded() || budget.isTotalLimitExceeded();
+        return switch (kind) {
+            case STATUS -> isOverLimit ? budget.createRefusal().toResponse() : response;
+            case READ ->
+                isOverLimit || budget.isReserveExhausted()
+                        ? budget.createRefusal().toResponse()
+                        : response;
+            case WRITE ->
+                budget.isReserveExhausted()
+                        ? new ApiException(
+                                        ErrorCode.UNAVAILABLE,
+                                        "the request was executed, but its response does not fit limits.maxTotalBufferBytes; repeat it unchanged to get its outcome")
+                                .toResponse()
+                        : response;
+        };
     }
 
     private void writeCompletedResponses(ChannelHandlerContext context) {
@@ -216,6 +249,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         boolean full = slots.size() >= MAX_PIPELINED_REQUESTS
                 || !context.channel().isWritable()
                 || (!slots.isEmpty() && budget.isConnectionLimitExceeded());
-        context.channel().config().setAutoRead(!readingEnded && !full);
+        input.setPaused(readingEnded || full);
     }
 }

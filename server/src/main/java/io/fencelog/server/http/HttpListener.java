@@ -17,6 +17,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.nio.NioIoHandler;
@@ -41,8 +42,13 @@ import java.util.stream.Stream;
 public final class HttpListener implements AutoCloseable {
     private static final int MAX_CALL_THREADS = 2;
 
-    /** The codec closes a connection beyond this depth. It exceeds where reading stops by more than one read holds. */
+    /** The codec closes a connection beyond this depth. It exceeds the depth at which reading stops. */
     private static final int MAX_CODEC_PIPELINE_DEPTH = 8192;
+
+    // The probe port needs no certificate, so it shares no budget with the HTTP port. Its routes take no body.
+    private static final int MAX_PROBE_BODY_BYTES = 1024;
+    private static final int MAX_PROBE_BUFFER_BYTES = 16 << 20;
+    private static final int PROBE_READ_BYTES = 1024;
 
     /** Holds each connection through its TLS handshake, until {@link ThreadSelector} has seen its first bytes. */
     private final EventLoopGroup acceptThread;
@@ -58,7 +64,12 @@ public final class HttpListener implements AutoCloseable {
     private final RetryQueue retryQueue;
 
     private final ReplyQueue replyQueue;
-    private final AtomicLong bufferedBytes = new AtomicLong();
+
+    /** Adds the handlers of the HTTP port to a connection; set by {@link #bind}. */
+    private Consumer<Channel> httpInitializer = channel -> {};
+
+    /** The limits of one port, and the bytes that its connections hold. */
+    private record PortBudget(int maxBodyBytes, int maxBufferBytes, AtomicLong bufferedBytes) {}
 
     private HttpListener(NodeService service) {
         this.service = service;
@@ -110,6 +121,14 @@ public final class HttpListener implements AutoCloseable {
                 .toList();
     }
 
+    /** Returns a connection with the handlers of the HTTP port, without TLS, that runs on the calling thread. */
+    EmbeddedChannel openEmbeddedChannel() {
+        EmbeddedChannel channel = new EmbeddedChannel();
+        httpInitializer.accept(channel);
+        channel.pipeline().remove(ThreadSelector.class);
+        return channel;
+    }
+
     private void bind(NodeMetrics metrics) throws IOException {
         NodeConfig node = service.getNodeConfig();
         InetSocketAddress address = new InetSocketAddress(
@@ -124,22 +143,31 @@ public final class HttpListener implements AutoCloseable {
                 CompletableFuture.runAsync(HttpListener::warmUpSockets, acceptThread));
         HttpRouter router = createRouter(
                 listRoutes(statusRoutes, new AdminRoutes(clusterStatus)), service.getTls() != null, address);
-        warmUpPipeline(router, exporter);
+        PortBudget httpBudget = new PortBudget(
+                service.getConfig().getLimit(Limit.MAX_HTTP_BODY_BYTES),
+                service.getConfig().getLimit(Limit.MAX_TOTAL_BUFFER_BYTES),
+                new AtomicLong());
+        httpInitializer = channel -> addHttpHandlers(channel, router, exporter, httpBudget);
+        warmUpPipeline();
         warmUps.join();
         listen("httpPort", address, ConnectionLimit.Port.HTTP, channel -> {
             TlsContexts tls = service.getTls();
             if (tls != null) {
                 channel.pipeline().addLast(tls.createServerHandler(channel.alloc()));
             }
-            addHttpHandlers(channel, router, exporter);
+            httpInitializer.accept(channel);
         });
         if (node.probePort() != 0) {
             HttpRouter probeRouter = createRouter(statusRoutes.getProbeRoutes(), false, address);
+            PortBudget probeBudget = new PortBudget(MAX_PROBE_BODY_BYTES, MAX_PROBE_BUFFER_BYTES, new AtomicLong());
             listen(
                     "probePort",
                     new InetSocketAddress(address.getAddress(), node.probePort()),
                     ConnectionLimit.Port.PROBE,
-                    channel -> addHttpHandlers(channel, probeRouter, exporter));
+                    channel -> {
+                        channel.config().setRecvByteBufAllocator(new FixedRecvByteBufAllocator(PROBE_READ_BYTES));
+                        addHttpHandlers(channel, probeRouter, exporter, probeBudget);
+                    });
         }
     }
 
@@ -188,10 +216,12 @@ public final class HttpListener implements AutoCloseable {
         }
     }
 
-    private void addHttpHandlers(Channel channel, HttpRouter router, MetricsExporter exporter) {
+    private void addHttpHandlers(Channel channel, HttpRouter router, MetricsExporter exporter, PortBudget port) {
         ClusterConfig config = service.getConfig();
-        HttpConnection connection =
-                new HttpConnection(router, this::createGateway, exporter, new BufferBudget(bufferedBytes, config));
+        BufferBudget budget = new BufferBudget(
+                port.bufferedBytes(), config.getLimit(Limit.MAX_CONNECTION_BUFFER_BYTES), port.maxBufferBytes());
+        InputQueue input = new InputQueue(budget);
+        HttpConnection connection = new HttpConnection(router, this::createGateway, exporter, budget, input);
         channel.pipeline()
                 .addLast(
                         new ThreadSelector(
@@ -204,8 +234,9 @@ public final class HttpListener implements AutoCloseable {
                                         0,
                                         config.getLimit(Limit.MAX_IDLE_MILLIS),
                                         TimeUnit.MILLISECONDS)),
+                        input,
                         new HttpServerCodec(new HttpDecoderConfig(), MAX_CODEC_PIPELINE_DEPTH),
-                        new BodyAggregator(config.getLimit(Limit.MAX_HTTP_BODY_BYTES), connection),
+                        new BodyAggregator(port.maxBodyBytes(), connection, budget),
                         connection);
     }
 
@@ -218,10 +249,8 @@ public final class HttpListener implements AutoCloseable {
     }
 
     /** Loads the classes of the codec, the router and the JSON parser, with a call that does not reach the node. */
-    private void warmUpPipeline(HttpRouter router, MetricsExporter exporter) {
-        EmbeddedChannel channel = new EmbeddedChannel();
-        addHttpHandlers(channel, router, exporter);
-        channel.pipeline().remove(ThreadSelector.class);
+    private void warmUpPipeline() {
+        EmbeddedChannel channel = openEmbeddedChannel();
         channel.writeInbound(
                 Unpooled.copiedBuffer("GET /livez HTTP/1.1\r\nContent-Length: 2\r\n\r\n{}", StandardCharsets.US_ASCII));
         channel.finishAndReleaseAll();

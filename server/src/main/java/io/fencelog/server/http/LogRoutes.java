@@ -102,9 +102,7 @@ final class LogRoutes {
                 exchange.getOptionalLong("generation", 0, Generation.MAX, 0));
         return Settlement.settleThenRead(
                 exchange,
-                () -> exchange.gateway()
-                        .call(shard, read, Reply.Entries.class)
-                        .thenApply(entries -> toPage(exchange, read, entries)));
+                () -> exchange.gateway().readPage(shard, read).thenApply(entries -> toPage(exchange, read, entries)));
     }
 
     private static ObjectNode toPage(Exchange exchange, Request.Read read, Reply.Entries reply) {

@@ -22,6 +22,7 @@ import io.fencelog.server.metrics.NodeMetrics;
 import io.fencelog.server.security.Caller;
 import io.fencelog.server.service.NodeService;
 import io.fencelog.server.service.ServerStatus;
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -92,6 +93,11 @@ final class StubNodeService implements NodeService, AutoCloseable {
 
     Call takeCall() throws InterruptedException {
         return Objects.requireNonNull(calls.poll(30, TimeUnit.SECONDS), "no call within 30 s");
+    }
+
+    /** Returns a connection that runs on the calling thread. */
+    EmbeddedChannel openEmbeddedChannel() {
+        return listener.openEmbeddedChannel();
     }
 
     RawHttpConnection openConnection() throws IOException {
