@@ -9,9 +9,10 @@ class BackfillFailureScenarioTest extends MessageScenario {
     void exceptionInRecoverMessagesDelaysOnlyItsPair() {
         startFundedCluster(Release.PREVIOUS);
         commitTransfers(1, 5);
+        commitTransfers(2, 1);
         ActiveFault outage = stopShard(1);
         new Upgrade(simulation).restartNodes();
-        commitPayments(1);
+        awaitCredits(2, 1, 10_000);
         ALL_NODE_IDS.forEach(nodeId -> DivergentMachine.setRecoveryFailure(getReplica(nodeId), true));
 
         outage.heal();
@@ -20,7 +21,7 @@ class BackfillFailureScenarioTest extends MessageScenario {
         assertThat(ALL_NODE_IDS).allMatch(nodeId -> getReplica(nodeId).getHaltReason() == null);
         assertThat(countCredits(1)).isZero();
         commitTransfers(2, 1);
-        awaitCredits(2, 1, 5000);
+        awaitCredits(2, 2, 5000);
         ALL_NODE_IDS.forEach(nodeId -> DivergentMachine.setRecoveryFailure(getReplica(nodeId), false));
         awaitCredits(1, 5, 10_000);
     }
