@@ -1,6 +1,5 @@
 package io.fencelog.cli;
 
-import io.fencelog.api.internal.Futures;
 import io.fencelog.cli.admin.ClusterWatcher;
 import io.fencelog.cli.admin.NodeChanges;
 import io.fencelog.client.FencelogTransport;
@@ -60,10 +59,11 @@ final class NodeCommand {
                             description = "A configuration file with the node's new addresses.")
                     Path configFile,
             @Parameters(paramLabel = "N") Integer nodeId)
-            throws IOException {
+            throws IOException, InterruptedException {
         NodeInfo node = ConfigFile.load(configFile).getNode(nodeId).toNodeInfo();
         try (FencelogTransport transport = cluster.connectTransport()) {
-            Futures.await(new ClusterAdmin(transport).moveNode(node));
+            new NodeChanges(new ClusterAdmin(transport), ProcedureOptions.createWatcher(cluster, Duration.ZERO))
+                    .moveNode(node);
             output.printResult(
                     Map.of("moved", nodeId),
                     "Node %d is registered at %s:%d.".formatted(nodeId, node.host(), node.clientPort()));

@@ -38,9 +38,25 @@ public final class MembershipChecks {
 
     /** Like {@link #findStopBlockers}. A draining node votes until its successor does, so only failed voters block it. */
     public List<String> findDrainBlockers(int nodeId) {
-        return findBlockers(leader -> findStopBlocker(nodeId, leader)
+        return findBlockers(leader -> findDrainBlocker(nodeId, leader));
+    }
+
+    /**
+     * Like {@link #findDrainBlockers}, for the shards in which the node is a healthy voter. Any other shard loses nothing
+     * by a change of the node's address, and may need it.
+     */
+    public List<String> findMoveBlockers(int nodeId) {
+        return findBlockers(
+                leader -> findDrainBlocker(nodeId, leader)
+                        .filter(reason ->
+                                findHealthyVoters(leader).stream().anyMatch(voter -> voter.nodeId() == nodeId)),
+                Optional.empty());
+    }
+
+    private Optional<String> findDrainBlocker(int nodeId, ReplicaStatus leader) {
+        return findStopBlocker(nodeId, leader)
                 .filter(reason -> countConnectedNodes(findHealthyVoters(leader))
-                        < leader.voters().size()));
+                        < leader.voters().size());
     }
 
     /** Returns one reason for each shard that has, or may have, the node as a member. */
@@ -103,6 +119,11 @@ public final class MembershipChecks {
     }
 
     private List<String> findBlockers(Function<ReplicaStatus, Optional<String>> leaderCheck) {
+        return findBlockers(leaderCheck, Optional.of("has no reachable leader"));
+    }
+
+    private List<String> findBlockers(
+            Function<ReplicaStatus, Optional<String>> leaderCheck, Optional<String> leaderlessReason) {
         List<String> blockers = new ArrayList<>();
         for (int shard = ClusterMetadata.METADATA_SHARD; shard < shardCount; shard++) {
             String prefix = "shard " + shard + " ";
@@ -110,7 +131,7 @@ public final class MembershipChecks {
                     .filter(replica -> replica.role() == ReplicaRole.LEADER)
                     .max(Comparator.comparingLong(ReplicaStatus::term))
                     .map(leaderCheck)
-                    .orElse(Optional.of("has no reachable leader"))
+                    .orElse(leaderlessReason)
                     .ifPresent(reason -> blockers.add(prefix + reason));
         }
         return blockers;

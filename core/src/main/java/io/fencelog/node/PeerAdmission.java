@@ -2,9 +2,11 @@ package io.fencelog.node;
 
 import io.fencelog.protocol.ClusterIdentity;
 import io.fencelog.protocol.ClusterMetadata;
+import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.NodeIdentity;
 import io.fencelog.protocol.NodeInfo;
+import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.TimeSource;
 import io.fencelog.storage.Storage;
 import java.util.ArrayList;
@@ -20,13 +22,15 @@ import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Decides which processes a node exchanges messages with: those of its own cluster instance, and for each node ID only
- * the boot that answers at the registered address. It belongs to the event loop, and exists before the {@link Node}.
+ * the boot that answers at the registered address. Any other process of the instance may be a copy, so it exchanges
+ * metadata at most. It belongs to the event loop, and exists before the {@link Node}.
  */
 public final class PeerAdmission {
     private static final Logger LOG = LoggerFactory.getLogger(PeerAdmission.class);
@@ -44,6 +48,11 @@ public final class PeerAdmission {
     private final Map<Integer, Long> directoryIds = new HashMap<>();
     private final SortedMap<Integer, Refusal> refusals = new TreeMap<>();
     private final Set<Integer> peerIdsWithInstanceId = new HashSet<>();
+    private final IntHashSet memberIds = new IntHashSet();
+
+    /** The nodes that this or an earlier copy of the committed metadata listed. */
+    private final Set<Integer> registeredIds = new HashSet<>();
+
     private ClusterMetadata metadata;
     private NodeIdentity identity;
     private @Nullable String addressProblem;
@@ -70,6 +79,7 @@ public final class PeerAdmission {
                 storage.getDirectoryId(),
                 Enrollment.hasStartedEmpty(storage, metadata));
         PeerAdmission admission = new PeerAdmission(nodeId, identity, seedMetadata, time);
+        admission.registeredIds.addAll(MetadataStore.loadRemovedNodeIds(storage));
         admission.updateMetadata(metadata);
         return admission;
     }
@@ -82,6 +92,11 @@ public final class PeerAdmission {
     public void updateMetadata(ClusterMetadata newMetadata) {
         metadata = newMetadata;
         metadata.nodes().forEach(node -> addresses.put(node.id(), node));
+        memberIds.clear();
+        metadata.nodes().forEach(node -> memberIds.add(node.id()));
+        if (metadata.version() > 0) {
+            registeredIds.addAll(memberIds);
+        }
         identity = new NodeIdentity(
                 ClusterIdentity.of(metadata), identity.bootId(), identity.directoryId(), identity.startedEmpty());
         addressProblem = computeAddressProblem();
@@ -144,10 +159,58 @@ public final class PeerAdmission {
 
     /**
      * Returns whether the sender's registered address must answer with the same boot before a message passes. A node
-     * that is about to be added has no address.
+     * without an address is no member, so {@link #filterMessage} restricts it.
      */
     public boolean requiresAddressCheck(Message.Hello hello) {
         return !hasAnswered(hello.nodeId(), hello.identity().bootId()) && addresses.containsKey(hello.nodeId());
+    }
+
+    /**
+     * Returns what this node may act on of a {@code message} from an admitted process, or null. A sender that the metadata
+     * does not list is new, removed or a copy, so it only exchanges metadata.
+     */
+    public @Nullable PeerMessage filterMessage(int senderId, PeerMessage message) {
+        if (memberIds.contains(senderId)) {
+            return message;
+        }
+        if (message instanceof PeerMessage.Heartbeat heartbeat) {
+            return filterMessage(senderId, new PeerMessage.TopologyPoll(heartbeat.metadataVersion()));
+        }
+        // Only the operator's configuration can vouch for a generation that this node has missed.
+        boolean isConfiguredNewNode = addresses.containsKey(senderId) && !registeredIds.contains(senderId);
+        boolean hasNoOtherSource = metadata.version() == 0 && addresses.size() == 1;
+        boolean isAccepted = false;
+        if (message instanceof PeerMessage.TopologyPoll poll && !StartupMonitor.STARTUP_POLL.equals(poll)) {
+            isAccepted = hasNoOtherSource || isConfiguredNewNode || isOfKnownGeneration(poll.knownVersion());
+        } else if (message instanceof Message.Topology topology) {
+            isAccepted = hasNoOtherSource
+                    || (isConfiguredNewNode
+                            && topology.metadata()
+                                    .findNode(configuredAddress.id())
+                                    .isPresent())
+                    || isContinuedBy(topology.metadata());
+        }
+        return isAccepted ? message : null;
+    }
+
+    /**
+     * Returns whether {@code offered} is a later version of this node's own metadata, whoever sends it. A copy of the
+     * cluster changes its metadata only in a new generation.
+     */
+    public boolean isContinuedBy(ClusterMetadata offered) {
+        return offered.version() > metadata.version()
+                && offered.getGeneration() == metadata.getGeneration()
+                && identity.cluster().instanceId() != 0
+                && identity.cluster().equals(ClusterIdentity.of(offered));
+    }
+
+    /** Returns the metadata for a peer that may have missed a change of this node's address, or null if none would accept it. */
+    public Message.@Nullable Topology createMetadataOffer() {
+        return identity.cluster().instanceId() == 0 ? null : new Message.Topology(metadata);
+    }
+
+    private boolean isOfKnownGeneration(long metadataVersion) {
+        return Generation.of(metadataVersion) <= metadata.getGeneration();
     }
 
     /** Returns the refusal of a process that claims {@code nodeId} and did not answer at its address. */

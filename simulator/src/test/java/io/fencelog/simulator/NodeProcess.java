@@ -152,7 +152,11 @@ final class NodeProcess {
         wakeEventLoop();
     }
 
-    void deliverPeerMessage(int senderId, PeerMessage message) {
+    void deliverPeerMessage(int senderId, PeerMessage received) {
+        PeerMessage message = admission.filterMessage(senderId, received);
+        if (message == null) {
+            return;
+        }
         if (startupMonitor != null) {
             startupMonitor.onPeerMessage(senderId, message);
         } else {

@@ -31,11 +31,17 @@ public final class NodeChanges {
         awaitJoined(node.id());
     }
 
+    /** Registers another address for a node, unless a shard depends on that node for its majority. */
+    public void moveNode(NodeInfo node) throws InterruptedException {
+        checkNoBlockers("move", node.id(), watcher.probeCluster(readMetadata()).findMoveBlockers(node.id()));
+        Futures.await(admin.moveNode(node));
+    }
+
     /** Moves every replica off a node, unless a shard depends on it for its majority. */
     public void drainNode(int nodeId) throws InterruptedException {
         ClusterMetadata metadata = readMetadata();
         if (!ClusterWatcher.getNode(metadata, nodeId).draining()) {
-            checkMajorityRemains(metadata, nodeId);
+            checkNoBlockers("drain", nodeId, watcher.probeCluster(metadata).findDrainBlockers(nodeId));
             Futures.await(admin.drainNode(nodeId));
         }
         watcher.awaitCondition("node " + nodeId + " is drained", metadata, checks -> findDrainBlockers(checks, nodeId));
@@ -72,10 +78,9 @@ public final class NodeChanges {
                                 .contains(nodeId));
     }
 
-    private void checkMajorityRemains(ClusterMetadata metadata, int nodeId) throws InterruptedException {
-        List<String> blockers = watcher.probeCluster(metadata).findDrainBlockers(nodeId);
+    private static void checkNoBlockers(String action, int nodeId, List<String> blockers) {
         if (!blockers.isEmpty()) {
-            throw new OperationException("cannot drain node " + nodeId + ": without it, "
+            throw new OperationException("cannot " + action + " node " + nodeId + ": without it, "
                     + ClusterWatcher.summarizeBlockers(blockers) + "; start or replace the failed nodes first");
         }
     }

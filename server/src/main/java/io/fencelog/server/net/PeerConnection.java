@@ -27,6 +27,9 @@ final class PeerConnection extends Connection {
     private static final LimitedLogger LOG = new LimitedLogger(LoggerFactory.getLogger(PeerConnection.class)::info);
     private static final Message.Ping ACKNOWLEDGEMENT = new Message.Ping();
 
+    /** How long the refusal after a failed address check waits for the first message, which may hold a new address. */
+    private static final int FIRST_MESSAGE_TIMEOUT_MILLIS = 2000;
+
     private final PeerTransport transport;
 
     private final boolean dialed;
@@ -37,6 +40,12 @@ final class PeerConnection extends Connection {
     private Message.@Nullable Hello remoteHello;
     private boolean admitted;
     private boolean awaitingAddressCheck;
+    private @Nullable String addressRefusal;
+
+    /** The first message, while it waits for the address check. */
+    private @Nullable PeerMessage deferredMessage;
+
+    private boolean messageReceived;
     private boolean refused;
     private boolean acknowledgementDue;
     private boolean awaitingInput;
@@ -68,6 +77,11 @@ final class PeerConnection extends Connection {
         return refused;
     }
 
+    /** Returns whether the peer completed the handshake and then sent nothing, as during its address check. */
+    boolean isUnanswered() {
+        return getChannel().isEstablished() && !messageReceived;
+    }
+
     /** Drops the message if the outbound buffer is full; the protocol treats that as loss. */
     void send(PeerMessage message) {
         if (!isFull()) {
@@ -85,7 +99,9 @@ final class PeerConnection extends Connection {
         silentMillis = awaitingInput || !admitted ? silentMillis + elapsedMillis : 0;
         fullMillis = isFull() ? fullMillis + elapsedMillis : 0;
         int timeoutMillis = transport.getOptions().resetTimeoutMillis();
-        if (silentMillis > timeoutMillis) {
+        if (addressRefusal != null && silentMillis > FIRST_MESSAGE_TIMEOUT_MILLIS) {
+            refusePeer(addressRefusal);
+        } else if (silentMillis > timeoutMillis) {
             close("no input for " + timeoutMillis + " ms");
         } else if (fullMillis > timeoutMillis) {
             close("outbound buffer full for " + timeoutMillis + " ms");
@@ -130,7 +146,7 @@ final class PeerConnection extends Connection {
         }
     }
 
-    /** Applies the current decision of {@link PeerAdmission}. Input stays unread while an address check runs. */
+    /** Applies the current decision of {@link PeerAdmission}. All but the first message stay unread while an address check runs. */
     void checkAdmission() {
         Message.Hello hello = remoteHello;
         if (hello == null || hello.addressCheck() || !getChannel().isOpen()) {
@@ -144,10 +160,15 @@ final class PeerConnection extends Connection {
             admitPeer(hello);
         } else if (!awaitingAddressCheck) {
             awaitingAddressCheck = true;
-            getChannel().pauseReading();
+            if (admitted) {
+                getChannel().pauseReading();
+            }
             transport.checkAddress(hello.nodeId(), hello.trafficClass(), cause -> {
                 if (awaitingAddressCheck && getChannel().isOpen()) {
-                    refusePeer(admission.describeFailedAddressCheck(hello.nodeId(), cause));
+                    addressRefusal = admission.describeFailedAddressCheck(hello.nodeId(), cause);
+                    if (admitted || deferredMessage != null) {
+                        refusePeer(addressRefusal);
+                    }
                 }
             });
         }
@@ -155,10 +176,34 @@ final class PeerConnection extends Connection {
 
     @Override
     public void onMessage(Message message) {
-        if (admitted && message instanceof PeerMessage peerMessage) {
+        messageReceived = true;
+        if (!(message instanceof PeerMessage peerMessage)) {
+            return;
+        }
+        if (admitted) {
             acknowledgementDue = true;
             Objects.requireNonNull(link).recordUse();
-            transport.getInput().onPeerMessage(link.getPeerId(), peerMessage);
+            PeerMessage accepted = transport.getAdmission().filterMessage(link.getPeerId(), peerMessage);
+            if (accepted != null) {
+                transport.getInput().onPeerMessage(link.getPeerId(), accepted);
+            }
+        } else if (awaitingAddressCheck) {
+            deferFirstMessage(peerMessage);
+        }
+    }
+
+    /** This node may have missed a move of the sender, whose next connection then passes the address check. */
+    private void deferFirstMessage(PeerMessage message) {
+        deferredMessage = message;
+        getChannel().pauseReading();
+        if (message instanceof Message.Topology offer
+                && transport.getAdmission().isContinuedBy(offer.metadata())) {
+            transport
+                    .getInput()
+                    .onPeerMessage(Objects.requireNonNull(remoteHello).nodeId(), offer);
+        }
+        if (addressRefusal != null) {
+            refusePeer(addressRefusal);
         }
     }
 
@@ -192,11 +237,18 @@ final class PeerConnection extends Connection {
         }
         if (awaitingAddressCheck) {
             awaitingAddressCheck = false;
+            addressRefusal = null;
+            PeerMessage first = deferredMessage;
+            deferredMessage = null;
+            if (first != null) {
+                onMessage(first);
+            }
             getChannel().resumeReading();
         }
     }
 
     private void refusePeer(String reason) {
+        addressRefusal = null;
         recordRefusal(reason);
         getChannel().reject(ErrorCode.FORBIDDEN, reason);
     }

@@ -30,6 +30,9 @@ final class PeerLink {
     /** Not reset by the Hello of another traffic class, which precedes the same refusal. */
     private long refusalEndMillis;
 
+    /** Set if the peer did not admit the last dialed connection, possibly because it has missed a move of this node. */
+    private boolean metadataOfferDue;
+
     private long idleMillis;
     private String lastLoggedFailure = "";
 
@@ -99,6 +102,7 @@ final class PeerLink {
     void onClosed(PeerConnection connection, String reason) {
         if (connection == dialed) {
             dialed = null;
+            metadataOfferDue = trafficClass == TrafficClass.CONTROL && connection.isUnanswered();
         } else if (connection == accepted) {
             accepted = null;
         }
@@ -132,6 +136,10 @@ final class PeerLink {
             try {
                 sockets.dial(peer.host(), peer.peerPort(), trafficClass, connection);
                 dialed = connection;
+                PeerMessage offer = metadataOfferDue ? transport.getAdmission().createMetadataOffer() : null;
+                if (offer != null) {
+                    connection.send(offer);
+                }
             } catch (ChannelException e) {
                 onDialFailed(e.toString());
             }

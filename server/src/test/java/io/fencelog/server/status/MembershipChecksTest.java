@@ -28,6 +28,17 @@ class MembershipChecksTest {
     }
 
     @Test
+    void refusesMoveOfAHealthyVoterThatTheMajorityNeeds() {
+        assertThat(createChecks(ReplicaRole.LEADER, ReplicaRole.FOLLOWER).findMoveBlockers(2))
+                .contains("shard 0 would have 1 healthy voters; a majority is 2");
+        assertThat(createChecks(ReplicaRole.LEADER, ReplicaRole.FOLLOWER, ReplicaRole.FOLLOWER)
+                        .findMoveBlockers(2))
+                .isEmpty();
+        assertThat(createChecks(ReplicaRole.LEADER).findMoveBlockers(2)).isEmpty();
+        assertThat(createChecks(ReplicaRole.CANDIDATE).findMoveBlockers(2)).isEmpty();
+    }
+
+    @Test
     void allowsRemovalOnlyIfEveryLeaderExcludesTheNode() {
         assertThat(createChecks(ReplicaRole.LEADER).findRemovalBlockers(5)).isEmpty();
         assertThat(createChecks(ReplicaRole.LEADER).findRemovalBlockers(4))
