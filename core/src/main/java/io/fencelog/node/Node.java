@@ -219,6 +219,7 @@ public final class Node {
                 nodeId,
                 metadataStore,
                 metadataReads,
+                new RetentionHold(shardCalls),
                 replicas,
                 peers,
                 divergence,

@@ -19,6 +19,7 @@ final class ShardMaintenance {
     private final int localNodeId;
     private final MetadataStore metadataStore;
     private final MetadataReads metadataReads;
+    private final RetentionHold retentionHold;
     private final ReplicaSet replicas;
     private final PeerTable peers;
     private final DivergenceDetector divergence;
@@ -30,6 +31,7 @@ final class ShardMaintenance {
             int localNodeId,
             MetadataStore metadataStore,
             MetadataReads metadataReads,
+            RetentionHold retentionHold,
             ReplicaSet replicas,
             PeerTable peers,
             DivergenceDetector divergence,
@@ -38,6 +40,7 @@ final class ShardMaintenance {
         this.localNodeId = localNodeId;
         this.metadataStore = metadataStore;
         this.metadataReads = metadataReads;
+        this.retentionHold = retentionHold;
         this.replicas = replicas;
         this.peers = peers;
         this.divergence = divergence;
@@ -83,6 +86,7 @@ final class ShardMaintenance {
             metadataReads.readMetadata(metadata -> {
                 if (metadata != null
                         && metadata.getSetting(Setting.RETENTION_BYTES) == retentionBytes
+                        && retentionHold.checkShardsOpen(metadata)
                         && replica.getTerm() == term
                         && replica.canEnforceRetention()) {
                     replica.propose(new Command.Trim(offset));

@@ -3,6 +3,7 @@ package io.fencelog.replica;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.MessageStream;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.FailureDetails;
 import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.LittleEndian;
 import io.fencelog.protocol.MessageReplies;
@@ -14,7 +15,6 @@ import io.fencelog.replica.messages.Outbox;
 import io.fencelog.storage.ReserveLevel;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -97,7 +97,12 @@ final class DeliveryWaits {
     private void serveOrHold(Wait wait) {
         Command.Resolve resolve = wait.resolve();
         long receivedCount = applied.state.getSettledThrough(resolve.session());
-        if (receivedCount >= resolve.firstSequence() + resolve.count() - 1) {
+        long lastNumber = resolve.firstSequence() + resolve.count() - 1;
+        MessageStream stream = MessageStream.ofEpoch(resolve.session().epoch());
+        if (!wait.needsPosition() && !applied.state.getMessages().getInbox().hasExactVerdicts(stream, lastNumber)) {
+            wait.callback()
+                    .accept(new Reply.Failure(ErrorCode.HISTORY_LOST, MessageReplies.describeDispute(lastNumber)));
+        } else if (receivedCount >= lastNumber) {
             applied.reader.findVerdicts(
                     resolve.session(),
                     resolve.firstSequence(),
@@ -119,13 +124,17 @@ final class DeliveryWaits {
     private Consumer<Reply> createReceiptCallback(Wait wait) {
         MessageStream stream = MessageStream.ofEpoch(wait.resolve().session().epoch());
         InboundPosition position = applied.state.getMessages().getInbox().copyPosition(stream.sourceShard());
+        boolean isDisputed = applied.state
+                .getMessages()
+                .getInbox()
+                .isDisputed(stream, wait.resolve().firstSequence());
         return reply -> wait.callback()
                 .accept(
                         reply instanceof Reply.Verdicts found
                                 ? encodeReceipt(
                                         position,
                                         MessageReplies.encodeVerdict(
-                                                        stream, found.verdicts().get(0))
+                                                        stream, found.verdicts().get(0), isDisputed)
                                                 .bytes())
                                 : reply);
     }
@@ -147,10 +156,17 @@ final class DeliveryWaits {
         byte[] bytes = ((Reply.Value) reply).bytes();
         ByteBuffer receipt = LittleEndian.wrap(bytes);
         InboundPosition position = new InboundPosition(receipt.getLong(), receipt.getLong(), receipt.getLong());
-        return isOwnMessage(request, previousDroppedCount, position)
-                ? new Reply.Value(Arrays.copyOfRange(bytes, receipt.position(), bytes.length))
-                : createUndelivered(
-                        request, "the pair's hashes are not known to match at receivedCount=" + position.getCount());
+        if (isOwnMessage(request, previousDroppedCount, position)) {
+            return MessageReplies.encodeDelivery(applied.state.getLostGeneration(), receipt);
+        }
+        OutboundPair pair = applied.state.getMessages().getOutbox().getPair(request.destinationShard());
+        Reply.Failure failure = createUndelivered(
+                request, "the pair's hashes are not known to match at receivedCount=" + position.getCount());
+        return pair.compareReceived(position, pair.getQueue(), applied.state.getLostGeneration())
+                                == OutboundPair.Comparison.DIFFERENT
+                        || replica.isPairStopped(request.destinationShard())
+                ? new Reply.Failure(failure.code(), failure.message(), new FailureDetails.DifferentMessages())
+                : failure;
     }
 
     /** Returns whether a verdict given at {@code position} concerns the message that this shard sent under that pair number. */
@@ -170,7 +186,7 @@ final class DeliveryWaits {
                         == OutboundPair.Comparison.EQUAL;
     }
 
-    private static Reply createUndelivered(Request.AwaitDelivery request, String cause) {
+    private static Reply.Failure createUndelivered(Request.AwaitDelivery request, String cause) {
         return new Reply.Failure(
                 ErrorCode.UNAVAILABLE,
                 "pairNumber=%d is not known to be delivered to shard=%d: %s"

@@ -70,6 +70,12 @@ final class KeyRequests {
                 .start();
     }
 
+    /** As {@link #storeLostKey(KeyId, Consumer)}, for the key of {@code append} in any spelling. */
+    void storeLostKey(Command.Append append, Consumer<Reply> callback) {
+        KeySearch search = KeySearch.ofBatch(append.batch(), state.getKeySpellings());
+        new Attempt(search, new Command.StoreLostKey(search.id()), null, false, callback).start();
+    }
+
     /** Answers with {@link Reply.Done} once the key of an orphan cannot commit any more. */
     void storeLostKey(KeyId id, Consumer<Reply> callback) {
         new Attempt(new KeySearch(id, List.of(id), true), new Command.StoreLostKey(id), null, false, callback).start();
@@ -112,7 +118,7 @@ final class KeyRequests {
     }
 
     /** The store may be closed once the term has ended. */
-    private void searchIndex(KeyId id, Consumer<KeyLookup> callback) {
+    void searchIndex(KeyId id, Consumer<KeyLookup> callback) {
         if (stopFailure == null) {
             index.lookUpKey(id, callback);
         } else {
@@ -132,7 +138,7 @@ final class KeyRequests {
         if (lookup instanceof KeyLookup.Settled settled && settled.isLost()) {
             return new Reply.Failure(
                     ErrorCode.HISTORY_LOST,
-                    "requestId=%s was lost with the shard's history, but another shard has applied its credit or message, so it cannot commit again; see `fencelog ledger audit`"
+                    "requestId=%s was lost with the shard's history, but another shard has or may have applied its credit or message, so it cannot commit again; see `fencelog ledger audit`"
                             .formatted(id.toRequestId(replica.getShard())));
         }
         if (lookup instanceof KeyLookup.Settled settled) {

@@ -33,6 +33,7 @@ final class LeaderService {
     private final SessionOpener opener;
     private final SessionRequests sessions;
     private final KeyRequests keys;
+    private final OrphanFilter orphanFilter;
     private final GrowthFilter growth;
     private final DestinationChecks destinations;
     private final CheckpointRequests checkpoints;
@@ -51,6 +52,7 @@ final class LeaderService {
         growth = new GrowthFilter(replica, context.host());
         sessions = new SessionRequests(replica, context, applied, proposals, opener, growth);
         keys = new KeyRequests(replica, context, proposals, growth);
+        orphanFilter = new OrphanFilter(state, keys);
         orphans = new OrphanSearch(replica, context, proposals, keys);
         keyExpiry = new KeyExpiry(replica, context, proposals);
         destinations = new DestinationChecks(replica, context.host());
@@ -107,7 +109,7 @@ final class LeaderService {
             keyExpiry.restoreHorizon(reconciliation, callback, () -> keys.reconcileKeys(reconciliation, callback));
         } else if (request instanceof Command.FinishOrphans finish) {
             orphans.skipOrphans(finish, callback);
-        } else if (request instanceof Command.CloseStreams && backupCuts.isHoldingMessages()) {
+        } else if (request instanceof Command.RestartStream && backupCuts.isHoldingMessages()) {
             callback.accept(new Reply.Failure(
                     ErrorCode.UNAVAILABLE, "a backup holds the messages of shard=" + replica.getShard()));
         } else if (request instanceof Request.LookUpKey lookup) {
@@ -178,7 +180,7 @@ final class LeaderService {
             boolean isReplay,
             Consumer<Reply> callback) {
         if (KeyedBatch.isKeyed(append.batch())) {
-            keys.append(append, refusal, isReplay, callback);
+            orphanFilter.append(append, refusal, isReplay, callback);
         } else {
             sessions.append(append, refusal, callback);
         }

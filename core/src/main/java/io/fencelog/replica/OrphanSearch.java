@@ -5,10 +5,14 @@ import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Reply;
 import io.fencelog.replica.state.RecoveryStage;
 import io.fencelog.replica.state.ShardState;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -16,7 +20,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Takes a shard through {@link RecoveryStage#ORPHANS}, with one {@link PairRecovery} for each shard. Every step is idempotent,
- * so each leader starts from the beginning.
+ * so each leader starts from the beginning. In the other stages, it reviews the pairs whose destination was skipped, or has
+ * returned to an old stream with a loss of its own history.
  */
 final class OrphanSearch {
     private static final Logger LOG = LoggerFactory.getLogger(OrphanSearch.class);
@@ -31,6 +36,7 @@ final class OrphanSearch {
     /** Empty in the other stages, and once the end of this one is proposed. */
     private List<PairRecovery> pairs = List.of();
 
+    private final Map<Integer, PairRecovery> reviewsByShard = new TreeMap<>();
     private long generation;
 
     OrphanSearch(Replica replica, ReplicaContext context, ProposalQueue proposals, KeyRequests keys) {
@@ -47,14 +53,26 @@ final class OrphanSearch {
                 && !replica.isAwaitingGeneration()) {
             generation = state.getLostGeneration();
             pairs = IntStream.range(0, context.host().getMetadata().shardCount())
-                    .mapToObj(otherShard -> new PairRecovery(replica, context, keys, otherShard))
-                    .toList();
+                    .mapToObj(otherShard -> createPair(otherShard, false))
+                    .collect(Collectors.toCollection(ArrayList::new));
         }
         OrphanStatus status = findStatus();
         if (status != null && status.isComplete()) {
             finishSearch(status, reply -> {});
         } else if (status != null) {
-            startSteps();
+            startSteps(pairs);
+        }
+        if (!reviewsByShard.isEmpty()) {
+            reviewsByShard.values().removeIf(PairRecovery::isFinished);
+            startSteps(List.copyOf(reviewsByShard.values()));
+        }
+    }
+
+    void reviewPair(int otherShard) {
+        if (state.getRecoveryStage() != RecoveryStage.ORPHANS && !replica.isAwaitingGeneration()) {
+            reviewsByShard.computeIfAbsent(otherShard, unused -> createPair(otherShard, true));
+        } else if (!pairs.isEmpty() && pairs.get(otherShard).isFinished()) {
+            pairs.set(otherShard, createPair(otherShard, false));
         }
     }
 
@@ -88,7 +106,11 @@ final class OrphanSearch {
                         findShards(PairRecovery::isUnreachable));
     }
 
-    private void startSteps() {
+    private PairRecovery createPair(int otherShard, boolean isReview) {
+        return new PairRecovery(replica, context, proposals, keys, otherShard, isReview);
+    }
+
+    private void startSteps(List<PairRecovery> pairs) {
         pairs.forEach(PairRecovery::checkDefect);
         pairs.stream()
                 .filter(pair ->
@@ -101,6 +123,7 @@ final class OrphanSearch {
 
     private void finishSearch(OrphanStatus status, Consumer<Reply> callback) {
         LOG.info("shard={}: allowing replays in generation={} after {}", replica.getShard(), generation, status);
+        pairs.forEach(PairRecovery::skipUnidentifiedOrphans);
         pairs = List.of();
         proposals.add(new Command.FinishOrphans(generation), callback);
     }

@@ -2,6 +2,7 @@ package io.fencelog.replica;
 
 import io.fencelog.api.FencelogException;
 import io.fencelog.api.LogRecord;
+import io.fencelog.api.MessageStream;
 import io.fencelog.api.RequestId;
 import io.fencelog.api.internal.Futures;
 import io.fencelog.api.internal.MachineFailures;
@@ -13,20 +14,26 @@ import io.fencelog.protocol.PairRanges;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.SessionId;
+import io.fencelog.replica.messages.Outbox;
 import io.fencelog.replica.state.ShardState;
+import io.fencelog.storage.keys.KeyLookup;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The part of an {@link OrphanSearch} that concerns one other shard. Each step reads that shard's {@link PairRanges}, and does the
- * first of these that is outstanding: close the old streams there, store the keys of a range of orphans, await its redelivery.
+ * first of these that is outstanding: store the keys of a range of orphans, restart the stream there, log the examined ranges, await
+ * its redelivery.
  *
- * <p>Invariant: orphans are listed only after the close, because a delayed delivery of a lost leader could add one before.
+ * <p>Invariant: a stream restarts only at the position through which the orphans were examined. So a delayed delivery of a lost
+ * leader adds none unnoticed, and no later message arrives before it is known to repeat none.
  */
 final class PairRecovery {
     private static final Logger LOG = LoggerFactory.getLogger(PairRecovery.class);
@@ -41,12 +48,24 @@ final class PairRecovery {
     private final Replica replica;
     private final ReplicaContext context;
     private final ShardState state;
+    private final ProposalQueue proposals;
     private final KeyRequests keys;
+
+    /** Whether the shard is past {@link io.fencelog.replica.state.RecoveryStage#ORPHANS}, so that no step waits for an operator. */
+    private final boolean isReview;
+
+    private final long term;
+
+    // The examined orphans that are not logged as settled.
+    private final List<MessageRange> identifiedRanges = new ArrayList<>();
+    private final List<MessageRange> unidentifiedRanges = new ArrayList<>();
+
+    /** Whether this shard's history may have the request of an examined orphan. */
+    private boolean mayRepeatOrphan;
 
     /** The first answer in the other shard's current generation. It fixes the end of the redelivery. */
     private @Nullable PairRanges firstAnswer;
 
-    private int storedRangeCount;
     private long identifiedCount;
     private long unidentifiedCount;
     private long dueMillis = Long.MIN_VALUE;
@@ -63,11 +82,20 @@ final class PairRecovery {
         FINISHED
     }
 
-    PairRecovery(Replica replica, ReplicaContext context, KeyRequests keys, int otherShard) {
+    PairRecovery(
+            Replica replica,
+            ReplicaContext context,
+            ProposalQueue proposals,
+            KeyRequests keys,
+            int otherShard,
+            boolean isReview) {
         this.replica = replica;
         this.context = context;
         this.keys = keys;
         this.otherShard = otherShard;
+        this.proposals = proposals;
+        this.isReview = isReview;
+        term = replica.getTerm();
         state = replica.getState();
     }
 
@@ -108,56 +136,146 @@ final class PairRecovery {
         return unidentifiedCount;
     }
 
+    /** Logs that the shard continues without the orphans that are unidentified or were not reached. */
+    void skipUnidentifiedOrphans() {
+        if (!finished || !unidentifiedRanges.isEmpty()) {
+            proposals.add(new Command.SkipOrphans(otherShard), reply -> {});
+        }
+        if (finished) {
+            settleRanges(unidentifiedRanges);
+        }
+    }
+
     private CompletableFuture<StepResult> advancePair(PairRanges other) {
+        if (!replica.isServing() || replica.getTerm() != term) {
+            return CompletableFuture.completedFuture(StepResult.WAITING);
+        }
         if (firstAnswer == null || firstAnswer.lostGeneration() != other.lostGeneration()) {
             firstAnswer = other;
-            storedRangeCount = 0;
+            identifiedRanges.clear();
+            unidentifiedRanges.clear();
+            mayRepeatOrphan = false;
             identifiedCount = 0;
             unidentifiedCount = 0;
         }
         PairRanges own = state.describePair(otherShard);
-        long generation = state.getMessages().getOutbox().getGeneration();
-        if (other.getLastReceived().generation() < generation) {
-            return closeStreams(generation, own.findLastSentBefore(generation), other.getLastReceived());
-        }
-        List<MessageRange> orphans = other.findOrphans(own);
-        if (storedRangeCount < orphans.size()) {
-            MessageRange range = orphans.get(storedRangeCount);
+        List<MessageRange> orphans = removeExamined(other.findOrphans(own));
+        if (!orphans.isEmpty()) {
+            MessageRange range = MessageReader.limitRange(orphans.get(0));
             return new MessageReader(otherShard, other.lostGeneration(), this::callShard)
                     .readRecords(replica.getShard(), range)
                     .thenCompose(records -> storeKeys(range, records));
         }
-        boolean redelivered = own.getLastReceived().hasReached(firstAnswer.getLastSent());
-        return CompletableFuture.completedFuture(redelivered ? StepResult.FINISHED : StepResult.WAITING);
+        // An administrator may have made up for a skipped message, with a record that names no request.
+        for (MessageRange range : removeExamined(other.findSkippedOrphans(own))) {
+            range.appendTo(unidentifiedRanges);
+            unidentifiedCount += range.getCount();
+            mayRepeatOrphan = true;
+        }
+        if (needsRestart(other.getLastReceived())) {
+            return restartStream(own, other);
+        }
+        if (!isReview && !own.getLastReceived().hasReached(firstAnswer.getLastSent())) {
+            return CompletableFuture.completedFuture(StepResult.WAITING);
+        }
+        finished = true;
+        settleRanges(identifiedRanges);
+        if (isReview) {
+            skipUnidentifiedOrphans();
+        }
+        replica.requestFlush();
+        return CompletableFuture.completedFuture(StepResult.FINISHED);
     }
 
-    /** The destination must have every surviving message first. */
-    private CompletableFuture<StepResult> closeStreams(long generation, MessageRange surviving, MessageRange received) {
-        return received.hasReached(surviving)
-                ? callShard(new Command.CloseStreams(
-                                replica.getShard(), generation, surviving.lastNumber(), surviving.generation()))
-                        .thenApply(done -> StepResult.ADVANCED)
-                : CompletableFuture.completedFuture(StepResult.WAITING);
+    private List<MessageRange> removeExamined(List<MessageRange> ranges) {
+        return MessageRange.subtractAll(
+                ranges,
+                Stream.of(state.getOrphans().getSettledRanges(otherShard), identifiedRanges, unidentifiedRanges)
+                        .flatMap(List::stream)
+                        .toList());
     }
 
-    /** A session's request needs no entry, because the loss of history has closed its epoch. */
+    private void settleRanges(List<MessageRange> ranges) {
+        ranges.forEach(range -> proposals.add(new Command.SettleOrphans(otherShard, range), reply -> {}));
+    }
+
+    private boolean needsRestart(MessageRange received) {
+        Outbox outbox = state.getMessages().getOutbox();
+        return isReview
+                ? outbox.getPair(otherShard)
+                        .needsReview(received.generation(), received.lastNumber(), state.getLostGeneration())
+                : received.generation() < outbox.getGeneration();
+    }
+
+    /** The destination must first have every surviving message that it can still receive in its stream. */
+    private CompletableFuture<StepResult> restartStream(PairRanges own, PairRanges other) {
+        Outbox outbox = state.getMessages().getOutbox();
+        MessageRange received = other.getLastReceived();
+        long generation = own.sent().stream()
+                .mapToLong(MessageRange::generation)
+                .filter(later -> later > received.generation())
+                .findFirst()
+                .orElse(outbox.getGeneration());
+        MessageRange lastStream = own.findLastSentBefore(generation);
+        if (!received.hasReached(lastStream)) {
+            return CompletableFuture.completedFuture(StepResult.WAITING);
+        }
+        long firstDisputedNumber = Math.min(other.findFirstExcludedNumber(own), lastStream.lastNumber() + 1);
+        long lastHash = 0;
+        // The current stream has no replay before the search has ended.
+        MessageRange lastReplayStream =
+                isReview ? own.getLastSent() : own.findLastSentBefore(state.getLostGeneration());
+        if (mayRepeatOrphan
+                && received.generation() < state.getLostGeneration()
+                && lastReplayStream.generation() >= generation) {
+            lastStream = lastReplayStream;
+            generation = lastStream.generation();
+            lastHash = isReview ? outbox.getPair(otherShard).getSentHash() : 0;
+        }
+        MessageRange disputed = new MessageRange(lastStream.generation(), firstDisputedNumber, lastStream.lastNumber());
+        if (disputed.getCount() > 0) {
+            LOG.warn(
+                    "shard={}: disputing {} at shard={}, which has messages of another history",
+                    replica.getShard(),
+                    disputed,
+                    otherShard);
+        }
+        return callShard(new Command.RestartStream(replica.getShard(), generation, received, disputed, lastHash))
+                .thenApply(done -> StepResult.ADVANCED);
+    }
+
     private CompletableFuture<StepResult> storeKeys(MessageRange range, List<LogRecord> records) {
         List<RequestId> causes =
                 records.stream().flatMap(record -> findCause(record).stream()).toList();
-        List<CompletableFuture<Reply>> replies = causes.stream()
-                .filter(cause -> KeyId.isKeyEpoch(cause.epoch()))
-                .map(cause -> KeyId.of(SessionId.of(cause), cause.sequence()))
-                .map(id -> toFuture(callback -> keys.storeLostKey(id, callback)))
-                .toList();
-        return Futures.collectResults(replies).handle((stored, failure) -> {
-            if (failure != null) {
-                // The key index is incomplete. That must not let an operator skip orphans that are identified.
-                return StepResult.WAITING;
-            }
-            storedRangeCount++;
-            identifiedCount += causes.size();
-            unidentifiedCount += range.getCount() - causes.size();
-            return StepResult.ADVANCED;
+        return Futures.collectResults(causes.stream().map(this::storeCause).toList())
+                .handle((exclusions, failure) -> {
+                    if (failure != null) {
+                        // The key index is incomplete. That must not let an operator skip orphans that are identified.
+                        return StepResult.WAITING;
+                    }
+                    boolean isIdentified = causes.size() == range.getCount();
+                    range.appendTo(isIdentified ? identifiedRanges : unidentifiedRanges);
+                    mayRepeatOrphan |= !isIdentified || exclusions.contains(false);
+                    identifiedCount += causes.size();
+                    unidentifiedCount += range.getCount() - causes.size();
+                    return StepResult.ADVANCED;
+                });
+    }
+
+    /** Completes with whether this shard's history is known to lack {@code cause}. Only an idempotency key can show that. */
+    private CompletableFuture<Boolean> storeCause(RequestId cause) {
+        if (MessageStream.isStreamEpoch(cause.epoch())) {
+            return CompletableFuture.completedFuture(false);
+        }
+        boolean isKeyed = KeyId.isKeyEpoch(cause.epoch());
+        KeyId id = isKeyed ? KeyId.of(SessionId.of(cause), cause.sequence()) : KeyId.ofSessionRequest(cause);
+        return toFuture(callback -> keys.storeLostKey(id, callback)).thenCompose(done -> {
+            CompletableFuture<Boolean> isLost = new CompletableFuture<>();
+            keys.searchIndex(
+                    id,
+                    lookup -> isLost.complete(
+                            isKeyed && lookup instanceof KeyLookup.Settled settled && settled.isLost()));
+            return isLost;
         });
     }
 

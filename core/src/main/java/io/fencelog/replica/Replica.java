@@ -34,6 +34,7 @@ import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,6 +60,7 @@ public final class Replica {
     private int reportedLeaderId = NodeInfo.NO_NODE;
     private long reportedTerm;
     private @Nullable IntConsumer sendListener;
+    private IntPredicate stoppedPairs = destinationShard -> false;
     private boolean tickRequested;
     private boolean flushRequested;
     private boolean applyRequested;
@@ -291,6 +293,22 @@ public final class Replica {
     /** Returns whether this replica serves an open shard. A closed one needs its records and keys for the recovery. */
     public boolean canEnforceRetention() {
         return isServing() && !isAwaitingGeneration() && getState().getRecoveryStage() == RecoveryStage.OPEN;
+    }
+
+    /** Examines the orphans at {@code destinationShard}, and then restarts the pair's stream. Only a serving leader does so. */
+    public void reviewPair(int destinationShard) {
+        if (service != null) {
+            service.orphans.reviewPair(destinationShard);
+        }
+    }
+
+    /** Sets what tells whether the pair with a destination has stopped. */
+    public void setStoppedPairs(IntPredicate stoppedPairs) {
+        this.stoppedPairs = stoppedPairs;
+    }
+
+    boolean isPairStopped(int destinationShard) {
+        return stoppedPairs.test(destinationShard);
     }
 
     /** Sets what receives the destinations of the messages that each flush has sent. */

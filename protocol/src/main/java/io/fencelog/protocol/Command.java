@@ -265,7 +265,7 @@ public sealed interface Command extends Request {
     }
 
     /**
-     * Makes a destination refuse further messages of the streams of {@code sourceShard} before {@code generation}, if it has
+     * Only format 3 logged it. Makes a destination refuse further messages of the streams of {@code sourceShard} before {@code generation}, if it has
      * their last surviving message, {@code previousNumber} of {@code previousGeneration}; answered with {@link Reply.Done}.
      */
     record CloseStreams(int sourceShard, long generation, long previousNumber, long previousGeneration)
@@ -281,6 +281,31 @@ public sealed interface Command extends Request {
             Limits.checkRange("previousNumber", previousNumber, 0, RequestId.MAX_NUMBER);
         }
     }
+
+    /**
+     * Moves a destination to the stream of {@code sourceShard} in {@code generation}, if it is still at the end
+     * of {@code received}, through which the source has examined its orphans; answered with {@link Reply.Done} in either case.
+     *
+     * @param disputed the source's messages that are not delivered, because an orphan may have had their effect. It ends at the
+     *     new position also if it is empty, and has the generation of its last message
+     * @param lastHash the source's running hash at the new position, or 0
+     */
+    record RestartStream(int sourceShard, long generation, MessageRange received, MessageRange disputed, long lastHash)
+            implements Command {
+        @Override
+        public void checkFields() {
+            MessageStream stream = new MessageStream(sourceShard, generation);
+            Limits.checkRange("received generation", received.generation(), 0, stream.generation() - 1);
+            Limits.checkRange("disputed lastNumber", disputed.lastNumber(), 0, RequestId.MAX_NUMBER);
+            Limits.checkRange("disputed firstNumber", disputed.firstNumber(), 1, disputed.lastNumber() + 1);
+        }
+    }
+
+    /** Proposed by leaders only. Excludes the orphans in {@code range} from later searches. */
+    record SettleOrphans(int destinationShard, MessageRange range) implements Command {}
+
+    /** Proposed by leaders only. Until the shard opens, any replay that sends to {@code destinationShard} may repeat an orphan. */
+    record SkipOrphans(int destinationShard) implements Command {}
 
     /** Proposed by leaders only. Settles the absent key of a lost request whose message another shard has applied. */
     record StoreLostKey(KeyId id) implements Command {}

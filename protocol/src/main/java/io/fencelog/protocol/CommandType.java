@@ -26,7 +26,7 @@ public enum CommandType {
     CHANGE_MACHINE(40, Command.ChangeMachine.class, Sender.CLIENT, ReplicatedFormat.V2),
     // The message commands, which are not requests, have the IDs 32 to 34. 127 marks a compressed entry.
     RESUME_MESSAGES(35, Command.ResumeMessages.class, Sender.CLIENT, ReplicatedFormat.V2),
-    CLOSE_STREAMS(36, Command.CloseStreams.class, Sender.NODE, ReplicatedFormat.V3),
+    CLOSE_STREAMS(36, Command.CloseStreams.class, Sender.LEADER, ReplicatedFormat.V3),
     EXPIRE_KEYS(60, Command.ExpireKeys.class, Sender.LEADER, ReplicatedFormat.V2),
     RECONCILE_KEYS(61, Command.ReconcileKeys.class, Sender.CLIENT, ReplicatedFormat.V2),
     STORE_KEY(62, Command.StoreKey.class, Sender.LEADER, ReplicatedFormat.V4),
@@ -34,6 +34,9 @@ public enum CommandType {
     ABANDON_KEYS(64, Command.AbandonKeys.class, Sender.CLIENT, ReplicatedFormat.V4),
     STORE_LOST_KEY(70, Command.StoreLostKey.class, Sender.LEADER, ReplicatedFormat.V3),
     FINISH_ORPHANS(71, Command.FinishOrphans.class, Sender.CLIENT, ReplicatedFormat.V3),
+    SETTLE_ORPHANS(72, Command.SettleOrphans.class, Sender.LEADER, ReplicatedFormat.V4),
+    SKIP_ORPHANS(73, Command.SkipOrphans.class, Sender.LEADER, ReplicatedFormat.V4),
+    RESTART_STREAM(74, Command.RestartStream.class, Sender.NODE, ReplicatedFormat.V4),
     ;
 
     /** Who may request a command. */

@@ -5,6 +5,9 @@ public sealed interface FailureDetails {
     /** The code and the message say everything. */
     record None() implements FailureDetails {}
 
+    /** For {@code UNAVAILABLE} of a wait for a message: the hashes of its pair differ. */
+    record DifferentMessages() implements FailureDetails {}
+
     /** For {@code OFFSET_TRIMMED}. */
     record RetainedRecords(long firstRetainedOffset) implements FailureDetails {}
 

@@ -42,9 +42,19 @@ public record KeyId(long timeMillis, long highBits, long lowBits) implements Com
         MessageDigest digest = SHA_256.get();
         digest.update((byte) idempotencyKey.length());
         digest.update(idempotencyKey.getBytes(StandardCharsets.US_ASCII));
-        byte[] bits = digest.digest(recordKey);
+        return ofDigest(KeyTimes.parseTimeMillis(idempotencyKey), digest.digest(recordKey));
+    }
+
+    /** Returns the ID under which a shard stores that a session's request is lost. No idempotency key has it, since none is empty. */
+    public static KeyId ofSessionRequest(RequestId id) {
+        MessageDigest digest = SHA_256.get();
+        digest.update((byte) 0);
+        return ofDigest(KeyTimes.NO_TIME, digest.digest(id.toString().getBytes(StandardCharsets.US_ASCII)));
+    }
+
+    private static KeyId ofDigest(long timeMillis, byte[] bits) {
         return new KeyId(
-                KeyTimes.parseTimeMillis(idempotencyKey),
+                timeMillis,
                 LittleEndian.getLong(bits, 0) >>> (Long.SIZE - HIGH_BIT_COUNT),
                 LittleEndian.getLong(bits, Long.BYTES) >>> (Long.SIZE - LOW_BIT_COUNT));
     }

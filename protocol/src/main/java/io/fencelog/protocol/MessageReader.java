@@ -9,6 +9,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Reads the records of delivered messages by their pair numbers.
@@ -19,6 +20,23 @@ import java.util.stream.Collectors;
 public record MessageReader(
         int destinationShard, long lostGeneration, Function<Request, CompletableFuture<Reply>> calls) {
     private static final int MAX_PAGE_BYTES = 64 << 10;
+
+    /** Bounds the records and key lookups of one call. */
+    private static final int MAX_MESSAGES_PER_CALL = 256;
+
+    /** Returns the prefix of {@code range} that one call reads. */
+    public static MessageRange limitRange(MessageRange range) {
+        return range.intersect(1, range.firstNumber() + MAX_MESSAGES_PER_CALL - 1);
+    }
+
+    /** Returns {@code range} in parts for {@link #readRecords}. */
+    public static List<MessageRange> splitRange(MessageRange range) {
+        return Stream.iterate(
+                        limitRange(range),
+                        part -> part.getCount() > 0,
+                        part -> limitRange(range.intersect(part.lastNumber() + 1, Long.MAX_VALUE)))
+                .toList();
+    }
 
     /** Completes with the records of {@code range} that are not trimmed. */
     public CompletableFuture<List<LogRecord>> readRecords(int sourceShard, MessageRange range) {

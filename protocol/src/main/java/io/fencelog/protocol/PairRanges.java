@@ -1,25 +1,32 @@
 package io.fencelog.protocol;
 
 import io.fencelog.api.Limits;
+import io.fencelog.api.MessageStream;
+import io.fencelog.api.RequestId;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The messages between a shard and one other shard, according to the former's history. Both lists ascend, and end at the
+ * The messages between a shard and one other shard, according to the former's history. The lists ascend, and the first two end at the
  * shard's current position.
  *
  * @param lostGeneration the generation of the shard's offsets
+ * @param isOpen false from a loss of history until {@code keys reconcile}
  * @param sent one range per stream
  * @param received the messages that the shard has applied, so without the skipped ones
+ * @param skipped the skipped or disputed messages after each range of {@code received} but the last. Each has the generation of
+ *     its last message, and may start in an earlier stream
  */
-public record PairRanges(long lostGeneration, List<MessageRange> sent, List<MessageRange> received) {
-    private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
+public record PairRanges(
+        long lostGeneration,
+        boolean isOpen,
+        List<MessageRange> sent,
+        List<MessageRange> received,
+        List<MessageRange> skipped) {
+    private static final int HEADER_BYTES = Long.BYTES + Byte.BYTES + Integer.BYTES;
     private static final int RANGE_BYTES = 3 * Long.BYTES;
-
-    /** Bounds the records and key lookups that one range of orphans causes. */
-    private static final int MAX_ORPHANS_PER_RANGE = 256;
 
     /** Decodes the answer to {@link Request.DescribePair}, or throws {@link IllegalArgumentException}. */
     public static PairRanges decode(Reply reply) {
@@ -28,20 +35,31 @@ public record PairRanges(long lostGeneration, List<MessageRange> sent, List<Mess
         int expectedBytes = HEADER_BYTES + rangeCount * RANGE_BYTES;
         Limits.checkRange("length of the pair ranges", input.remaining(), expectedBytes, expectedBytes);
         long lostGeneration = input.getLong();
+        boolean isOpen = input.get() != 0;
         int sentRangeCount = input.getInt();
         Limits.checkRange("sentRangeCount", sentRangeCount, 1, rangeCount - 1);
         List<MessageRange> ranges = new ArrayList<>();
         while (input.hasRemaining()) {
             ranges.add(new MessageRange(input.getLong(), input.getLong(), input.getLong()));
         }
+        Limits.checkRange("parity of the received and skipped ranges", (rangeCount - sentRangeCount) % 2, 1, 1);
+        int skippedIndex = rangeCount - (rangeCount - sentRangeCount) / 2;
         return new PairRanges(
-                lostGeneration, ranges.subList(0, sentRangeCount), ranges.subList(sentRangeCount, ranges.size()));
+                lostGeneration,
+                isOpen,
+                ranges.subList(0, sentRangeCount),
+                ranges.subList(sentRangeCount, skippedIndex),
+                ranges.subList(skippedIndex, rangeCount));
     }
 
     public Reply encode() {
-        byte[] bytes = new byte[HEADER_BYTES + (sent.size() + received.size()) * RANGE_BYTES];
-        ByteBuffer output = LittleEndian.wrap(bytes).putLong(lostGeneration).putInt(sent.size());
-        Stream.concat(sent.stream(), received.stream())
+        byte[] bytes = new byte[HEADER_BYTES + (sent.size() + received.size() + skipped.size()) * RANGE_BYTES];
+        ByteBuffer output = LittleEndian.wrap(bytes)
+                .putLong(lostGeneration)
+                .put((byte) (isOpen ? 1 : 0))
+                .putInt(sent.size());
+        Stream.of(sent, received, skipped)
+                .flatMap(List::stream)
                 .forEach(range -> output.putLong(range.generation())
                         .putLong(range.firstNumber())
                         .putLong(range.lastNumber()));
@@ -65,26 +83,60 @@ public record PairRanges(long lostGeneration, List<MessageRange> sent, List<Mess
     }
 
     /**
-     * Returns the received messages that the source's history lacks, in ranges for {@link MessageReader#readRecords}.
+     * Returns the received messages that the source's history lacks.
      *
      * @param source read after these ranges, because it would otherwise lack the latest messages too
      */
     public List<MessageRange> findOrphans(PairRanges source) {
-        List<MessageRange> orphans = new ArrayList<>();
-        for (MessageRange range : received) {
-            MessageRange surviving = source.sent.stream()
-                    .filter(stream -> stream.generation() == range.generation())
-                    .findFirst()
-                    .orElse(new MessageRange(range.generation(), 1, 0));
-            addParts(range.intersect(1, surviving.firstNumber() - 1), orphans);
-            addParts(range.intersect(surviving.lastNumber() + 1, Long.MAX_VALUE), orphans);
-        }
-        return orphans;
+        return MessageRange.subtractAll(received, source.sent);
     }
 
-    private static void addParts(MessageRange range, List<MessageRange> parts) {
-        for (long number = range.firstNumber(); number <= range.lastNumber(); number += MAX_ORPHANS_PER_RANGE) {
-            parts.add(range.intersect(number, number + MAX_ORPHANS_PER_RANGE - 1));
+    /** Returns whether this shard has lost {@code messageId}, one of its messages to the other shard, with its history. */
+    public boolean hasLostMessage(RequestId messageId) {
+        long generation = MessageStream.ofEpoch(messageId.epoch()).generation();
+        MessageRange message = new MessageRange(generation, messageId.sequence(), messageId.sequence());
+        return generation < lostGeneration
+                && !MessageRange.subtractAll(List.of(message), sent).isEmpty();
+    }
+
+    /** Returns the skipped or disputed messages that the source's history lacks. */
+    public List<MessageRange> findSkippedOrphans(PairRanges source) {
+        return source.removeSentPrefixes(skipped);
+    }
+
+    /**
+     * Returns the first pair number of the source's history whose message this shard has neither applied nor reported as skipped, or
+     * that it reports as skipped for another history. Below this shard's position, only a discarded generation causes one.
+     */
+    public long findFirstExcludedNumber(PairRanges source) {
+        MessageRange position = getLastReceived();
+        if (source.sent.stream().anyMatch(stream -> stream.generation() == position.generation())) {
+            return position.lastNumber() + 1;
         }
+        List<MessageRange> currentSkipped = new ArrayList<>();
+        long maxNumber = Long.MAX_VALUE;
+        for (int index = skipped.size() - 1; index >= 0; index--) {
+            // A later stream has used the higher numbers again.
+            currentSkipped.add(skipped.get(index).intersect(1, maxNumber));
+            maxNumber = Math.min(maxNumber, skipped.get(index).firstNumber() - 1);
+        }
+        List<MessageRange> settled = new ArrayList<>(received);
+        for (MessageRange stream : source.sent) {
+            currentSkipped.forEach(range -> settled.add(stream.intersect(range.firstNumber(), range.lastNumber())));
+        }
+        return Stream.of(MessageRange.subtractAll(source.sent, settled), source.removeSentPrefixes(currentSkipped))
+                .flatMap(List::stream)
+                .mapToLong(MessageRange::firstNumber)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    /** A history that has a message also has every earlier message of the history that sent it. */
+    private List<MessageRange> removeSentPrefixes(List<MessageRange> ranges) {
+        return MessageRange.subtractAll(
+                ranges,
+                sent.stream()
+                        .map(stream -> new MessageRange(stream.generation(), 1, stream.lastNumber()))
+                        .toList());
     }
 }

@@ -3,14 +3,23 @@ package io.fencelog.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.ErrorCode;
+import io.fencelog.api.Sharding;
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.ledger.LedgerQuery;
 import io.fencelog.node.GenerationPlanner;
+import io.fencelog.node.metadata.MetadataMachine;
+import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.RaftMessage;
+import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
+import io.fencelog.protocol.SessionId;
+import io.fencelog.protocol.Setting;
+import io.fencelog.protocol.admin.MetadataChange;
 import io.fencelog.replica.OrphanStatus;
 import io.fencelog.replica.Replica;
 import io.fencelog.replica.state.RecoveryStage;
@@ -20,6 +29,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two shards on disjoint nodes, with one account each. The source loses transfers that the destination may have credited. */
 class OrphanScenarioTest {
@@ -182,6 +193,101 @@ class OrphanScenarioTest {
         assertThat(lostAtBothEnds.stream().map(this::replayTransfer)).hasOnlyElementsOfType(Reply.Applied.class);
         awaitBalance(DESTINATION, 1 - 20 + 300 - 100);
         awaitBalance(SOURCE, 20 - 300 + 100);
+    }
+
+    @Test
+    void replayUnderTheRequestIdOfAnOrphanedSessionTransferIsRefused() {
+        stopSurvivor(SOURCE);
+        callShard(Sharding.getHomeShard("engine", 2), new Command.GrantEpoch("engine", 0, "nonce"));
+        Payment transfer = createTransfer(20);
+        callShard(SOURCE, new Command.Append(RecordBatch.encode(new SessionId("engine", 1), 1, List.of(transfer))));
+        awaitBalance(DESTINATION, 20);
+        recoverFromSurvivors(SOURCE);
+        awaitReplays(SOURCE);
+
+        assertLost(new Request.Replay(createAppend(transfer, "engine:1:1:1")));
+        assertThat(callShard(SOURCE, new Request.Replay(createAppend(createTransfer(1), "engine:1:1:2"))))
+                .isInstanceOf(Reply.Applied.class);
+    }
+
+    @Test
+    void replayOfASkippedOrphanIsRefusedForGood() {
+        stopSurvivor(SOURCE);
+        KeyedPayment orphan = commitTransfer(SOURCE, 20);
+        awaitBalance(DESTINATION, 20);
+        callShard(
+                DESTINATION, new Command.Trim(getLeader(DESTINATION).getState().getEndOffset()));
+        recoverFromSurvivors(SOURCE);
+        assertSearchWaits(new OrphanStatus(0, 1, List.of(), List.of()));
+        assertSkipAllowsOnlyReplays();
+        getLeader(SOURCE).saveSnapshot();
+        simulation.context.events().runFor(1000);
+        getSurvivor(SOURCE).crash(SimulatedNode.CrashMode.KILL);
+        getSurvivor(SOURCE).start();
+
+        assertLost(new Request.Replay(orphan.createAppend()));
+        callShard(SOURCE, new Request.Replay(createAppend(createTransfer(1), "repair:unpaid")));
+        openSource();
+
+        assertLost(orphan.createAppend());
+        commitTransfer(SOURCE, 300);
+        awaitBalance(DESTINATION, 321);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {DESTINATION, ClusterMetadata.METADATA_SHARD})
+    void recoveryNeedsNoLinkToTheLeaderOfAnotherShard(int otherShard) {
+        stopSurvivor(SOURCE);
+        KeyedPayment orphan = commitTransfer(SOURCE, 20);
+        awaitBalance(DESTINATION, 20);
+        int survivorId = getSurvivor(SOURCE).id;
+        int leaderId = cluster.findLeader(otherShard).orElseThrow().id;
+        assertThat(leaderId).isNotIn(getPlacement(SOURCE));
+        cluster.network.dropPackets(packet -> packet.hasEndpoint(survivorId) && packet.hasEndpoint(leaderId));
+
+        recoverFromSurvivors(SOURCE);
+        awaitReplays(SOURCE);
+
+        assertLost(new Request.Replay(orphan.createAppend()));
+    }
+
+    @Test
+    void retentionKeepsOrphansUntilTheirSourceOpens() {
+        stopSurvivor(SOURCE);
+        commitTransfer(SOURCE, 20);
+        awaitBalance(DESTINATION, 20);
+        recoverFromSurvivors(SOURCE);
+        awaitReplays(SOURCE);
+
+        long version = ((MetadataMachine)
+                        getLeader(ClusterMetadata.METADATA_SHARD).getMachine())
+                .getMetadata()
+                .version();
+        callShard(
+                ClusterMetadata.METADATA_SHARD,
+                new Command.Administer(
+                        new MetadataChange.SetSetting(version, Setting.RETENTION_BYTES.getKey(), 1).encode()));
+        for (int index = 0; index < 500; index++) {
+            commitOperation(new LedgerOperation.Deposit(getAccount(DESTINATION), 1));
+        }
+        simulation.context.events().runFor(5000);
+
+        assertThat(getLeader(DESTINATION).getState().getTrimOffset()).isZero();
+        openSource();
+        simulation.waitUntil(
+                "retention-resumes", () -> getLeader(DESTINATION).getState().getTrimOffset() > 0);
+    }
+
+    private Payment createTransfer(long amount) {
+        return Payment.create(
+                simulation.context,
+                new LedgerOperation.Transfer(getAccount(SOURCE), getAccount(DESTINATION), amount),
+                0);
+    }
+
+    private static Command.Append createAppend(Payment payment, String idempotencyKey) {
+        return KeyedBatch.createAppend(
+                KeyId.of(payment.key(), idempotencyKey), payment.key(), payment.payload(), idempotencyKey);
     }
 
     private void startCluster(Release release) {

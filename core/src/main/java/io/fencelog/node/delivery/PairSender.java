@@ -1,5 +1,6 @@
 package io.fencelog.node.delivery;
 
+import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.MessageReceipt;
 import io.fencelog.protocol.Reply;
 import io.fencelog.replica.messages.InboundPosition;
@@ -94,6 +95,13 @@ final class PairSender {
         Comparison comparison = compareReceipt(receipt, loadedChunk == null ? pair.getQueue() : loadedChunk);
         if (comparison == Comparison.DIFFERENT || receipt.kind() == MessageReceipt.Kind.HASH_MISMATCH) {
             onDifferentMessages(receipt);
+            return;
+        }
+        if (pair.needsReview(receipt.generation(), receipt.receivedCount(), getLostGeneration())
+                && source.replica.getState().supports(CommandType.RESTART_STREAM)) {
+            // This receipt is not logged, so the next leader would probe the destination too.
+            source.replica.reviewPair(route.destinationShard);
+            startProbing();
             return;
         }
         long count = pair.countReceived(receipt.generation(), receipt.receivedCount(), receipt.receivedHash());

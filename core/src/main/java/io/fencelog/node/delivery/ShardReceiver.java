@@ -1,6 +1,7 @@
 package io.fencelog.node.delivery;
 
 import io.fencelog.protocol.CommandCursor;
+import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.MessageReceipt;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.replica.Replica;
@@ -94,6 +95,8 @@ final class ShardReceiver {
                 continue;
             }
             InboundPosition.Effect effect = source.accepted.overlapsUnhashedMessages(command)
+                            || (source.accepted.needsRestart(command)
+                                    && replica.getState().supports(CommandType.RESTART_STREAM))
                     ? InboundPosition.Effect.GAP
                     : source.accepted.advance(command, checksum);
             if (effect == InboundPosition.Effect.ADVANCED) {

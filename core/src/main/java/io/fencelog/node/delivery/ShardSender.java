@@ -48,6 +48,10 @@ final class ShardSender {
             reviewIdlePair(destination);
         }
         outbox.drainRecentDestinations(reviewedDestination -> {});
+        replica.setStoppedPairs(destination -> {
+            PairSender sender = senders[destination];
+            return sender != null && sender.isStopped();
+        });
         replica.setSendListener(destination -> {
             PairSender sender = getSender(destination);
             sender.route.addReady(sender);
@@ -87,6 +91,7 @@ final class ShardSender {
     void close() {
         closed = true;
         replica.setSendListener(null);
+        replica.setStoppedPairs(destination -> false);
         for (PairSender sender : senders) {
             if (sender != null) {
                 sender.route.removeSenders(this);

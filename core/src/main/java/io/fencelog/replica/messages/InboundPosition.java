@@ -1,6 +1,7 @@
 package io.fencelog.replica.messages;
 
 import io.fencelog.protocol.CommandCursor;
+import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.LittleEndian;
 import io.fencelog.protocol.RecordBatch;
 import java.util.zip.CRC32C;
@@ -77,6 +78,19 @@ public final class InboundPosition {
                                 .getFirstSequence()
                         <= count
                 && getLastHash(command) != RunningHash.UNKNOWN;
+    }
+
+    /**
+     * Returns whether {@code command} starts a stream, of a source that has lost history, elsewhere than at this position. Its messages
+     * may repeat orphans, so a leader leaves that to {@link io.fencelog.protocol.Command.RestartStream}.
+     */
+    public boolean needsRestart(CommandCursor command) {
+        long streamGeneration = MessageCommands.getStream(command).generation();
+        return command.getType() == MessageCommands.START_STREAM
+                && streamGeneration >= Generation.MIN
+                && streamGeneration > generation
+                && (MessageCommands.getField(command, 1) != count
+                        || MessageCommands.getField(command, 2) != generation);
     }
 
     /** Excludes the {@code recordCount} remaining records of the delivery that {@link #advance} has just accepted. */

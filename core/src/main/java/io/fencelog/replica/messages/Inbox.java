@@ -3,9 +3,11 @@ package io.fencelog.replica.messages;
 import io.fencelog.api.MessageStream;
 import io.fencelog.api.StateMachine;
 import io.fencelog.api.table.Hashing;
+import io.fencelog.protocol.Command;
 import io.fencelog.protocol.CommandCursor;
 import io.fencelog.protocol.MessageRange;
 import io.fencelog.protocol.RecordBatch;
+import io.fencelog.protocol.ReplicatedFormat;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -14,7 +16,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeSet;
-import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -29,18 +31,45 @@ public final class Inbox {
     private final List<Omission> omissions = new ArrayList<>();
     private final CRC32C checksum = new CRC32C();
     private long contentHash;
+    private int formatVersion = ReplicatedFormat.CURRENT;
 
     /** See {@link #takeDeferral}. Not part of the replicated state. */
     private final BitSet deferredSources = new BitSet();
 
-    /** The position of {@code sourceShard} moved from {@code before} to {@code after} with no message in between. */
-    private record Omission(int sourceShard, InboundPosition before, InboundPosition after) {
-        boolean contains(long generation, long number) {
-            return after.hasReached(generation, number) && !before.hasReached(generation, number);
+    /**
+     * The position of {@code sourceShard} moved from {@code before} to {@code after} with no confirmed message in between.
+     *
+     * @param appliedCount the last number of the stream of {@code before} that has a record, which a dispute does not undo
+     * @param skipped see {@link io.fencelog.protocol.PairRanges#skipped}
+     */
+    private record Omission(
+            int sourceShard, InboundPosition before, InboundPosition after, long appliedCount, MessageRange skipped) {
+        /** The {@code appliedCount} of a dispute before format 4. */
+        static final long UNKNOWN_COUNT = -1;
+
+        static Omission of(int sourceShard, InboundPosition before, InboundPosition after, long appliedCount) {
+            MessageRange skipped = new MessageRange(
+                    before.getGeneration(), Math.min(before.getCount(), after.getCount()) + 1, after.getCount());
+            boolean isDispute = skipped.getCount() > 0 && after.getGeneration() == before.getGeneration() + 1;
+            return new Omission(sourceShard, before, after, isDispute ? appliedCount : before.getCount(), skipped);
+        }
+
+        boolean contains(MessageStream stream, long number) {
+            return sourceShard == stream.sourceShard()
+                    && after.hasReached(stream.generation(), number)
+                    && !before.hasReached(stream.generation(), number);
+        }
+
+        boolean lacksRecord(MessageStream stream, long number) {
+            return contains(stream, number) && (stream.generation() != before.getGeneration() || number > appliedCount);
         }
     }
 
     Inbox() {}
+
+    public void setFormatVersion(int formatVersion) {
+        this.formatVersion = formatVersion;
+    }
 
     public InboundPosition copyPosition(int sourceShard) {
         InboundPosition position = positions.get(sourceShard);
@@ -62,12 +91,32 @@ public final class Inbox {
         applied.set(0, count);
         for (Omission omission : omissions) {
             for (int index = 0; omission.sourceShard() == stream.sourceShard() && index < count; index++) {
-                if (omission.contains(stream.generation(), firstNumber + index)) {
+                if (omission.lacksRecord(stream, firstNumber + index)) {
                     applied.clear(index);
                 }
             }
         }
         return applied;
+    }
+
+    /** Returns whether the source's message {@code number} is settled without proof that it has or has not taken effect. */
+    public boolean isDisputed(MessageStream stream, long number) {
+        return omissions.stream()
+                .anyMatch(omission -> omission.contains(stream, number)
+                        && omission.after().getGeneration() > omission.before().getGeneration());
+    }
+
+    /** Returns false if {@link #findApplied} may omit a number through {@code lastNumber} that has a record. */
+    public boolean hasExactVerdicts(MessageStream stream, long lastNumber) {
+        return omissions.stream()
+                .noneMatch(omission -> omission.appliedCount() == Omission.UNKNOWN_COUNT
+                        && omission.before().getGeneration() == stream.generation()
+                        && omission.contains(stream, lastNumber));
+    }
+
+    /** See {@link io.fencelog.protocol.PairRanges#skipped}. */
+    public List<MessageRange> getSkippedRanges(int sourceShard) {
+        return streamOmissions(sourceShard).map(Omission::skipped).toList();
     }
 
     /** See {@link io.fencelog.protocol.PairRanges#received}. */
@@ -79,7 +128,7 @@ public final class Inbox {
                 ranges.add(new MessageRange(
                         omission.before().getGeneration(),
                         firstNumber,
-                        omission.before().getCount()));
+                        Math.max(omission.before().getCount(), omission.appliedCount())));
                 firstNumber = omission.after().getCount() + 1;
             }
         }
@@ -131,17 +180,35 @@ public final class Inbox {
         if (command.getType() == CommandCursor.BATCH_TYPE) {
             return (int) (position.getCount() - previousCount);
         }
+        long appliedCount = formatVersion >= ReplicatedFormat.V4 ? previousCount : Omission.UNKNOWN_COUNT;
         if (command.getType() == MessageCommands.DISPUTE) {
             previousCount = MessageCommands.getField(command, 1) - 1;
         }
         InboundPosition previous = new InboundPosition(previousGeneration, previousCount, RunningHash.UNKNOWN);
-        omissions.add(new Omission(sourceShard, previous, position.copy()));
+        omissions.add(Omission.of(sourceShard, previous, position.copy(), appliedCount));
         if (command.getType() == MessageCommands.DISPUTE) {
             machine.onMessagesDisputed(sourceShard, previousCount + 1, position.getCount());
         } else if (command.getType() == MessageCommands.SKIP) {
             machine.onMessagesSkipped(sourceShard, previousCount + 1, position.getCount());
         }
         return 0;
+    }
+
+    void restartStream(Command.RestartStream restart, StateMachine machine) {
+        int sourceShard = restart.sourceShard();
+        InboundPosition before = copyPosition(sourceShard);
+        if (before.getGeneration() != restart.received().generation()
+                || before.getCount() != restart.received().lastNumber()) {
+            return;
+        }
+        MessageRange disputed = restart.disputed();
+        InboundPosition after = new InboundPosition(restart.generation(), disputed.lastNumber(), restart.lastHash());
+        positions.put(sourceShard, after.copy());
+        omissions.add(new Omission(sourceShard, before, after, before.getCount(), disputed));
+        contentHash = Hashing.combine(Hashing.combine(contentHash, after.getCount()), disputed.firstNumber());
+        if (disputed.getCount() > 0) {
+            machine.onMessagesDisputed(sourceShard, disputed.firstNumber(), disputed.lastNumber());
+        }
     }
 
     /** Reads every position, and returns a meaningless sum. */
@@ -154,11 +221,16 @@ public final class Inbox {
     }
 
     long countSkipped(int sourceShard) {
-        return getCountChanges(sourceShard).filter(change -> change > 0).sum();
+        return streamOmissions(sourceShard)
+                .mapToLong(omission -> omission.skipped().getCount())
+                .sum();
     }
 
     long countOrphaned(int sourceShard) {
-        return -getCountChanges(sourceShard).filter(change -> change < 0).sum();
+        return streamOmissions(sourceShard)
+                .mapToLong(omission -> Math.max(
+                        0, omission.before().getCount() + 1 - omission.skipped().firstNumber()))
+                .sum();
     }
 
     long getHeapBytes() {
@@ -181,6 +253,11 @@ public final class Inbox {
             output.writeInt(omission.sourceShard());
             writePosition(output, omission.before());
             writePosition(output, omission.after());
+            if (formatVersion >= ReplicatedFormat.V4) {
+                output.writeLong(omission.appliedCount());
+                output.writeLong(omission.skipped().generation());
+                output.writeLong(omission.skipped().firstNumber());
+            }
         }
     }
 
@@ -190,15 +267,26 @@ public final class Inbox {
             positions.put(input.readInt(), readPosition(input));
         }
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
-            omissions.add(new Omission(input.readInt(), readPosition(input), readPosition(input)));
+            omissions.add(readOmission(input));
         }
     }
 
-    private LongStream getCountChanges(int sourceShard) {
-        return omissions.stream()
-                .filter(omission -> omission.sourceShard() == sourceShard)
-                .mapToLong(omission ->
-                        omission.after().getCount() - omission.before().getCount());
+    private Omission readOmission(DataInput input) throws IOException {
+        int sourceShard = input.readInt();
+        InboundPosition before = readPosition(input);
+        InboundPosition after = readPosition(input);
+        return formatVersion >= ReplicatedFormat.V4
+                ? new Omission(
+                        sourceShard,
+                        before,
+                        after,
+                        input.readLong(),
+                        new MessageRange(input.readLong(), input.readLong(), after.getCount()))
+                : Omission.of(sourceShard, before, after, Omission.UNKNOWN_COUNT);
+    }
+
+    private Stream<Omission> streamOmissions(int sourceShard) {
+        return omissions.stream().filter(omission -> omission.sourceShard() == sourceShard);
     }
 
     private static void writePosition(DataOutput output, InboundPosition position) throws IOException {

@@ -202,6 +202,22 @@ public final class OutboundPair {
         return ownHash == position.getHash() ? Comparison.EQUAL : Comparison.DIFFERENT;
     }
 
+    /**
+     * Returns whether a destination at {@code count} of {@code generation} is outside this pair's streams, and can continue only after
+     * a {@link io.fencelog.protocol.Command.RestartStream}.
+     */
+    public boolean needsReview(long generation, long count, long lostGeneration) {
+        if (lostGeneration == 0
+                || (generation >= lostGeneration
+                        && generation >= getStream(getSentCount()).generation())) {
+            return false;
+        }
+        long streamEnd = getStreamEnd(generation);
+        return (count > streamEnd || getStream(streamEnd).generation() != generation)
+                && compareReceived(new InboundPosition(generation, count, RunningHash.UNKNOWN), queue, lostGeneration)
+                        == Comparison.EQUAL;
+    }
+
     /** Returns how many of this pair's messages precede an {@link InboundPosition}, or {@link #MISMATCH}. */
     public long countReceived(long generation, long count, long hash) {
         if (isClosed(generation)) {
@@ -270,7 +286,7 @@ public final class OutboundPair {
         return firstQueuedMillis;
     }
 
-    long getSentHash() {
+    public long getSentHash() {
         return sentHash;
     }
 

@@ -81,6 +81,11 @@ public final class ShardMessages {
         return new Reply.Done();
     }
 
+    public Reply restartStream(Command.RestartStream restart) {
+        inbox.restartStream(restart, machine);
+        return new Reply.Done();
+    }
+
     /** Loads all pairs into the processor's cache, with overlapping misses, if {@code recordCount} records will use many. */
     public void prefetchPairs(int recordCount) {
         if (recordCount >= shardCount / 2) {

@@ -83,8 +83,9 @@ final class GenerationHistory {
         long survivingOffset = Collections.min(
                 survivingOffsetByGeneration.tailMap(readerGeneration, false).values());
         if (readerGeneration != 0 && !survivingOffsetByGeneration.containsKey(readerGeneration)) {
+            // The offset at which that generation began was lost with it.
             return createLoss(
-                    Math.min(offset, survivingOffset),
+                    0,
                     "generation=%d was discarded with every record that was appended in it"
                             .formatted(readerGeneration));
         }

@@ -66,6 +66,7 @@ public final class ShardState {
     private final KeyState keys = new KeyState();
     private final CommittedTerms terms = new CommittedTerms();
     private final RecoveryState recovery = new RecoveryState();
+    private final OrphanState orphans = new OrphanState();
     private final HashCheck hashCheck = new HashCheck();
 
     /** The number of keys that were settled in format 2, or -1 unless the shard has left that format. */
@@ -124,6 +125,7 @@ public final class ShardState {
         state.sessions.restore(input);
         state.grants.restore(input);
         if (state.hasMessages()) {
+            state.messages.getInbox().setFormatVersion(state.getFormatVersion());
             state.messages.restore(input);
             state.view.setFormatVersion(state.getFormatVersion());
         }
@@ -145,6 +147,9 @@ public final class ShardState {
         }
         if (state.supports(CommandType.ABANDON_RECORDS)) {
             state.abandoned = AbandonedRecords.decode(input);
+        }
+        if (state.supports(CommandType.SETTLE_ORPHANS)) {
+            state.orphans.restore(input);
         }
         freshMachine.restore(stream);
         state.machineBytes = freshMachine.getHeapBytes();
@@ -170,6 +175,7 @@ public final class ShardState {
                 hasRecoveryStage() ? recovery.snapshot() : StateMachine.Snapshot.ofLongs(),
                 getFormatVersion() >= ReplicatedFormat.V3 ? terms.snapshot() : StateMachine.Snapshot.ofLongs(),
                 output -> output.write(abandonedBytes),
+                supports(CommandType.SETTLE_ORPHANS) ? orphans.snapshot() : StateMachine.Snapshot.ofLongs(),
                 machine.snapshot());
     }
 
@@ -244,6 +250,11 @@ public final class ShardState {
 
     public RecoveryStage getRecoveryStage() {
         return recovery.getStage();
+    }
+
+    public OrphanState getOrphans() {
+        checkNotLent();
+        return orphans;
     }
 
     /** See {@link GenerationHistory#findLoss}. A leader calls it before it looks up a verdict. */
@@ -359,8 +370,10 @@ public final class ShardState {
     public PairRanges describePair(int otherShard) {
         return new PairRanges(
                 getLostGeneration(),
+                getRecoveryStage() == RecoveryStage.OPEN,
                 messages.getOutbox().getPair(otherShard).getSentRanges(),
-                messages.getInbox().getReceivedRanges(otherShard));
+                messages.getInbox().getReceivedRanges(otherShard),
+                messages.getInbox().getSkippedRanges(otherShard));
     }
 
     /** Returns the calls of the machine that find messages without applying a record. */
@@ -435,6 +448,9 @@ public final class ShardState {
         }
         if (!abandoned.gaps().isEmpty()) {
             hash = Hashing.combine(hash, Arrays.hashCode(abandoned.encode()));
+        }
+        if (supports(CommandType.SETTLE_ORPHANS)) {
+            hash = Hashing.combine(hash, orphans.getContentHash());
         }
         return Hashing.combine(hash, machine.getStateHash());
     }
@@ -607,6 +623,12 @@ public final class ShardState {
             // The leader then fills the gaps of its key index, which is no part of this state.
             case ABANDON_KEYS -> new Reply.Done();
             case CLOSE_STREAMS -> messages.closeStreams((Command.CloseStreams) command);
+            case RESTART_STREAM -> messages.restartStream((Command.RestartStream) command);
+            case SETTLE_ORPHANS -> orphans.settleOrphans((Command.SettleOrphans) command);
+            case SKIP_ORPHANS ->
+                getRecoveryStage() == RecoveryStage.OPEN
+                        ? new Reply.Done()
+                        : orphans.skipOrphans((Command.SkipOrphans) command);
             case STORE_LOST_KEY -> keys.storeLostKey(((Command.StoreLostKey) command).id());
             case FINISH_ORPHANS -> finishOrphans(((Command.FinishOrphans) command).generation());
             case RAISE_VERSION -> raiseVersions((Command.RaiseVersion) command);
@@ -630,6 +652,7 @@ public final class ShardState {
         int previousFormatVersion = getFormatVersion();
         versions.raise(raise.formatVersion(), raise.machineVersion());
         retention.raiseFormat(getFormatVersion());
+        messages.getInbox().setFormatVersion(getFormatVersion());
         keys.raiseFormat(getFormatVersion());
         if (previousFormatVersion == ReplicatedFormat.V2 && normalizesKeys()) {
             caseSensitiveKeyCount = keys.getCount();
@@ -679,6 +702,7 @@ public final class ShardState {
         Reply reply = keys.reconcileKeys(reconciliation, getLostGeneration());
         if (opensShard && reply instanceof Reply.Done) {
             recovery.openShard();
+            orphans.clearSkippedShards();
         }
         return reply;
     }

@@ -63,6 +63,23 @@ class ShardMessagesTest {
     }
 
     @Test
+    void disputeKeepsTheVerdictOfAnAppliedMessage() throws IOException {
+        ShardMessages rolledBack = copySource();
+        sendMessages("applied");
+        applyCommands(destination, createDelivery(1));
+        source = rolledBack;
+        sendMessages("other", "next");
+        source.getOutbox().resumeStreams(0);
+        MessageCommands dispute = new MessageCommands();
+        getPair().addDispute(dispute, 0);
+
+        applyCommands(destination, dispute.takeBytes());
+
+        assertThat(destination.getInbox().findApplied(new MessageStream(0, 0), 1, 2))
+                .hasToString("{0}");
+    }
+
+    @Test
     void firstMessageOfANewGenerationClosesTheStreamWhoseNumbersItReuses() throws IOException {
         sendMessages("a");
         ShardMessages survivor = copySource();

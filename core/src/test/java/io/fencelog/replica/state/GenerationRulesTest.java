@@ -91,7 +91,7 @@ class GenerationRulesTest {
         assertThat(shard.state.findOffsetRefusal(FIRST, 4)).isNull();
         assertSurvivingOffset(0, 2, SECOND, 1);
         assertSurvivingOffset(FIRST, 5, SECOND, 4);
-        assertSurvivingOffset(FIRST - 1, 3, SECOND, 1);
+        assertSurvivingOffset(FIRST - 1, 3, SECOND, 0);
         assertThat(shard.state.findOffsetRefusal(FIRST + 1, 2).code()).isEqualTo(ErrorCode.HISTORY_LOST);
         assertThat(shard.state.findOffsetRefusal(SECOND + 1, 1).code()).isEqualTo(ErrorCode.UNAVAILABLE);
     }

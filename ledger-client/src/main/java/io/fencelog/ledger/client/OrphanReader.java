@@ -45,7 +45,9 @@ final class OrphanReader {
         MessageReader reader =
                 new MessageReader(target, targetRanges.lostGeneration(), request -> log.call(target, request));
         CompletableFuture<?> done = CompletableFuture.allOf();
-        for (MessageRange range : targetRanges.findOrphans(sourceRanges)) {
+        for (MessageRange range : targetRanges.findOrphans(sourceRanges).stream()
+                .flatMap(all -> MessageReader.splitRange(all).stream())
+                .toList()) {
             if (range.generation() >= sourceRanges.lostGeneration()) {
                 continue; // A diverged leader has used these numbers, perhaps for transfers that are debited.
             }

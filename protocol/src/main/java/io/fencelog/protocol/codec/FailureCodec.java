@@ -20,6 +20,7 @@ final class FailureCodec {
     private static final byte RETAINED_RECORDS = 2;
     private static final byte REFUSED_SEQUENCES = 3;
     private static final byte SURVIVING_HISTORY = 4;
+    private static final byte DIFFERENT_MESSAGES = 7;
 
     private final FailureEncoder encoder = new FailureEncoder();
     private final FailureDecoder decoder = new FailureDecoder();
@@ -40,6 +41,8 @@ final class FailureCodec {
             encoder.detailType(SURVIVING_HISTORY)
                     .detail(surviving.survivingOffset())
                     .generation(surviving.generation());
+        } else if (failure.details() instanceof FailureDetails.DifferentMessages) {
+            encoder.detailType(DIFFERENT_MESSAGES).detail(0);
         } else {
             encoder.detailType(NONE).detail(0);
         }
@@ -56,6 +59,7 @@ final class FailureCodec {
                     case REFUSED_SEQUENCES ->
                         new FailureDetails.RefusedSequences((int) (detail >>> Integer.SIZE), (int) detail);
                     case SURVIVING_HISTORY -> new FailureDetails.SurvivingHistory(decoder.generation(), detail);
+                    case DIFFERENT_MESSAGES -> new FailureDetails.DifferentMessages();
                     default -> new FailureDetails.None();
                 };
         return new Reply.Failure(code, input.readText(), details);

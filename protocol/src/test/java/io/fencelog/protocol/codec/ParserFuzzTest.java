@@ -53,7 +53,9 @@ class ParserFuzzTest {
 
     static Stream<byte[]> createPairSeeds() {
         List<MessageRange> ranges = List.of(new MessageRange(0, 1, 300), new MessageRange(2, 200, 199));
-        return Stream.of(((Reply.Value) new PairRanges(2, ranges, ranges).encode()).bytes());
+        return Stream.of(((Reply.Value)
+                        new PairRanges(2, true, ranges, ranges, ranges.subList(1, ranges.size())).encode())
+                .bytes());
     }
 
     @MethodSource("createFrameSeeds")

@@ -1,0 +1,83 @@
+package io.fencelog.replica.state;
+
+import io.fencelog.api.StateMachine;
+import io.fencelog.api.table.Hashing;
+import io.fencelog.protocol.Command;
+import io.fencelog.protocol.MessageRange;
+import io.fencelog.protocol.Reply;
+import java.io.DataInput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
+
+/** The replicated results of a shard's searches for orphans. */
+public final class OrphanState {
+    private final SortedMap<Integer, List<MessageRange>> settledRangesByShard = new TreeMap<>();
+    private final SortedSet<Integer> skippedShards = new TreeSet<>();
+    private long contentHash;
+
+    OrphanState() {}
+
+    /** Returns the orphans at {@code destinationShard} whose requests are stored as lost, or that an operator has skipped. */
+    public List<MessageRange> getSettledRanges(int destinationShard) {
+        return settledRangesByShard.getOrDefault(destinationShard, List.of());
+    }
+
+    /** Returns the destinations that may have unidentified orphans of the recovery in progress. */
+    public Set<Integer> getSkippedShards() {
+        return Collections.unmodifiableSet(skippedShards);
+    }
+
+    Reply settleOrphans(Command.SettleOrphans command) {
+        addSettledRange(command.destinationShard(), command.range());
+        contentHash = Hashing.combine(
+                contentHash + command.destinationShard(), command.range().lastNumber());
+        return new Reply.Done();
+    }
+
+    Reply skipOrphans(Command.SkipOrphans command) {
+        skippedShards.add(command.destinationShard());
+        return new Reply.Done();
+    }
+
+    void clearSkippedShards() {
+        skippedShards.clear();
+    }
+
+    long getContentHash() {
+        return skippedShards.stream().mapToLong(shard -> shard + 1L).reduce(contentHash, Hashing::combine);
+    }
+
+    StateMachine.Snapshot snapshot() {
+        LongStream.Builder values = LongStream.builder().add(contentHash).add(skippedShards.size());
+        skippedShards.forEach(values::add);
+        values.add(settledRangesByShard.values().stream().mapToLong(List::size).sum());
+        settledRangesByShard.forEach((shard, ranges) -> ranges.forEach(range -> values.add(shard)
+                .add(range.generation())
+                .add(range.firstNumber())
+                .add(range.lastNumber())));
+        return StateMachine.Snapshot.ofLongs(values.build().toArray());
+    }
+
+    void restore(DataInput input) throws IOException {
+        contentHash = input.readLong();
+        for (long remaining = input.readLong(); remaining > 0; remaining--) {
+            skippedShards.add((int) input.readLong());
+        }
+        for (long remaining = input.readLong(); remaining > 0; remaining--) {
+            addSettledRange(
+                    (int) input.readLong(), new MessageRange(input.readLong(), input.readLong(), input.readLong()));
+        }
+    }
+
+    private void addSettledRange(int destinationShard, MessageRange range) {
+        range.appendTo(settledRangesByShard.computeIfAbsent(destinationShard, unused -> new ArrayList<>()));
+    }
+}
