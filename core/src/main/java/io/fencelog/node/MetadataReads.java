@@ -34,7 +34,10 @@ final class MetadataReads {
         isReading = true;
         host.callShard(ClusterMetadata.METADATA_SHARD, new Request.Query(new byte[0]), reply -> {
             isReading = false;
-            ClusterMetadata metadata = reply instanceof Reply.Value value ? MetadataCodec.decode(value.bytes()) : null;
+            // The value is empty until the metadata shard has applied InitializeCluster.
+            ClusterMetadata metadata = reply instanceof Reply.Value value && value.bytes().length > 0
+                    ? MetadataCodec.decode(value.bytes())
+                    : null;
             callbacks.forEach(callback -> callback.accept(metadata));
         });
     }

@@ -252,14 +252,19 @@ final class ChunkDonor {
 
     private void readKeys(FetchKeys fetch, Read read) {
         long appliedIndex = replica.getAppliedIndex();
+        // An empty chunk denies having the keys, but an export is also empty while they are in memory or not applied.
+        boolean lacksKeys = fetch.cursor().isCoveredBy(store.getKeyIndex().getGaps());
         store.getKeyIndex()
                 .getTransfer()
                 .exportChunk(
                         fetch.cursor(),
-                        (bytes, next) -> read.finish(Chunk.of(
-                                replica.getTerm(),
-                                appliedIndex,
-                                next == null ? null : new FetchKeys(fetch.generation(), next),
-                                bytes)));
+                        (bytes, next) -> read.finish(
+                                bytes.length == 0 && !lacksKeys
+                                        ? Chunk.UNAVAILABLE
+                                        : Chunk.of(
+                                                replica.getTerm(),
+                                                appliedIndex,
+                                                next == null ? null : new FetchKeys(fetch.generation(), next),
+                                                bytes)));
     }
 }

@@ -91,14 +91,18 @@ final class LostRecords {
         return findPossibleHolders(gap).stream().noneMatch(context.raft().peers()::isAlive);
     }
 
-    /** Includes the running nodes of the placement, because a generation starts without them as members. */
     private SortedSet<Integer> findPossibleHolders(HistoryGap gap) {
+        return findPossibleHoldersExcept(lackingIdsByGap.getOrDefault(gap, Set.of()));
+    }
+
+    /** Includes the running nodes of the placement, because a generation starts without them as members. */
+    SortedSet<Integer> findPossibleHoldersExcept(Set<Integer> lackingIds) {
         SortedSet<Integer> nodeIds = new TreeSet<>(context.host().getMetadata().getPlacement(replica.getShard()));
         nodeIds.addAll(replica.getMembership().learners());
         nodeIds.removeIf(nodeId -> !context.raft().peers().isAlive(nodeId));
         nodeIds.addAll(replica.getMembership().voters());
         nodeIds.remove(context.raft().nodeId());
-        nodeIds.removeAll(lackingIdsByGap.getOrDefault(gap, Set.of()));
+        nodeIds.removeAll(lackingIds);
         return nodeIds;
     }
 }

@@ -30,6 +30,13 @@ public record LostHistoryFile(int shard, long fromIndex, long toIndex, long save
     private static final Pattern NAME =
             Pattern.compile("lost-history_(-?\\d{1,9})_(\\d{1,18})_(\\d{1,18})_(-?\\d{1,18})");
 
+    /** The entries of one chunk, and the position of the next, which is 0 at the end of the file. */
+    public record Entries(List<AppliedEntry> entries, long nextPosition) {
+        public boolean isLast() {
+            return nextPosition == 0;
+        }
+    }
+
     public static Optional<LostHistoryFile> parseName(String name) {
         Matcher fields = NAME.matcher(name);
         if (!fields.matches()) {
@@ -55,25 +62,32 @@ public record LostHistoryFile(int shard, long fromIndex, long toIndex, long save
 
     /** Passes the entries to {@code visitor} in log order. Throws {@link DamagedFileException} at the first damage. */
     public void readEntries(Disk disk, Consumer<AppliedEntry> visitor) throws IOException {
+        long position = 0;
+        do {
+            Entries chunk = readChunk(disk, position);
+            chunk.entries().forEach(visitor);
+            position = chunk.nextPosition();
+        } while (position != 0);
+    }
+
+    Entries readChunk(Disk disk, long position) throws IOException {
         try (DiskFile file = disk.open(getName(), Disk.Mode.READ)) {
-            for (long position = 0; ; ) {
-                int length =
-                        FileBytes.readExactly(file, position, Integer.BYTES).getInt();
-                position += Integer.BYTES;
-                if (length == 0 && position == file.getSize()) {
-                    return;
-                }
-                if (length < FileHeader.BYTES || length > file.getSize() - position) {
-                    throw new DamagedFileException(
-                            "the chunk at position=" + position + " has invalid length=" + length);
-                }
-                byte[] chunk = new byte[length];
-                FileBytes.readExactly(file, position, length).get(chunk);
-                position += length;
-                HistoryChunk.decode(FileHeader.readCluster(LittleEndian.wrap(chunk)), shard, chunk).stream()
-                        .filter(applied -> applied.entry().index() >= fromIndex)
-                        .forEach(visitor);
+            int length = FileBytes.readExactly(file, position, Integer.BYTES).getInt();
+            long chunkPosition = position + Integer.BYTES;
+            if (length == 0 && chunkPosition == file.getSize()) {
+                return new Entries(List.of(), 0);
             }
+            if (length < FileHeader.BYTES || length > file.getSize() - chunkPosition) {
+                throw new DamagedFileException(
+                        "the chunk at position=" + chunkPosition + " has invalid length=" + length);
+            }
+            byte[] chunk = new byte[length];
+            FileBytes.readExactly(file, chunkPosition, length).get(chunk);
+            return new Entries(
+                    HistoryChunk.decode(FileHeader.readCluster(LittleEndian.wrap(chunk)), shard, chunk).stream()
+                            .filter(applied -> applied.entry().index() >= fromIndex)
+                            .toList(),
+                    chunkPosition + length);
         } catch (DamagedFileException e) {
             throw new DamagedFileException(getName() + " is damaged: " + e.getMessage(), e);
         }

@@ -86,6 +86,17 @@ class KeyIndexTest {
     }
 
     @Test
+    void mergeKeepsTheLaterVerdictOfARepeatedKey() {
+        for (int run = 0; run < 4; run++) {
+            getIndex().addKey(createId(0), run == 3 ? KeyLookup.Settled.FENCE : KeyLookup.Settled.LOST);
+            node.saveSnapshot(3);
+        }
+        node.runUntil(() -> getIndex().getUsage().runCount() == 1);
+
+        assertThat(((KeyLookup.Settled) lookUpKey(node, 0)).isFence()).isTrue();
+    }
+
+    @Test
     void recoveryDropsTheKeysAfterTheSnapshot() throws IOException {
         storeKeys(0, 500);
         addKeys(500, 3000);
@@ -145,7 +156,7 @@ class KeyIndexTest {
         while (!index.getGaps().isEmpty()) {
             byte[] chunk = node.awaitResult(callback -> getIndex()
                     .getTransfer()
-                    .exportChunk(transfer.findNextCursor(), (bytes, next) -> callback.accept(bytes)));
+                    .exportChunk(transfer.findNextCursor(0), (bytes, next) -> callback.accept(bytes)));
             byte[] damaged = Arrays.copyOf(
                     chunk, node.random.nextBoolean() ? chunk.length : 1 + node.random.nextInt(chunk.length));
             damaged[node.random.nextInt(damaged.length)]++;

@@ -16,7 +16,8 @@ public final class BackupLayouts {
             BackupRequest.DescribeKeys.class,
             ChunkRequest.FetchKeys.class,
             BackupRequest.KeyCount.class,
-            BackupRequest.DescribeAbandoned.class);
+            BackupRequest.DescribeAbandoned.class,
+            ChunkRequest.FetchLostKeys.class);
 
     private static final List<CommandLayout> LAYOUTS =
             TYPES.stream().map(CommandLayout::new).toList();

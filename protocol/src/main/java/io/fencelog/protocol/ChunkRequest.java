@@ -10,4 +10,11 @@ public sealed interface ChunkRequest extends BackupRequest.OfGeneration {
 
     /** Requests checksummed entries of the key index. */
     record FetchKeys(long generation, KeyCursor cursor) implements ChunkRequest {}
+
+    /**
+     * Requests the IDs of the idempotency keys from before {@code generation} in a node's {@code lost-history} files.
+     *
+     * @param listingHash of the files that {@code fileIndex} refers to. If they have changed, the transfer starts again
+     */
+    record FetchLostKeys(long generation, long listingHash, int fileIndex, long position) implements ChunkRequest {}
 }

@@ -32,6 +32,11 @@ public record IdempotencyKey(byte[] recordKey, String text) {
                 .toList();
     }
 
+    /** Returns whether {@link #listSpellingIds} of another spelling lacks the ID of this one. */
+    public boolean isMixedCaseUuidOrUlid() {
+        return !text.equals(text.toUpperCase(Locale.ROOT)) && !text.equals(normalizeCase(text));
+    }
+
     public Command.Resolve createResolve() {
         KeyId id = getId();
         return new Command.Resolve(id.getSession(), id.getSequence(), 1, this);

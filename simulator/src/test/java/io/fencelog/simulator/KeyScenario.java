@@ -2,6 +2,7 @@ package io.fencelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.protocol.Command;
 import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
@@ -41,6 +42,11 @@ abstract class KeyScenario extends Scenario {
 
     final void assertDuplicates(List<KeyedPayment> payments) {
         assertThat(payments).allMatch(payment -> settle(payment.createAppend()) == RecordVerdict.Status.DUPLICATE);
+    }
+
+    final Request createAbandonment(long abandonedCount) {
+        Reply.ShardInfo info = (Reply.ShardInfo) callWithRetries(new Request.Describe(), SHARD);
+        return new Command.AbandonKeys(info.generation(), abandonedCount, info.readIndex());
     }
 
     final void saveSnapshot(int nodeId) {

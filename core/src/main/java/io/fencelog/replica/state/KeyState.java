@@ -151,16 +151,21 @@ public final class KeyState {
         return new Reply.Done();
     }
 
+    /** Returns the refusal of an operator's command that names another generation or too many keys, or null. */
+    public Reply.@Nullable Failure findMismatch(long generation, long abandonedCount, long lostGeneration) {
+        if (generation == lostGeneration && abandonedCount <= count) {
+            return null;
+        }
+        return new Reply.Failure(
+                ErrorCode.INVALID_REQUEST,
+                "generation=%d and abandonedCount=%d do not fit the shard, which has generation=%d and %d keys"
+                        .formatted(generation, abandonedCount, lostGeneration, count));
+    }
+
     Reply reconcileKeys(Command.ReconcileKeys reconciliation, long lostGeneration) {
-        if (reconciliation.generation() != lostGeneration || reconciliation.abandonedCount() > count) {
-            return new Reply.Failure(
-                    ErrorCode.INVALID_REQUEST,
-                    "generation=%d and abandonedCount=%d do not fit the shard, which has generation=%d and %d keys"
-                            .formatted(
-                                    reconciliation.generation(),
-                                    reconciliation.abandonedCount(),
-                                    lostGeneration,
-                                    count));
+        Reply mismatch = findMismatch(reconciliation.generation(), reconciliation.abandonedCount(), lostGeneration);
+        if (mismatch != null) {
+            return mismatch;
         }
         reconciledGeneration = lostGeneration;
         return new Reply.Done();

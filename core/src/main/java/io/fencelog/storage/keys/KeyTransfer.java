@@ -31,8 +31,12 @@ public final class KeyTransfer {
         this.index = index;
     }
 
-    /** {@code callback} receives the chunk at {@code cursor} and the next cursor of its range, or at once an empty array if no run has its first ordinal yet. */
-    public void exportChunk(KeyCursor cursor, BiConsumer<byte[], @Nullable KeyCursor> callback) {
+    /**
+     * {@code callback} receives the chunk at the first ordinal of {@code requested} that this index has, and the next cursor of its
+     * range. It receives an empty array at once if no run has that ordinal yet.
+     */
+    public void exportChunk(KeyCursor requested, BiConsumer<byte[], @Nullable KeyCursor> callback) {
+        KeyCursor cursor = skipGaps(requested);
         KeyRun run = index.runs.getRuns().stream()
                 .filter(candidate ->
                         candidate.fromOrdinal <= cursor.fromOrdinal() && cursor.fromOrdinal() < candidate.endOrdinal)
@@ -60,15 +64,20 @@ public final class KeyTransfer {
                         export -> callback.accept(export.bytes, export.next), () -> callback.accept(NO_CHUNK, null)));
     }
 
-    /** Returns what to ask a peer for, or null if the index is complete or a chunk is being stored. */
-    public @Nullable KeyCursor findNextCursor() {
+    /**
+     * Returns what to ask a peer for, or null if the index is complete or a chunk is being stored. Each {@code round} selects the
+     * next gap, so that one which no peer can fill does not block the others.
+     */
+    public @Nullable KeyCursor findNextCursor(int round) {
         if (unfinished != null && !isMissing(unfinished.next)) {
             cancelImport();
         }
         if (isImporting || index.getGaps().isEmpty()) {
             return null;
         }
-        return unfinished == null ? index.getGaps().get(0) : unfinished.next;
+        return unfinished == null
+                ? index.getGaps().get(Math.floorMod(round, index.getGaps().size()))
+                : unfinished.next;
     }
 
     /** Stores a chunk that starts a missing range or continues the last one. {@code callback} receives whether it did. */
@@ -117,6 +126,19 @@ public final class KeyTransfer {
                 callback.accept(false);
             }
         });
+    }
+
+    /** Returns a range that starts within a gap if this index lacks all of {@code requested}. */
+    private KeyCursor skipGaps(KeyCursor requested) {
+        KeyCursor cursor = requested;
+        for (KeyCursor gap : index.getGaps()) {
+            if (gap.fromOrdinal() <= cursor.fromOrdinal()
+                    && cursor.fromOrdinal() < gap.endOrdinal()
+                    && gap.endOrdinal() < cursor.endOrdinal()) {
+                cursor = new KeyCursor(gap.endOrdinal(), cursor.endOrdinal(), KeyId.MIN);
+            }
+        }
+        return cursor;
     }
 
     private @Nullable RunJob findJob(KeyCursor start) {

@@ -26,8 +26,7 @@ final class RunMerge implements RunJob.Step {
     private final RunSet runs;
     private final long horizonMillis;
     private final Queue<KeyRun> unopenedSources;
-    private final Queue<Source> sources = new PriorityQueue<>(
-            (left, right) -> KeyEntries.compareIds(left.entries, left.index, right.entries, right.index));
+    private final Queue<Source> sources = new PriorityQueue<>(RunMerge::compareSources);
 
     private static final class Source {
         final KeyRun run;
@@ -113,6 +112,16 @@ final class RunMerge implements RunJob.Step {
         }
         int expiredGroupCount = findGroupAt(run, horizonMillis) - findGroupAt(run, run.footer.minTimeMillis());
         return (double) expiredGroupCount / run.footer.groupCount();
+    }
+
+    /** An abandoned key may be settled again. The writer then keeps its later entry, which lookups have found so far. */
+    private static int compareSources(Source left, Source right) {
+        int order = KeyEntries.compareIds(left.entries, left.index, right.entries, right.index);
+        return order != 0
+                ? order
+                : Long.compare(
+                        KeyEntries.getOrdinal(right.entries, right.index),
+                        KeyEntries.getOrdinal(left.entries, left.index));
     }
 
     private static int findGroupAt(KeyRun run, long timeMillis) {

@@ -71,6 +71,7 @@ public final class AccessPolicy {
         if (request instanceof Command.Trim
                 || request instanceof Command.AbandonRecords
                 || request instanceof Command.ReconcileKeys
+                || request instanceof Command.AbandonKeys
                 || request instanceof Command.FinishOrphans
                 || request instanceof Request.TransferLeader) {
             return request.toString();
