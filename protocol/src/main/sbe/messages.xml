@@ -415,5 +415,6 @@
     <field name="authoritative" id="4" type="flag"/>
     <field name="entryTerm" id="5" type="int64"/>
     <field name="entryChecksum" id="6" type="int32"/>
+    <field name="hasAllKeys" id="20" type="flag"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -4,10 +4,12 @@ import io.fencelog.raft.LogBase;
 import io.fencelog.replica.Replica;
 import io.fencelog.storage.CommitMark;
 import io.fencelog.storage.NodeValue;
+import io.fencelog.storage.ShardStore;
 import io.fencelog.storage.Storage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Stores the last committed entry of each replica, off the commit path. Without it, a restarted replica would take
@@ -45,11 +47,22 @@ final class CommitMarks {
         List<CommitMark> marks = new ArrayList<>();
         for (Replica replica : replicas.getAll()) {
             LogBase committed = replica.getCommittedPrefix();
-            marks.add(new CommitMark(replica.getShard(), committed.index(), committed.term()));
+            marks.add(findUnreadMark(replica.getShard())
+                    .orElse(new CommitMark(replica.getShard(), committed.index(), committed.term())));
         }
         byte[] bytes = CommitMark.encodeMarks(marks);
         if (!Arrays.equals(bytes, storage.getNodeValue(NodeValue.COMMIT_MARKS))) {
             lastWriteId = storage.putNodeValue(NodeValue.COMMIT_MARKS, bytes);
         }
+    }
+
+    /** A later start may read the part of the log that this one could not. */
+    private Optional<CommitMark> findUnreadMark(int shard) {
+        ShardStore store = storage.getShards().get(shard);
+        return store == null || !store.hasUnreadLog()
+                ? Optional.empty()
+                : CommitMark.readMarks(storage).stream()
+                        .filter(mark -> mark.shard() == shard)
+                        .findFirst();
     }
 }

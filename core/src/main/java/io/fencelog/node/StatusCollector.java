@@ -68,6 +68,12 @@ final class StatusCollector {
                     "shard %d has lost committed history, which %s holds; print it with `fencelog inspect`, then move it out of the data directory"
                             .formatted(file.shard(), file.getName()));
         }
+        List<String> preservedFiles = storage.getPreservedFiles();
+        if (!preservedFiles.isEmpty()) {
+            problems.add(
+                    "%d preserved files, such as %s, may hold the only copy of lost records or keys; move them out of the data directory, and keep them until the loss is reconciled"
+                            .formatted(preservedFiles.size(), preservedFiles.get(0)));
+        }
         return new NodeStatus(
                 localNodeId,
                 health.getHealth(),
@@ -76,7 +82,7 @@ final class StatusCollector {
                 storage.getLagMillis(),
                 stateLimit.getStateBytes(),
                 tuning.maxStateBytes(),
-                lostFiles.size(),
+                lostFiles.size() + preservedFiles.size(),
                 peerIds.stream().filter(peerId -> !peers.isAlive(peerId)).toList(),
                 List.copyOf(problems),
                 replicas.getAll().stream().map(Replica::getStatus).toList(),

@@ -1,6 +1,7 @@
 package io.fencelog.replica;
 
 import io.fencelog.protocol.CatchUpMessage;
+import io.fencelog.replica.state.CommittedTerms;
 import io.fencelog.storage.ShardStore;
 import io.fencelog.storage.segment.HistoryGap;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,10 @@ final class CatchUp {
 
     boolean verifyDonor(int donorId) {
         return conflicts.verifyDonor(donorId);
+    }
+
+    boolean canKeepKeys(CommittedTerms donorTerms) {
+        return conflicts.canKeepKeys(donorTerms);
     }
 
     void onSnapshotInstalled() {

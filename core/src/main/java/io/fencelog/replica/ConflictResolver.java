@@ -2,7 +2,11 @@ package io.fencelog.replica;
 
 import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.EntryDigest;
+import io.fencelog.protocol.Generation;
+import io.fencelog.raft.LogBase;
 import io.fencelog.raft.Raft;
+import io.fencelog.replica.state.CommittedTerms;
+import io.fencelog.storage.file.PreservedFiles;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +30,11 @@ final class ConflictResolver {
     private @Nullable PendingFetch pending;
     private int verifiedPeerId;
     private long verifiedIndex;
+
+    /** False if the verified peer does not store the entry at {@link #verifiedIndex}. */
+    private boolean isMatchKnown;
+
+    private boolean verifiedPeerHasAllKeys;
 
     /** No comparison starts before this time. It is {@link Long#MAX_VALUE} while entries are being saved. */
     private long resumeMillis;
@@ -55,6 +64,16 @@ final class ConflictResolver {
         }
         startComparison(donorId);
         return false;
+    }
+
+    /**
+     * Returns whether this replica's keys stay in service with a verified donor's snapshot, which has {@code donorTerms}. Equal terms are
+     * weaker evidence than equal digests, so they count only if the donor cannot replace the keys.
+     */
+    boolean canKeepKeys(CommittedTerms donorTerms) {
+        LogBase committed = replica.getCommittedPrefix();
+        return isMatchKnown
+                || (!verifiedPeerHasAllKeys && donorTerms.hasTermAfter(committed.index() - 1, committed.term()));
     }
 
     void onSnapshotInstalled() {
@@ -104,6 +123,8 @@ final class ConflictResolver {
             raft.getConflicts().remove(answered.peerId());
             verifiedPeerId = answered.peerId();
             verifiedIndex = answered.commitIndex();
+            isMatchKnown = reply.digest().isKnown();
+            verifiedPeerHasAllKeys = reply.hasAllKeys();
             return;
         } else {
             raft.getConflicts().add(answered.peerId(), reply.lastTerm());
@@ -112,13 +133,14 @@ final class ConflictResolver {
         if (!reply.authoritative() || replica.getAppliedIndex() < answered.commitIndex() || !trySaveTail()) {
             resumeMillis = context.getNowMillis() + PendingDigest.RESEND_MILLIS;
         } else if (search.isFinished()) {
-            saveAndReset(answered, search.getFirstConflictIndex());
+            saveAndReset(answered, search);
         } else {
             fetchDigest(answered.peerId(), search, search.getNextIndex());
         }
     }
 
-    private void saveAndReset(PendingFetch answered, long fromIndex) {
+    private void saveAndReset(PendingFetch answered, LogComparison search) {
+        long fromIndex = search.getFirstConflictIndex();
         LOG.error(
                 "shard={}: leader={} lacks the committed entries from index={} through index={}; saving them to a file",
                 replica.getShard(),
@@ -129,8 +151,18 @@ final class ConflictResolver {
         context.host().saveLostHistory(replica.getShard(), fromIndex, answered.commitIndex(), saved -> {
             resumeMillis = context.getNowMillis() + RETRY_MILLIS;
             if (saved && isUnchangedSince(answered) && trySaveTail()) {
-                // Only faults beyond the tolerated ones cause a conflict. The majority that confirmed the leader
-                // shares the history before fromIndex, and the files hold the rest.
+                resetReplica(answered, search.isPrefixShared());
+            }
+        });
+    }
+
+    /** The lost entries are in files. The shard may lack earlier records and keys too, so the other files are set aside. */
+    private void resetReplica(PendingFetch answered, boolean isPrefixShared) {
+        resumeMillis = Long.MAX_VALUE;
+        long generation = isPrefixShared ? Generation.of(raft.getTerm()) : PreservedFiles.NO_GENERATION;
+        replica.getStore().prepareReset(generation, isPrepared -> {
+            resumeMillis = context.getNowMillis() + RETRY_MILLIS;
+            if (isPrepared && isUnchangedSince(answered) && trySaveTail()) {
                 context.host().resetReplica(replica);
             }
         });

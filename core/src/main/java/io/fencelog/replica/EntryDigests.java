@@ -44,7 +44,12 @@ final class EntryDigests {
                         senderId,
                         TrafficClass.BULK,
                         new CatchUpMessage.DigestReply(
-                                fetch.shard(), fetch.nonce(), lastTerm, complete && confirmed, digest));
+                                fetch.shard(),
+                                fetch.nonce(),
+                                lastTerm,
+                                complete && confirmed,
+                                replica.hasAllKeys(),
+                                digest));
         if (!complete && fetch.index() > log.getCommitIndex()) {
             reply.accept(EntryDigest.UNKNOWN);
         } else {

@@ -12,6 +12,7 @@ final class LogComparison {
 
     private long conflictIndex;
     private long step = 1;
+    private boolean isPrefixShared = true;
 
     LogComparison(long conflictIndex) {
         this.conflictIndex = conflictIndex;
@@ -25,6 +26,11 @@ final class LogComparison {
         return conflictIndex;
     }
 
+    /** Returns false if this replica no longer stores the entry before the first conflict, which may be lost too. */
+    boolean isPrefixShared() {
+        return isPrefixShared;
+    }
+
     long getNextIndex() {
         return Math.max(conflictIndex - step, (lowIndex + conflictIndex) / 2);
     }
@@ -33,6 +39,7 @@ final class LogComparison {
     void addDigests(EntryDigest own, EntryDigest peer) {
         if (!own.isKnown() || own.matches(peer)) {
             lowIndex = getNextIndex();
+            isPrefixShared = own.isKnown();
         } else {
             conflictIndex = getNextIndex();
             step = Math.min(2 * step, conflictIndex);

@@ -209,9 +209,10 @@ final class SnapshotReceiver extends ChunkReceiver {
                 || Generation.of(donorTerm) < Generation.of(replica.getTerm());
     }
 
-    /** An untrusted replica counts as a fault until it has fetched all records and keys, so it need not resolve its tail. */
+    /** An untrusted replica counts as a fault until it has fetched all records and keys, so it need not resolve its tail, unless a generation has started without a majority. */
     private boolean tryApplyTail() {
-        return (!isTrusted() || Objects.requireNonNull(tail).tryResolveTail())
+        return ((!isTrusted() && !replica.isAwaitingGeneration())
+                        || Objects.requireNonNull(tail).tryResolveTail())
                 && replica.getAppliedIndex() == getCommitIndex();
     }
 
@@ -223,14 +224,29 @@ final class SnapshotReceiver extends ChunkReceiver {
         store.syncAppliedEntries(isSynced -> {
             if (!isSynced || isObsolete()) {
                 enterStep(Step.FINISHED);
-            } else if (!isTrusted() && replica.isAwaitingGeneration()) {
+            } else if (!isTrusted() && replica.isAwaitingGeneration() && !canKeepKeys()) {
                 // These keys may be those of the lost history. A trusted replica has rejoined since, and has the
                 // shard's.
-                keys.deleteKeys(() -> installSnapshot(true, syncedIndex));
+                keys.awaitFlush(keyCount, isFlushed -> setAsideKeys(isFlushed, syncedIndex));
             } else {
                 keys.awaitFlush(keyCount, isFlushed -> installSnapshot(isFlushed, syncedIndex));
             }
         });
+    }
+
+    private boolean canKeepKeys() {
+        return replica.getCatchUp()
+                .canKeepKeys(Objects.requireNonNull(loadedState).state.getTerms());
+    }
+
+    private void setAsideKeys(boolean isFlushed, long syncedIndex) {
+        if (isFlushed && !isTrusted() && !isObsolete()) {
+            store.getKeyIndex()
+                    .setAsideKeys(
+                            Generation.of(replica.getTerm()), isSetAside -> installSnapshot(isSetAside, syncedIndex));
+        } else {
+            enterStep(Step.APPLYING_TAIL);
+        }
     }
 
     /** The log may have changed during the fsyncs, which are then repeated. */

@@ -1,5 +1,6 @@
 package io.fencelog.storage;
 
+import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.raft.DiskTrust;
 import io.fencelog.raft.HardState;
@@ -42,10 +43,16 @@ final class DirectoryScan {
     /** The limit that this scan has applied to the trust of every shard. */
     final DiskTrust trust;
 
-    /** The files that are newer than the backup which was restored over them. They are no part of any other result. */
+    /** The files that are newer than a restored backup, or than what remains of a damaged WAL. They are no part of any other result. */
     final List<FileName> leftoverFiles = new ArrayList<>();
 
     final List<FileName> markers;
+
+    /** The files that may hold records which the replay has missed. They stay part of {@link #layout}. */
+    final List<FileName> damagedWalFiles;
+
+    /** See {@link WalReplay#findDetachedEntries}. */
+    final SortedMap<Integer, List<List<LogEntry>>> detachedEntries;
 
     /** The identity file that stays unchanged until this boot is recorded: a valid one, or the fingerprinted one. */
     final int retainedIdentityCopy;
@@ -95,6 +102,21 @@ final class DirectoryScan {
                         .mapToInt(FileName::getGeneration)
                         .reduce(Math.max(identity.generation(), layout.generation()), Math::max);
         assignFiles(files, replay);
+        detachedEntries = replay.findDetachedEntries();
+        // Without its salt, a whole log looks like unused files.
+        Stream<FileName> unreadFiles = layout.liveFiles().isEmpty() && !shards.isEmpty()
+                ? layout.releasedFiles().stream()
+                : replay.damagedFiles.stream();
+        damagedWalFiles = unreadFiles.filter(name -> !name.isReferable()).toList();
+    }
+
+    /** Returns the generation in which the replicas must become complete to make the file {@code name} redundant. */
+    long findGeneration(FileName name) {
+        return shards.stream()
+                .filter(stored -> !name.isReplicaFile() || stored.shard() == name.getShard())
+                .mapToLong(StoredShard::minGeneration)
+                .max()
+                .orElse(0);
     }
 
     /**
@@ -179,12 +201,27 @@ final class DirectoryScan {
         for (FileName name : files) {
             boolean isOwned = name.getIncarnation() == manifest.incarnation()
                     && (name.kind() != FileName.Kind.SNAPSHOT || name.getFileId() == manifest.snapshotFileId());
-            (isOwned ? ownedFiles : obsoleteFiles).add(name);
+            if (!layout.isIntact() && mayFollowManifest(name, manifest)) {
+                leftoverFiles.add(name);
+            } else {
+                (isOwned ? ownedFiles : obsoleteFiles).add(name);
+            }
         }
         long syncedIndex = manifest.syncPoint().index();
         List<LogEntry> tail = replay.manifests.containsKey(shard) ? replay.getTail(shard, syncedIndex) : List.of();
         DiskTrust limit = replay.getEntries(shard).getEntryCount() > tail.size() ? DiskTrust.LOST : trust;
-        shards.add(new StoredShard(shard, manifest.withTrustAtMost(limit), tail, ownedFiles));
+        long generation = Math.max(
+                manifest.getTrustedGeneration(),
+                tail.isEmpty() ? 0 : Generation.of(tail.get(tail.size() - 1).term()));
+        shards.add(new StoredShard(shard, manifest.withTrustAtMost(limit), tail, ownedFiles, generation));
+    }
+
+    /** Returns whether {@code manifest} has no use for the file {@code name}, which a lost successor may have named. */
+    private static boolean mayFollowManifest(FileName name, Manifest manifest) {
+        return name.getIncarnation() > manifest.incarnation()
+                || (name.kind() == FileName.Kind.SNAPSHOT && name.getFileId() > manifest.snapshotFileId())
+                || (name.kind() == FileName.Kind.OPEN
+                        && manifest.syncPoint().findPrefix(name.getFileId()).isEmpty());
     }
 
     /** Keeps the segments and the newest snapshot of a replica whose manifest is lost: they hold committed data only. */

@@ -2,6 +2,7 @@ package io.fencelog.storage;
 
 import io.fencelog.api.StateMachine;
 import io.fencelog.protocol.AppliedEntry;
+import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.SessionId;
 import io.fencelog.raft.DiskTrust;
@@ -11,8 +12,10 @@ import io.fencelog.raft.InvariantViolationError;
 import io.fencelog.raft.LogBase;
 import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.file.FileName;
+import io.fencelog.storage.file.PreservedFiles;
 import io.fencelog.storage.file.ReplicaId;
 import io.fencelog.storage.file.StorageContext;
+import io.fencelog.storage.file.TaskRunner;
 import io.fencelog.storage.keys.KeyIndex;
 import io.fencelog.storage.keys.KeyIndexes;
 import io.fencelog.storage.segment.ExportedHistory;
@@ -31,6 +34,7 @@ import io.fencelog.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -51,6 +55,8 @@ final class DiskShardStore implements ShardStore {
     private final ReplicaId replica;
     private final SnapshotWriter snapshotWriter;
     private final SpaceManager space;
+    private final LostHistory lostHistory;
+    private final LeftoverFiles leftoverFiles;
     private List<FileName> unrecoveredFiles;
 
     /** The snapshot that the latest manifest names. */
@@ -62,7 +68,14 @@ final class DiskShardStore implements ShardStore {
     /** Set by {@link #recover}, which may run on any thread and so cannot write. */
     private boolean needsCleanUp;
 
+    /** Takes effect only when the replica changes its log. Until then, a start without the read error finds the whole log. */
     private @Nullable Manifest manifestAfterLoss;
+
+    /** The history that {@link #recover} found is of this generation or a later one. */
+    private long recoveredGeneration;
+
+    private long hardStateWriteId;
+    private OptionalLong resetGeneration = OptionalLong.empty();
     private boolean isDeleted;
 
     DiskShardStore(
@@ -71,7 +84,12 @@ final class DiskShardStore implements ShardStore {
             SegmentResources resources,
             SpaceManager space,
             KeyIndexes keyIndexes,
+            LostHistory lostHistory,
+            LeftoverFiles leftoverFiles,
             StoredShard stored) {
+        this.lostHistory = lostHistory;
+        this.leftoverFiles = leftoverFiles;
+        recoveredGeneration = stored.minGeneration();
         this.context = context;
         this.wal = wal;
         this.space = space;
@@ -109,10 +127,17 @@ final class DiskShardStore implements ShardStore {
         });
         unrecoveredFiles = List.of();
         needsCleanUp = true;
+        recoveredGeneration = Math.max(recoveredGeneration, Generation.of(lastTerm.get()));
+        history.setGeneration(recoveredGeneration);
         long appliedIndex = history.getAppliedIndex();
         if (!isSnapshotLost && appliedIndex == manifest.syncPoint().index()) {
-            return new RecoveredLog(manifest.hardState(), log.getTail());
+            List<LogEntry> tail = log.getTail();
+            if (!manifest.hardState().trust().isTrusted()) {
+                history.markUnloggedEntries(appliedIndex + tail.size());
+            }
+            return new RecoveredLog(manifest.hardState(), tail);
         }
+        history.markUnloggedEntries(appliedIndex);
         LOGGER.warn("shard={} keeps its log only through index={}", replica.shard(), appliedIndex);
         HardState stored = manifest.hardState();
         HardState lost = stored.withVote(Math.max(stored.term(), lastTerm.get()), stored.votedFor())
@@ -121,24 +146,86 @@ final class DiskShardStore implements ShardStore {
         return new RecoveredLog(lost, List.of());
     }
 
-    /** Precedes every other write of this replica. Damaged files are evidence until the loss is durably recorded. */
-    void finishRecovery() {
+    @Override
+    public boolean hasUnreadLog() {
+        return manifestAfterLoss != null;
+    }
+
+    /** Precedes every other write of this replica. */
+    private void finishRecovery() {
         if (!needsCleanUp) {
             return;
         }
         needsCleanUp = false;
-        if (manifestAfterLoss == null) {
-            history.cleanUpAfterRecovery();
+        if (manifestAfterLoss != null) {
+            log.saveManifest(log.getManifest().withHardState(manifestAfterLoss.hardState()));
             return;
         }
-        long storedSnapshotId = log.getManifest().snapshotFileId();
-        // The same record makes the replica untrusted, so it is in no majority until it has fetched what this discards.
-        log.reset(manifestAfterLoss);
-        wal.runWhenDurable(history::cleanUpAfterRecovery);
-        if (storedSnapshotId != log.getManifest().snapshotFileId()) {
-            wal.runWhenDurable(
-                    () -> context.deleter.deleteLater(replica.getFileName(FileName.Kind.SNAPSHOT, storedSnapshotId)));
+        history.cleanUpAfterRecovery();
+        leftoverFiles
+                .findMinGeneration(replica.shard())
+                .ifPresentOrElse(
+                        generation -> keys.setAsideLaterRuns(Math.min(generation, recoveredGeneration)),
+                        keys::deleteLaterRuns);
+    }
+
+    /** Continues the log after the entries of {@link ShardHistory#salvageEntries}, and after the WAL's if {@code keepsTail}. */
+    void adoptSalvagedEntries(boolean keepsTail) {
+        finishRecovery();
+        history.markUnloggedEntries(history.getAppliedIndex());
+        Manifest manifest = Objects.requireNonNullElse(manifestAfterLoss, log.getManifest());
+        replaceLog(manifest.withSnapshot(manifest.snapshotFileId(), history.getAppliedIndex()), keepsTail);
+    }
+
+    /** Sets aside the snapshot, keys and entries that {@code next} leaves out, and then stores it with the current hard state. */
+    private void replaceLog(Manifest next, boolean keepsTail) {
+        Manifest stored = log.getManifest();
+        if (stored.snapshotFileId() != next.snapshotFileId()) {
+            List<FileName> names = List.of(replica.getFileName(FileName.Kind.SNAPSHOT, stored.snapshotFileId()));
+            // Neither executor may write a file of the new log while a restart could still load this snapshot.
+            for (TaskRunner runner : List.of(context.segmentWriter, context.snapshotWriter)) {
+                context.writeBarrier.runBeforeLaterWrites(
+                        runner, () -> context.preservedFiles.setAside(names, recoveredGeneration));
+            }
         }
+        if (manifestAfterLoss != null) {
+            manifestAfterLoss = null;
+            keys.setAsideLaterRuns(recoveredGeneration);
+            history.cleanUpAfterRecovery();
+        }
+        if (keepsTail) {
+            log.saveManifest(next.withHardState(stored.hardState()));
+            return;
+        }
+        List<LogEntry> entries = log.getTail().stream()
+                .filter(entry -> entry.index() > next.syncPoint().index())
+                .toList();
+        context.writeBarrier.runBeforeLaterWrites(
+                context.snapshotWriter, () -> lostHistory.setAsideEntries(replica.shard(), entries));
+        log.reset(next.withHardState(stored.hardState()));
+    }
+
+    /** Returns whether the shard may lack records or keys for good that a file of {@code generation} holds. */
+    boolean mayHaveLostDataOf(long generation) {
+        return Generation.of(log.getManifest().hardState().term()) > generation
+                || history.hasAbandonedRecords()
+                || keys.hasAbandonedKeys();
+    }
+
+    /** Returns whether this replica is durably trusted in {@code generation}, and holds every retained record and key. */
+    boolean isCompleteIn(long generation) {
+        HardState state = log.getManifest().hardState();
+        return state.trust().isTrusted()
+                && Generation.of(state.term()) == generation
+                && wal.getProgress().durableWriteId() >= hardStateWriteId
+                && history.isDurablyComplete()
+                && keys.getGaps().isEmpty();
+    }
+
+    @Override
+    public void prepareReset(long generation, Consumer<Boolean> callback) {
+        resetGeneration = OptionalLong.of(generation);
+        syncAppliedEntries(callback);
     }
 
     @Override
@@ -153,15 +240,23 @@ final class DiskShardStore implements ShardStore {
 
     @Override
     public long appendLastEntry(EntryChunk chunk) {
-        prepareWrite();
+        prepareAppend();
         space.addUnmeasuredBytes(chunk.getSlice(chunk.getLastIndex()).length());
         return log.appendLastEntry(chunk, history.getAppliedIndex());
     }
 
     @Override
     public long saveHardState(HardState state) {
-        prepareWrite();
-        return log.saveManifest(log.getManifest().withHardState(state));
+        prepareManifestWrite();
+        if (state.trust().isTrusted()
+                || !state.lateSuffixes().equals(log.getManifest().hardState().lateSuffixes())) {
+            prepareAppend();
+        }
+        if (state.trust().isTrusted()) {
+            history.setGeneration(Generation.of(state.term()));
+        }
+        hardStateWriteId = log.saveManifest(log.getManifest().withHardState(state));
+        return hardStateWriteId;
     }
 
     @Override
@@ -334,6 +429,7 @@ final class DiskShardStore implements ShardStore {
                     .formatted(replica.shard(), file.base().index(), history.getAppliedIndex()));
         }
         history.beginInstall();
+        history.setGeneration(Generation.of(file.base().term()));
         // The caller has fsynced the committed entries in segments, so only their second copy and uncommitted ones go.
         long writeId = log.reset(log.getManifest()
                 .withSnapshot(file.name().getFileId(), file.base().index())
@@ -382,10 +478,31 @@ final class DiskShardStore implements ShardStore {
     }
 
     void delete() {
+        if (resetGeneration.isPresent()
+                || Generation.of(log.getManifest().hardState().term()) > history.getGeneration()) {
+            setAsideAllFiles(resetGeneration.orElse(PreservedFiles.NO_GENERATION));
+        } else {
+            leftoverFiles.onReplicaRemoved(replica.shard(), history.getGeneration());
+        }
         isDeleted = true;
         keys.close();
         wal.append(WalRecord.ofNumber(WalRecord.Type.DELETE_SHARD, replica.shard(), 0));
         wal.runWhenDurable(history::deleteAllFiles);
+    }
+
+    private void setAsideAllFiles(long generation) {
+        prepareAppend();
+        // Before a reset, the applied entries are fsynced, and the others are saved.
+        List<LogEntry> tail = resetGeneration.isPresent() ? List.of() : log.getTail();
+        context.writeBarrier.runBeforeLaterWrites(
+                context.snapshotWriter, () -> lostHistory.setAsideEntries(replica.shard(), tail));
+        context.writeBarrier.runBeforeLaterWrites(
+                context.segmentWriter,
+                () -> context.preservedFiles.setAside(
+                        FileName.listFiles(context.disk).stream()
+                                .filter(name -> replica.isOwnerOf(name) && name.kind() != FileName.Kind.KEYDRAFT)
+                                .toList(),
+                        generation));
     }
 
     private void onHistorySynced(SyncPoint syncPoint) {
@@ -397,8 +514,21 @@ final class DiskShardStore implements ShardStore {
         }
     }
 
-    /** WAL records name only the shard, so a write of a deleted replica would corrupt its successor. */
+    /** A later start takes the segments beyond the log of a trusted replica for copies of its WAL entries. */
+    private void prepareAppend() {
+        prepareWrite();
+        history.setAsideUnloggedEntries();
+    }
+
     private void prepareWrite() {
+        prepareManifestWrite();
+        if (manifestAfterLoss != null) {
+            replaceLog(manifestAfterLoss, false);
+        }
+    }
+
+    /** WAL records name only the shard, so a write of a deleted replica would corrupt its successor. */
+    private void prepareManifestWrite() {
         if (isDeleted) {
             throw new InvariantViolationError("write to the deleted replica of shard=" + replica.shard());
         }

@@ -35,6 +35,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,14 +66,24 @@ public final class DiskStorage implements Storage, AutoCloseable {
 
     private boolean isClosed;
 
+    private final Identity identity;
+
+    /** Set until this boot is recorded. Nothing is written before that. */
+    private @Nullable DirectoryScan unrecordedScan;
+
+    /** WAL files that no segment in service refers to, and that segments out of service may need. */
+    private final Queue<FileName> unpinnedFiles = new ArrayDeque<>();
+
     private DiskStorage(StorageContext context, Closeable lock, Identity identity, DirectoryScan scan)
             throws IOException {
         this.context = context;
         this.lock = lock;
+        this.identity = identity;
+        unrecordedScan = scan;
         directoryId = identity.getDirectoryId();
 
         segmentResources = new SegmentResources(context);
-        compactor = new Compactor(segmentResources, this::addUnusedFile);
+        compactor = new Compactor(segmentResources, unpinnedFiles::add);
         space = new SpaceManager(context.disk, context.reader, context.options, compactor, shards.values());
         WalFiles walFiles = new WalFiles(context.disk, context.fileIds, context.openFiles, context.options);
         WalWriter walWriter = new WalWriter(
@@ -85,19 +96,14 @@ public final class DiskStorage implements Storage, AutoCloseable {
                 context.scheduler.commits);
         wal = new WriteAheadLog(walWriter, context.walWriter, context.time, this::onWalFileReleased);
         pool = new WalFilePool(wal, walFiles, context.reader, context.deleter, context.scheduler, context.options);
-        // The old generation in the identity files is what tells the leftover files, so they are renamed first.
-        leftoverFiles = new LeftoverFiles(context, shards.values(), scan.leftoverFiles);
         marker = new MarkerFile(context, wal, identity.generation(), scan.markers);
-        // The WAL is fsynced by now. Otherwise a power loss could restore the boot record of the copy rewritten here.
-        identity.write(context.disk, 1 - scan.retainedIdentityCopy);
-        context.fileIds.storeBound(FileIds.Creator.values());
-        // This also makes durable the renames and deletions of a killed process, on which the scan has relied.
-        context.disk.syncDirectory();
         keyIndexes = new KeyIndexes(context, identity.salt(), space::isFull, space::getFreeBytes);
         nodeValues = scan.nodeValues;
         checkpointer = new Checkpointer(wal, context.options, shards.values(), this::releaseWalFilesBefore);
         lostHistory = new LostHistory(context);
+        leftoverFiles = new LeftoverFiles(context, shards, lostHistory);
         scrubbers = Scrubber.createAll(shards, context);
+        scan.shards.forEach(this::addShard);
     }
 
     /**
@@ -114,6 +120,18 @@ public final class DiskStorage implements Storage, AutoCloseable {
             StorageExecutors executors,
             TimeSource time)
             throws IOException {
+        return open(disk, clusterId, nodeId, options, executors, time, true);
+    }
+
+    private static DiskStorage open(
+            Disk disk,
+            String clusterId,
+            int nodeId,
+            StorageOptions options,
+            StorageExecutors executors,
+            TimeSource time,
+            boolean isWritable)
+            throws IOException {
         Closeable lock = disk.lock();
         StorageContext context = null;
         try {
@@ -125,7 +143,9 @@ public final class DiskStorage implements Storage, AutoCloseable {
             context = new StorageContext(disk, options, executors, time, FileHeader.of(clusterId), generation);
             Identity identity = new Identity(clusterId, nodeId, generation, stored.salt());
             DiskStorage storage = new DiskStorage(context, lock, identity, scan);
-            storage.recordBoot(identity, scan);
+            if (isWritable) {
+                storage.startWriting();
+            }
             return storage;
         } catch (IOException | RuntimeException e) {
             try (lock) {
@@ -145,6 +165,13 @@ public final class DiskStorage implements Storage, AutoCloseable {
     /** Like {@link #openOffline(Disk, String, int)}, with the simulator's sizes and clock. */
     public static DiskStorage openOffline(
             Disk disk, String clusterId, int nodeId, StorageOptions options, TimeSource time) throws IOException {
+        return openOffline(disk, clusterId, nodeId, options, time, true);
+    }
+
+    /** Unless {@code isWritable}, the directory stays unchanged until {@link #startWriting}. */
+    static DiskStorage openOffline(
+            Disk disk, String clusterId, int nodeId, StorageOptions options, TimeSource time, boolean isWritable)
+            throws IOException {
         Queue<Runnable> tasks = new ArrayDeque<>();
         Executor executor = tasks::add;
         DiskStorage storage = open(
@@ -153,14 +180,33 @@ public final class DiskStorage implements Storage, AutoCloseable {
                 nodeId,
                 options,
                 new StorageExecutors(executor, executor, executor, executor, executor),
-                time);
+                time,
+                isWritable);
         storage.offlineTasks = tasks;
         return storage;
     }
 
+    /** Records this boot in the directory, unless that is done. Blocks. */
+    void startWriting() throws IOException {
+        DirectoryScan scan = unrecordedScan;
+        if (scan == null) {
+            return;
+        }
+        // The old generation in the identity files is what tells the leftover files, so they are renamed first.
+        UnreplayedData.setAside(context, lostHistory, scan);
+        leftoverFiles.setDirectoryListing(context.disk.listFiles());
+        marker.openFile();
+        // The WAL is fsynced by now. Otherwise a power loss could restore the boot record of the copy rewritten here.
+        identity.write(context.disk, 1 - scan.retainedIdentityCopy);
+        context.fileIds.storeBound(FileIds.Creator.values());
+        // This also makes durable the renames and deletions of a killed process, on which the scan has relied.
+        context.disk.syncDirectory();
+        recordBoot(scan);
+        unrecordedScan = null;
+    }
+
     /** Lowered trust is written before the records that remove its evidence: the marker's record and the release. */
-    private void recordBoot(Identity identity, DirectoryScan scan) throws IOException {
-        scan.shards.forEach(this::addShard);
+    private void recordBoot(DirectoryScan scan) throws IOException {
         if (scan.trust != DiskTrust.INTACT && !shards.isEmpty()) {
             LOGGER.warn(
                     "dataDirectory={} was copied, restored or damaged: trust={}, damage={}",
@@ -172,6 +218,12 @@ public final class DiskStorage implements Storage, AutoCloseable {
             rewriteNodeState();
         } else {
             shards.values().forEach(store -> store.log.rewriteAfterDamage());
+            rewriteNodeValues();
+            // The intact records of the damaged files are written again first, and the release would recycle those
+            // files.
+            wal.flushAtStartup();
+            UnreplayedData.setAsideFiles(context, scan, scan.damagedWalFiles);
+            leftoverFiles.setDirectoryListing(context.disk.listFiles());
             releaseWalFilesBefore(wal.getProgress().headSequence());
         }
         List<FileName> obsoleteFiles = scan.obsoleteFiles;
@@ -179,13 +231,13 @@ public final class DiskStorage implements Storage, AutoCloseable {
         List<FileName> releasedFiles = scan.layout.releasedFiles();
         wal.runWhenDurable(() -> compactor.addReleasedFiles(releasedFiles));
         if (wal.flushAtStartup()) {
-            finishBoot(identity, scan.retainedIdentityCopy);
+            finishBoot(scan.retainedIdentityCopy);
         }
         space.setFreeBytes(context.disk.getFreeBytes());
     }
 
     /** Changes the fingerprint of an older format's identity file, so the marker's record must be durable by now. */
-    private void finishBoot(Identity identity, int retainedIdentityCopy) throws IOException {
+    private void finishBoot(int retainedIdentityCopy) throws IOException {
         identity.write(context.disk, retainedIdentityCopy);
         marker.renameAtStartup();
         List<String> names =
@@ -210,7 +262,7 @@ public final class DiskStorage implements Storage, AutoCloseable {
             throw new InvariantViolationError("createShard: shard=" + shard + " exists");
         }
         Manifest manifest = new Manifest(context.fileIds.allocateId(), HardState.EMPTY, 0, SyncPoint.EMPTY, 0);
-        DiskShardStore store = addShard(new StoredShard(shard, manifest, List.of(), List.of()));
+        DiskShardStore store = addShard(new StoredShard(shard, manifest, List.of(), List.of(), 0));
         store.log.reset(manifest);
         return store;
     }
@@ -229,6 +281,11 @@ public final class DiskStorage implements Storage, AutoCloseable {
     }
 
     @Override
+    public List<String> getPreservedFiles() {
+        return leftoverFiles.getPreservedNames();
+    }
+
+    @Override
     public byte[] getNodeValue(NodeValue name) {
         return nodeValues.getOrDefault(name.getKey(), NO_VALUE);
     }
@@ -241,7 +298,9 @@ public final class DiskStorage implements Storage, AutoCloseable {
 
     @Override
     public void flush() {
-        wal.flush();
+        if (!context.writeBarrier.isBlocking()) {
+            wal.flush();
+        }
     }
 
     @Override
@@ -266,7 +325,7 @@ public final class DiskStorage implements Storage, AutoCloseable {
 
     @Override
     public long getLagMillis() {
-        return wal.getLagMillis();
+        return Math.max(wal.getLagMillis(), context.writeBarrier.getBlockedMillis());
     }
 
     @Override
@@ -296,7 +355,11 @@ public final class DiskStorage implements Storage, AutoCloseable {
         }
         checkpointer.tick(nowMillis);
         marker.tick(nowMillis);
-        leftoverFiles.tick();
+        leftoverFiles.tick(nowMillis);
+        context.writeBarrier.tick(nowMillis);
+        while (!unpinnedFiles.isEmpty() && !leftoverFiles.mayHoldSegments()) {
+            addUnusedFile(unpinnedFiles.remove());
+        }
         wal.tick(nowMillis);
         context.deleter.tick();
         for (Scrubber scrubber : scrubbers) {
@@ -308,7 +371,7 @@ public final class DiskStorage implements Storage, AutoCloseable {
         pool.tick(nowMillis, space.isSpaceLow());
         compactor.tick(nowMillis, space.selectPolicy());
         context.scheduler.tick();
-        wal.flush();
+        flush();
     }
 
     /**
@@ -321,8 +384,11 @@ public final class DiskStorage implements Storage, AutoCloseable {
             return;
         }
         isClosed = true;
+        if (context.writeBarrier.isBlocking()) {
+            wal.dropUnflushedWrites();
+        }
         CompletableFuture<Void> stopped = CompletableFuture.allOf(
-                wal.stop(),
+                unrecordedScan == null ? wal.stop() : context.walWriter.stop(() -> {}),
                 context.segmentWriter.stop(() -> {}),
                 context.snapshotWriter.stop(() -> {}),
                 context.reader.stop(() -> {}),
@@ -341,6 +407,11 @@ public final class DiskStorage implements Storage, AutoCloseable {
 
     /** Completes all writes and deletions of a storage from {@link #openOffline}. */
     void finishOfflineWork() throws IOException {
+        runOfflineTasks();
+        if (context.writeBarrier.isBlocking()) {
+            throw new IOException(
+                    "dataDirectory=" + context.disk + " has no space for the entries that its log has lost");
+        }
         flush();
         runOfflineTasks();
         context.deleter.deleteQueuedFiles();
@@ -353,7 +424,8 @@ public final class DiskStorage implements Storage, AutoCloseable {
     }
 
     private DiskShardStore addShard(StoredShard stored) {
-        DiskShardStore store = new DiskShardStore(context, wal, segmentResources, space, keyIndexes, stored);
+        DiskShardStore store = new DiskShardStore(
+                context, wal, segmentResources, space, keyIndexes, lostHistory, leftoverFiles, stored);
         shards.put(stored.shard(), store);
         return store;
     }
@@ -364,8 +436,12 @@ public final class DiskStorage implements Storage, AutoCloseable {
 
     private void rewriteNodeState() {
         shards.values().forEach(store -> store.log.rewriteManifest());
-        nodeValues.forEach(this::appendNodeValue);
+        rewriteNodeValues();
         marker.appendRecord();
+    }
+
+    private void rewriteNodeValues() {
+        nodeValues.forEach(this::appendNodeValue);
     }
 
     private void releaseWalFilesBefore(long sequence) {

@@ -1,60 +1,128 @@
 package io.fencelog.storage;
 
-import io.fencelog.raft.DiskTrust;
-import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.file.FileName;
+import io.fencelog.storage.file.PreservedFiles;
 import io.fencelog.storage.file.StorageContext;
+import io.fencelog.storage.file.TaskRunner;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Queue;
-import org.slf4j.LoggerFactory;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /**
- * The files that are newer than a backup which was restored over them. They may hold the only copy of later records, so
- * they are kept under another name until every replica is trusted again. Event loop only, after start-up.
+ * Decides about the files that {@link PreservedFiles} has set aside. One is redundant once its replica is trusted and complete
+ * in the same generation. After a later generation, or with abandoned records or keys, it is preserved. A file of the WAL
+ * depends on all replicas. Event loop only, after start-up.
  */
 final class LeftoverFiles {
-    private static final String PREFIX = "leftover_";
+    private static final int LIST_INTERVAL_MILLIS = 500;
 
     private final StorageContext context;
-    private final Collection<DiskShardStore> shards;
-    private final Queue<String> names = new ArrayDeque<>();
-    private boolean isDeleting;
+    private final Map<Integer, DiskShardStore> shards;
+    private final LostHistory lostHistory;
+    private List<PreservedFiles.Leftover> leftovers = List.of();
+    private List<String> preservedNames = List.of();
+    private final Map<Integer, Long> removedGenerationsByShard = new HashMap<>();
+    private long listedChangeCount = -1;
+    private long nextListMillis = Long.MIN_VALUE;
 
-    /** Durably renames {@code found}. Blocks. {@code shards} is a live view. */
-    LeftoverFiles(StorageContext context, Collection<DiskShardStore> shards, List<FileName> found) throws IOException {
+    /** {@code shards} is a live view. */
+    LeftoverFiles(StorageContext context, Map<Integer, DiskShardStore> shards, LostHistory lostHistory) {
         this.context = context;
         this.shards = shards;
-        Disk disk = context.disk;
-        if (!found.isEmpty()) {
-            LoggerFactory.getLogger(LeftoverFiles.class)
-                    .warn(
-                            "dataDirectory={} has fileCount={} newer than its restored backup; they get the prefix {}",
-                            disk,
-                            found.size(),
-                            PREFIX);
-            for (FileName name : found) {
-                disk.rename(name.toString(), PREFIX + name);
-            }
-            disk.syncDirectory();
+        this.lostHistory = lostHistory;
+    }
+
+    void setDirectoryListing(List<String> names) {
+        leftovers = names.stream()
+                .flatMap(name -> PreservedFiles.Leftover.parseName(name).stream())
+                .toList();
+        preservedNames = names.stream().filter(PreservedFiles::isPreserved).toList();
+    }
+
+    /** Notes that a complete majority of {@code generation} has replaced the replica of {@code shard}. */
+    void onReplicaRemoved(int shard, long generation) {
+        removedGenerationsByShard.put(shard, generation);
+    }
+
+    List<String> getPreservedNames() {
+        return preservedNames;
+    }
+
+    /** Returns whether a segment may be out of service, so that no plan of the compactor counts its references. */
+    boolean mayHoldSegments() {
+        return context.preservedFiles.getChangeCount() != listedChangeCount
+                || nextListMillis == Long.MAX_VALUE
+                || !leftovers.isEmpty()
+                || !preservedNames.isEmpty()
+                || shards.values().stream().anyMatch(store -> store.history.hasUnquarantinedFiles());
+    }
+
+    /** Returns the lowest generation of the files that may hold entries of {@code shard}. */
+    OptionalLong findMinGeneration(int shard) {
+        return leftovers.stream()
+                .filter(file -> findShard(file).orElse(shard) == shard)
+                .mapToLong(file -> Math.max(0, file.generation()))
+                .min();
+    }
+
+    void tick(long nowMillis) {
+        long changeCount = context.preservedFiles.getChangeCount();
+        if (nowMillis < nextListMillis
+                || (changeCount == listedChangeCount && leftovers.isEmpty() && preservedNames.isEmpty())) {
+            return;
         }
-        for (String name : disk.listFiles()) {
-            if (name.startsWith(PREFIX) && FileName.parse(name.substring(PREFIX.length())) != null) {
-                names.add(name);
-            }
+        nextListMillis = Long.MAX_VALUE;
+        listedChangeCount = changeCount;
+        // The segment writer's results arrive in order, so each listed segment is a gap of its replica by then.
+        context.segmentWriter.submit(context.disk::listFiles, names -> {
+            setDirectoryListing(names);
+            leftovers.forEach(this::deleteOrPreserve);
+            nextListMillis = context.time.getMonotonicMillis() + LIST_INTERVAL_MILLIS;
+        });
+    }
+
+    private void deleteOrPreserve(PreservedFiles.Leftover file) {
+        Collection<DiskShardStore> owners = findShard(file)
+                .<Collection<DiskShardStore>>map(
+                        shard -> Stream.ofNullable(shards.get(shard)).toList())
+                .orElse(shards.values());
+        if (owners.isEmpty()
+                && findShard(file).map(removedGenerationsByShard::get).equals(Optional.of(file.generation()))) {
+            deleteFile(file);
+        } else if (owners.isEmpty() || owners.stream().anyMatch(store -> store.mayHaveLostDataOf(file.generation()))) {
+            context.segmentWriter.execute(
+                    () -> TaskRunner.tryRun(() -> preserveFile(file)), () -> lostHistory.refreshFiles(() -> {}));
+        } else if (owners.stream().allMatch(store -> store.isCompleteIn(file.generation()))) {
+            deleteFile(file);
         }
     }
 
-    void tick() {
-        if (!names.isEmpty()
-                && !isDeleting
-                && shards.stream()
-                        .allMatch(store -> store.log.getManifest().hardState().trust() == DiskTrust.INTACT)) {
-            String name = names.remove();
-            isDeleting = true;
-            context.segmentWriter.execute(() -> context.disk.delete(name), () -> isDeleting = false);
+    private void deleteFile(PreservedFiles.Leftover file) {
+        context.segmentWriter.execute(() -> context.disk.delete(file.name()));
+    }
+
+    private void preserveFile(PreservedFiles.Leftover file) throws IOException {
+        FileName original = FileName.parse(file.originalName());
+        if (LostHistoryFile.parseName(file.originalName()).isPresent()) {
+            context.preservedFiles.restoreOriginalName(file);
+        } else if (original != null
+                && (original.kind() == FileName.Kind.FREE || original.kind() == FileName.Kind.ALLOCATING)) {
+            // The log had released the contents of such a file.
+            context.disk.delete(file.name());
+        } else {
+            context.preservedFiles.preserveLeftover(file);
         }
+    }
+
+    private static Optional<Integer> findShard(PreservedFiles.Leftover file) {
+        return Optional.ofNullable(FileName.parse(file.originalName()))
+                .filter(FileName::isReplicaFile)
+                .map(FileName::getShard)
+                .or(() -> LostHistoryFile.parseName(file.originalName()).map(LostHistoryFile::shard));
     }
 }

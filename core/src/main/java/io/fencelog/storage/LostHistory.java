@@ -4,6 +4,7 @@ import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.CommandCursor;
 import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.EntryCompression;
+import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.LittleEndian;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.storage.disk.Disk;
@@ -61,6 +62,29 @@ public final class LostHistory {
         });
     }
 
+    /**
+     * Sets consecutive {@code entries} aside as a file that {@link LeftoverFiles} deletes or makes a {@link LostHistoryFile}.
+     * Blocks, and may use the whole disk reserve.
+     */
+    void setAsideEntries(int shard, List<LogEntry> entries) throws IOException {
+        List<AppliedEntry> skipped =
+                entries.stream().map(LostHistory::skipRecords).toList();
+        if (skipped.stream().allMatch(LostHistory::isInternal)) {
+            return;
+        }
+        LogEntry last = entries.get(entries.size() - 1);
+        String name = new LostHistoryFile(shard, entries.get(0).index(), last.index(), context.time.getWallMillis())
+                .getName();
+        if (!writeFile(
+                shard,
+                skipped,
+                context.preservedFiles.createLeftoverName(name, Generation.of(last.term())),
+                ReserveLevel.ALWAYS)) {
+            throw new DiskFullException(name, null);
+        }
+        context.preservedFiles.syncChanges();
+    }
+
     void tick(long nowMillis) {
         if (!files.isEmpty() && nowMillis >= nextListMillis) {
             nextListMillis = Long.MAX_VALUE;
@@ -77,7 +101,13 @@ public final class LostHistory {
                 String temporaryName = TEMPORARY_PREFIX + target.shard();
                 long count = internalCount + countInternalEntries(target, chunk);
                 boolean isNeeded = count <= target.toIndex() - target.fromIndex();
-                boolean isWritten = isNeeded && writeChunk(temporaryName, target, chunk, index == target.fromIndex());
+                boolean isWritten = isNeeded
+                        && writeChunk(
+                                temporaryName,
+                                target.getName(),
+                                chunk,
+                                index == target.fromIndex(),
+                                ReserveLevel.APPENDS);
                 if (isWritten && chunk.length > 0) {
                     context.snapshotWriter.postCompletion(
                             () -> copyFrom(target, store, exported.nextIndex(), count, callback));
@@ -100,15 +130,25 @@ public final class LostHistory {
     private boolean writeFile(int shard, List<AppliedEntry> entries, long savedMillis) throws IOException {
         long fromIndex = entries.get(0).entry().index();
         LostHistoryFile target = new LostHistoryFile(shard, fromIndex, fromIndex + entries.size() - 1, savedMillis);
+        return writeFile(shard, entries, target.getName(), ReserveLevel.APPENDS);
+    }
+
+    private boolean writeFile(int shard, List<AppliedEntry> entries, String targetName, ReserveLevel level)
+            throws IOException {
         // A save of applied entries may be between two of its chunks.
         String temporaryName = TEMPORARY_PREFIX + shard + "_unapplied";
         for (AppliedEntry applied : entries) {
             byte[] chunk = ChunkEncoder.encodeChunk(context.header, shard, List.of(applied));
-            if (!writeChunk(temporaryName, target, chunk, applied.entry().index() == fromIndex)) {
+            if (!writeChunk(
+                    temporaryName,
+                    targetName,
+                    chunk,
+                    applied.entry().index() == entries.get(0).entry().index(),
+                    level)) {
                 return false;
             }
         }
-        return writeChunk(temporaryName, target, new byte[0], false);
+        return writeChunk(temporaryName, targetName, new byte[0], false, level);
     }
 
     private long countInternalEntries(LostHistoryFile target, byte[] chunk) throws IOException {
@@ -129,11 +169,11 @@ public final class LostHistory {
         return isInternal;
     }
 
-    /** Appends to a temporary file. An empty {@code chunk} completes it as {@code target}. The disk reserve stays free. */
-    private boolean writeChunk(String temporaryName, LostHistoryFile target, byte[] chunk, boolean isFirst)
+    /** Appends to a temporary file. An empty {@code chunk} completes it as {@code targetName}. The reserve of later levels stays free. */
+    private boolean writeChunk(
+            String temporaryName, String targetName, byte[] chunk, boolean isFirst, ReserveLevel level)
             throws IOException {
-        boolean hasSpace =
-                context.disk.getFreeBytes() > ReserveLevel.APPENDS.computeMinFreeBytes(context.options.reserveBytes());
+        boolean hasSpace = context.disk.getFreeBytes() > level.computeMinFreeBytes(context.options.reserveBytes());
         if (isFirst || !hasSpace) {
             context.disk.delete(temporaryName);
         }
@@ -149,7 +189,7 @@ public final class LostHistory {
                     file.getSize());
             if (chunk.length == 0) {
                 file.sync();
-                context.disk.rename(temporaryName, target.getName());
+                context.disk.rename(temporaryName, targetName);
                 context.disk.syncDirectory();
             }
             return true;
@@ -159,7 +199,7 @@ public final class LostHistory {
         }
     }
 
-    private void refreshFiles(Runnable callback) {
+    void refreshFiles(Runnable callback) {
         context.snapshotWriter.submit(() -> LostHistoryFile.listFiles(context.disk), listed -> {
             files = listed;
             callback.run();

@@ -1,6 +1,7 @@
 package io.fencelog.storage;
 
 import io.fencelog.protocol.EntryDigest;
+import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.LittleEndian;
 import io.fencelog.raft.DiskTrust;
 import io.fencelog.raft.HardState;
@@ -95,6 +96,11 @@ record Manifest(
             output.putLong(syncedDigest.term()).putInt(syncedDigest.checksum());
         }
         return bytes;
+    }
+
+    /** Returns the generation of the stored history, or 0 for an untrusted replica, whose term may be ahead of its log. */
+    long getTrustedGeneration() {
+        return hardState.trust().isTrusted() ? Generation.of(hardState.term()) : 0;
     }
 
     Manifest withHardState(HardState state) {

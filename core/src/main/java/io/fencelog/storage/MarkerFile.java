@@ -37,7 +37,8 @@ final class MarkerFile {
     private final StorageContext context;
     private final WriteAheadLog wal;
     private final int generation;
-    private final long inodeId;
+    private final boolean isMissing;
+    private long inodeId;
 
     /** The other markers of a restored directory. They are evidence until the lowered trust is durable. */
     private final List<FileName> surplusNames;
@@ -56,8 +57,8 @@ final class MarkerFile {
     private long observedWriteId;
     private long observedWriteMillis;
 
-    /** Adopts the newest of the {@code stored} markers, or creates one. Blocks; the caller syncs the directory. */
-    MarkerFile(StorageContext context, WriteAheadLog wal, int generation, List<FileName> stored) throws IOException {
+    /** Adopts the newest of the {@code stored} markers. */
+    MarkerFile(StorageContext context, WriteAheadLog wal, int generation, List<FileName> stored) {
         this.context = context;
         this.wal = wal;
         this.generation = generation;
@@ -65,7 +66,12 @@ final class MarkerFile {
                 .max(Comparator.comparingLong(FileName::getFileId))
                 .orElse(FIRST_NAME);
         surplusNames = new ArrayList<>(stored);
-        if (!surplusNames.remove(name)) {
+        isMissing = !surplusNames.remove(name);
+    }
+
+    /** Creates the marker if none is stored, and reads its inode. Blocks; the caller syncs the directory. */
+    void openFile() throws IOException {
+        if (isMissing) {
             createFile(context.disk, name);
         }
         InodeStatus inode = context.disk.readInodeStatus(name.toString());

@@ -44,10 +44,16 @@ final class ReplayedEntries {
         return rewritten.size() + appended.size();
     }
 
-    /** Returns the leading entries that follow {@code index} without a gap. */
-    List<LogEntry> getConsecutiveAfter(long index) {
+    /** Returns the entries in order of their indexes. */
+    List<LogEntry> getAll() {
         List<LogEntry> entries = new ArrayList<>(rewritten.values());
         entries.addAll(appended);
+        return entries;
+    }
+
+    /** Returns the leading entries that follow {@code index} without a gap. */
+    List<LogEntry> getConsecutiveAfter(long index) {
+        List<LogEntry> entries = getAll();
         int count = 0;
         while (count < entries.size() && entries.get(count).index() == index + 1 + count) {
             count++;

@@ -35,6 +35,15 @@ public interface ShardStore extends RaftStore {
     /** Returns what the WAL holds. Unlike the other methods, it may be called before {@link #recover}. */
     StoredLog getStoredLog();
 
+    /** Returns whether {@link #recover} met damage, and the unread part of the log is still in place for the next start. */
+    boolean hasUnreadLog();
+
+    /**
+     * Fsyncs the applied entries, and makes a later deletion of this replica set its files aside until its successor is complete
+     * in {@code generation}. {@code callback} may run at once, and receives false if space ran out.
+     */
+    void prepareReset(long generation, Consumer<Boolean> callback);
+
     /** Adds the next applied entry to the history. Not called for entries that {@link #recover} replayed. */
     void appendApplied(AppliedEntry entry);
 
@@ -47,7 +56,7 @@ public interface ShardStore extends RaftStore {
     /** Excludes {@code abandoned} from {@link #getGaps}, as far as no replay after the latest snapshot needs them. */
     void setAbandonedGaps(List<HistoryGap> abandoned);
 
-    /** Returns the highest offset from which about {@code retentionBytes} of history or more remain, or 0. */
+    /** Returns an offset from which at least {@code retentionBytes} of history remain, or 0. A later call may find a higher one. */
     long findRetentionOffset(long retentionBytes);
 
     /** Returns the approximate size that the entries after {@code previousIndex} through {@code toIndex} have in segments. */

@@ -1,6 +1,7 @@
 package io.fencelog.storage;
 
 import io.fencelog.storage.file.DiskScheduler;
+import java.util.List;
 import java.util.SortedMap;
 
 /** The data directory of one node. Only the event loop calls it, and no method blocks. */
@@ -21,6 +22,9 @@ public interface Storage {
     void deleteShard(int shard);
 
     LostHistory getLostHistory();
+
+    /** Returns the files that may hold the only copy of lost records or keys, and that no operator has removed yet. */
+    List<String> getPreservedFiles();
 
     /** Returns the last value stored under {@code name}, or an empty array. */
     byte[] getNodeValue(NodeValue name);

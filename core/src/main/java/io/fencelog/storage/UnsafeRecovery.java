@@ -30,7 +30,7 @@ public final class UnsafeRecovery implements AutoCloseable {
         this.storage = storage;
     }
 
-    /** Locks the directory. Changes are durable when {@link #close} returns. */
+    /** Locks the directory, and leaves it unchanged unless {@link #startGeneration} or a caller of {@link #getStorage} writes. Changes are durable when {@link #close} returns. */
     public static UnsafeRecovery open(Disk disk) throws IOException {
         return open(disk, StorageOptions.forHeap(0), TimeSource.SYSTEM);
     }
@@ -40,7 +40,7 @@ public final class UnsafeRecovery implements AutoCloseable {
         Identity identity = Identity.readRequired(disk);
         return new UnsafeRecovery(
                 identity.nodeId(),
-                DiskStorage.openOffline(disk, identity.clusterId(), identity.nodeId(), options, time));
+                DiskStorage.openOffline(disk, identity.clusterId(), identity.nodeId(), options, time, false));
     }
 
     /** Makes the next start treat the directory of a stopped node as a copy. Durable on return. */
@@ -90,24 +90,40 @@ public final class UnsafeRecovery implements AutoCloseable {
         }
 
         SalvagedLog log = loadLog(chosen.shard(), store);
+        if (chosen.nodeId() == nodeId
+                && log.entries.getLastIndex() != chosen.log().lastIndex()) {
+            throw new IOException(
+                    "the log of shard=%d on node=%d ends at lastIndex=%d, but the plan expected %d; check the disk for read errors, and run the command again"
+                            .formatted(
+                                    chosen.shard(),
+                                    nodeId,
+                                    log.entries.getLastIndex(),
+                                    chosen.log().lastIndex()));
+        }
+        storage.startWriting();
         long term = Generation.getBase(generation);
         HardState state = log.stored.withVote(term, NodeInfo.NO_NODE);
         store.saveHardState(state.withTrust(DiskTrust.LOST));
         if (chosen.nodeId() == nodeId) {
 
             saveLostEntries(chosen.shard(), log.entries.getEntriesAfter(keptIndex));
-            log.adoptSalvagedEntries(store.log);
+            store.adoptSalvagedEntries(log.tailMatches);
             Membership previous = log.entries.getMembership();
             Membership membership = Membership.ofSoleVoter(
                     previous.metadataVersion(), nodeId, wholeCopy ? previous.voters() : List.of());
             store.appendEntry(new LogEntry(keptIndex + 1, term, LogEntry.Kind.MEMBERSHIP, membership.encode()));
             store.saveHardState(state.withTrust(DiskTrust.INTACT));
+            storage.finishOfflineWork();
         }
     }
 
     @Override
     public void close() throws IOException {
-        storage.close();
+        try (storage) {
+            if (storage.getWalBacklogBytes() > 0) {
+                storage.startWriting();
+            }
+        }
     }
 
     private void saveLostEntries(int shard, List<LogEntry> entries) throws IOException {
@@ -137,8 +153,6 @@ public final class UnsafeRecovery implements AutoCloseable {
         final HardState stored;
         final RaftLog entries;
 
-        private final long salvagedIndex;
-
         /** Whether the WAL's tail continues the entries from segments (Raft's log matching property). */
         private final boolean tailMatches;
 
@@ -146,9 +160,9 @@ public final class UnsafeRecovery implements AutoCloseable {
             entries = new RaftLog(store);
             stored = store.recover((base, state) -> entries.reset(base), this::restoreApplied)
                     .hardState();
-            store.finishRecovery();
+
             store.history.salvageEntries(this::restoreApplied);
-            salvagedIndex = entries.getLastIndex();
+            long salvagedIndex = entries.getLastIndex();
             List<LogEntry> tail = store.log.getTail();
             tailMatches = salvagedIndex == store.log.getManifest().syncPoint().index()
                     || tail.stream()
@@ -166,17 +180,6 @@ public final class UnsafeRecovery implements AutoCloseable {
             return membership.voters().contains(nodeId)
                     && membership.learners().size() >= membership.voters().size()
                     && Generation.of(membership.metadataVersion()) < Generation.of(entries.getLastTerm());
-        }
-
-        void adoptSalvagedEntries(ShardLog log) {
-            Manifest extended = log.getManifest()
-                    .withSyncPoint(log.getManifest().syncPoint().withIndex(salvagedIndex));
-            if (tailMatches) {
-                log.saveManifest(extended);
-            } else {
-                // The tail ends before the salvaged entries, which are committed, or conflicts with them.
-                log.reset(extended);
-            }
         }
 
         private void restoreApplied(LogEntry entry) {

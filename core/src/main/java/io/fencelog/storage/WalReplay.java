@@ -2,14 +2,18 @@ package io.fencelog.storage;
 
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.storage.file.DamagedFileException;
+import io.fencelog.storage.file.FileName;
 import io.fencelog.storage.wal.WalReader;
 import io.fencelog.storage.wal.WalRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +26,7 @@ final class WalReplay implements WalReader.Listener {
     final SortedMap<Integer, Manifest> manifests = new TreeMap<>();
     final SortedMap<Integer, byte[]> nodeValues = new TreeMap<>();
     final List<String> damage = new ArrayList<>();
+    final Set<FileName> damagedFiles = new LinkedHashSet<>();
 
     /** The last record that tells the directory from its copies. */
     @Nullable
@@ -31,6 +36,9 @@ final class WalReplay implements WalReader.Listener {
 
     /** The logs just before the first damage. They are never mixed with later entries: a truncation may be missing. */
     private Map<Integer, ReplayedEntries> entriesBeforeDamage = new HashMap<>();
+
+    /** The entries before each damage, of which no later record removes any. */
+    private final SortedMap<Integer, List<ReplayedEntries>> earlierPartsByShard = new TreeMap<>();
 
     @Override
     public void onRecord(WalRecord record) throws DamagedFileException {
@@ -55,8 +63,16 @@ final class WalReplay implements WalReader.Listener {
         if (damage.isEmpty()) {
             entriesBeforeDamage = entriesByShard;
         }
+        entriesByShard.forEach((shard, entries) -> earlierPartsByShard
+                .computeIfAbsent(shard, key -> new ArrayList<>())
+                .add(entries));
         entriesByShard = new HashMap<>();
         damage.add(description);
+    }
+
+    @Override
+    public void onDamagedFile(FileName name) {
+        damagedFiles.add(name);
     }
 
     @Override
@@ -69,6 +85,38 @@ final class WalReplay implements WalReader.Listener {
         List<LogEntry> tail = getEntries(shard).getConsecutiveAfter(syncedIndex);
         ReplayedEntries beforeDamage = entriesBeforeDamage.get(shard);
         return tail.isEmpty() && beforeDamage != null ? beforeDamage.getConsecutiveAfter(syncedIndex) : tail;
+    }
+
+    /** Returns, as ranges of consecutive indexes, the entries that follow a shard's sync point and are no part of its tail. */
+    SortedMap<Integer, List<List<LogEntry>>> findDetachedEntries() {
+        SortedMap<Integer, List<List<LogEntry>>> rangesByShard = new TreeMap<>();
+        Stream.concat(earlierPartsByShard.keySet().stream(), List.copyOf(entriesByShard.keySet()).stream())
+                .forEach(shard -> rangesByShard.computeIfAbsent(shard, this::findDetachedRanges));
+        return rangesByShard;
+    }
+
+    private List<List<LogEntry>> findDetachedRanges(int shard) {
+        Manifest manifest = manifests.get(shard);
+        long syncedIndex = manifest == null ? 0 : manifest.syncPoint().index();
+        List<LogEntry> tail = manifest == null ? List.of() : getTail(shard, syncedIndex);
+        List<ReplayedEntries> parts = new ArrayList<>(earlierPartsByShard.getOrDefault(shard, List.of()));
+        parts.add(getEntries(shard));
+        List<List<LogEntry>> ranges = new ArrayList<>();
+        for (ReplayedEntries part : parts) {
+            long nextIndex = 0;
+            for (LogEntry entry : part.getAll()) {
+                long position = entry.index() - syncedIndex - 1;
+                if (position >= tail.size()
+                        || (position >= 0 && tail.get((int) position).term() != entry.term())) {
+                    if (entry.index() != nextIndex) {
+                        ranges.add(new ArrayList<>());
+                    }
+                    ranges.get(ranges.size() - 1).add(entry);
+                    nextIndex = entry.index() + 1;
+                }
+            }
+        }
+        return ranges;
     }
 
     /** Returns the entries after the sync point of the shard's latest manifest. */

@@ -212,10 +212,14 @@ class WalPoolTest {
                 names.get(fixture.random.nextInt(names.size())), fixture.random.nextInt(8 * OPTIONS.walFileBytes()));
         if (isRewritten) {
             releaseWalFiles(fixture);
-            deleteOtherShards(fixture);
+            IntStream.range(1, SHARD_COUNT).forEach(fixture.storage::deleteShard);
+            // A damaged segment keeps its WAL files until it is repaired.
+            fixture.runUntil(() -> fixture.listFiles("wal-data").isEmpty()
+                    || !fixture.listFiles("damaged").isEmpty());
         }
         fixture.readFrom(fixture.getStore(), 0);
         fixture.fillGapsFrom(node);
+        fixture.runUntil(() -> !isRewritten || fixture.listFiles("wal-data").isEmpty());
         fixture.assertHistory(1, ENTRY_COUNT);
     }
 

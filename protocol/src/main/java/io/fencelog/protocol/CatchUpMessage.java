@@ -23,6 +23,7 @@ public sealed interface CatchUpMessage extends PeerMessage {
      * @param lastTerm the term of the sender's last entry
      * @param authoritative whether a majority has confirmed, as the fetch required, that the sender leads its term or a later one
      */
-    record DigestReply(int shard, long nonce, long lastTerm, boolean authoritative, EntryDigest digest)
+    record DigestReply(
+            int shard, long nonce, long lastTerm, boolean authoritative, boolean hasAllKeys, EntryDigest digest)
             implements CatchUpMessage {}
 }

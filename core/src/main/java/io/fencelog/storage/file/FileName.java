@@ -42,7 +42,7 @@ public record FileName(Kind kind, List<Long> fields) {
         OPEN("open", 3),
         /** A sealed segment. Further fields describe it, so that start-up need not open it. */
         SEGMENT("segment", 8, 11, 12),
-        /** A segment that failed verification, kept until its entries have been fetched again. */
+        /** Before format 5: a segment that failed verification. */
         DAMAGED("damaged", 3);
 
         private final String prefix;

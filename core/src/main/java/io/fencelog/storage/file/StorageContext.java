@@ -23,6 +23,8 @@ public final class StorageContext {
     public final TaskRunner reader;
     public final List<TaskRunner> keyReaders;
     public final FileDeleter deleter;
+    public final PreservedFiles preservedFiles;
+    public final WriteBarrier writeBarrier;
     public final FileIds fileIds;
     public final OpenFiles openFiles;
     public final DiskScheduler scheduler;
@@ -56,6 +58,8 @@ public final class StorageContext {
         snapshotBuffer = disk.allocateBuffer(options.ioBytes());
         uncachedFiles = new UncachedFiles(disk, options.ioBytes());
         openFiles = new OpenFiles(disk);
+        preservedFiles = new PreservedFiles(disk);
+        writeBarrier = new WriteBarrier(time);
         fileIds = new FileIds(disk, generation);
     }
 }

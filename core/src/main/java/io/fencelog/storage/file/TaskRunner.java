@@ -47,6 +47,15 @@ public final class TaskRunner {
         }
     }
 
+    /** Runs {@code task} on the calling thread, and returns false if space ran out. */
+    public static boolean tryRun(IoTask task) throws IOException {
+        return runUnlessFull(() -> {
+                    task.run();
+                    return true;
+                })
+                .isPresent();
+    }
+
     public void execute(IoTask task) {
         executor.execute(() -> runTask(task));
     }

@@ -169,14 +169,31 @@ public final class KeyIndex {
         scrub.verifyNext(callback);
     }
 
-    /** Deletes every key of an untrusted replica, which is in no majority. When {@code callback} runs, the index is durably empty. */
-    public void deleteKeys(Runnable callback) {
+    /** Deletes the runs beyond the recovered snapshot, whose keys the log still holds. */
+    public void deleteLaterRuns() {
+        runs.deleteLaterRuns();
+    }
+
+    /** Like {@link #deleteLaterRuns}, for a log of {@code generation} that may have lost entries. */
+    public void setAsideLaterRuns(long generation) {
+        runs.setAsideLaterRuns(generation);
+    }
+
+    public boolean hasAbandonedKeys() {
+        return runs.getRuns().stream().anyMatch(KeyRun::lacksKeys);
+    }
+
+    /**
+     * Sets all runs aside until the replica is complete in {@code generation}. {@code callback} receives true once the index is durably
+     * empty, or false if space ran out.
+     */
+    public void setAsideKeys(long generation, Consumer<Boolean> callback) {
         tables.clear();
-        runs.deleteAll(() -> {
+        runs.setAsideAll(generation, isSetAside -> {
             tables.clear();
             snapshotKeyCount = 0;
             gapsVersion = -1;
-            callback.run();
+            callback.accept(isSetAside);
         });
     }
 

@@ -32,6 +32,9 @@ final class RunSet {
     /** These stay on disk until their ordinals are stored again, since a read error may pass. */
     private final List<FileName> damagedFiles = new ArrayList<>();
 
+    /** The runs beyond the recovered snapshot. They must be gone before another snapshot takes effect. */
+    private final List<FileName> laterFiles = new ArrayList<>();
+
     private final List<RunJob> jobs = new ArrayList<>();
     private long version;
     private boolean isClosed;
@@ -48,26 +51,48 @@ final class RunSet {
 
     /**
      * Loads the runs that a snapshot with {@code keyCount} keys covers. The log decides which keys follow, and after a loss
-     * of history they may be other ones, so later runs are deleted first. A trusted replica still has that log, and
-     * applies it again. Blocks.
+     * of history they may be other ones, so later runs stay unused. Blocks.
      */
     void load(List<FileName> files, long keyCount) throws IOException {
         List<FileName> obsoleteFiles = new ArrayList<>();
         for (FileName name : files.stream()
                 .sorted(Comparator.comparingLong(FileName::getFileId).reversed())
                 .toList()) {
-            if (name.kind() == FileName.Kind.KEYDRAFT || KeyRun.getEndOrdinal(name) > keyCount || isCovered(name)) {
+            if (name.kind() == FileName.Kind.KEYDRAFT) {
                 obsoleteFiles.add(name);
-                continue;
-            }
-            try {
-                addRun(KeyRun.load(context.disk, context.header, name));
-            } catch (DamagedFileException e) {
-                recordDamage(name, e);
+            } else if (KeyRun.getEndOrdinal(name) > keyCount) {
+                laterFiles.add(name);
+            } else if (!isCovered(name)) {
+                loadRun(name);
+            } else if (mayHoldAbandonedKeys(name)) {
+                preserveFile(name);
+            } else {
+                obsoleteFiles.add(name);
             }
         }
         if (!obsoleteFiles.isEmpty()) {
             deleteDurably(obsoleteFiles);
+        }
+    }
+
+    private void loadRun(FileName name) throws IOException {
+        try {
+            addRun(KeyRun.load(context.disk, context.header, name));
+        } catch (DamagedFileException e) {
+            recordDamage(name, e);
+        }
+    }
+
+    void deleteLaterRuns() {
+        if (!laterFiles.isEmpty()) {
+            context.snapshotWriter.execute(() -> deleteDurably(laterFiles));
+        }
+    }
+
+    void setAsideLaterRuns(long generation) {
+        if (!laterFiles.isEmpty()) {
+            context.writeBarrier.runBeforeLaterWrites(
+                    context.snapshotWriter, () -> context.preservedFiles.setAside(laterFiles, generation));
         }
     }
 
@@ -131,7 +156,11 @@ final class RunSet {
         for (FileName name : List.copyOf(damagedFiles)) {
             if (isCovered(name)) {
                 damagedFiles.remove(name);
-                context.deleter.deleteLater(name);
+                if (mayHoldAbandonedKeys(name)) {
+                    context.snapshotWriter.execute(() -> preserveFile(name));
+                } else {
+                    context.deleter.deleteLater(name);
+                }
             }
         }
     }
@@ -161,19 +190,21 @@ final class RunSet {
         });
     }
 
-    /** Runs {@code callback} at a moment when the replica durably has no run and no job. */
-    void deleteAll(Runnable callback) {
+    /** {@code callback} receives true at a moment when the replica durably has no run and no job, or false if space ran out. */
+    void setAsideAll(long generation, Consumer<Boolean> callback) {
         releaseAll();
         long emptyVersion = version;
-        context.snapshotWriter.execute(
-                () -> deleteDurably(FileName.listFiles(context.disk).stream()
-                        .filter(name -> name.isKeyFile() && replica.isOwnerOf(name))
-                        .toList()),
-                () -> {
-                    if (!isClosed && version == emptyVersion && jobs.isEmpty()) {
-                        callback.run();
+        context.snapshotWriter.submit(
+                () -> TaskRunner.tryRun(() -> context.preservedFiles.setAside(
+                        FileName.listFiles(context.disk).stream()
+                                .filter(name -> name.kind() == FileName.Kind.KEYS && replica.isOwnerOf(name))
+                                .toList(),
+                        generation)),
+                isSetAside -> {
+                    if (!isClosed && (!isSetAside || (version == emptyVersion && jobs.isEmpty()))) {
+                        callback.accept(isSetAside);
                     } else if (!isClosed) {
-                        deleteAll(callback);
+                        setAsideAll(generation, callback);
                     }
                 });
     }
@@ -203,6 +234,18 @@ final class RunSet {
 
     private boolean isCovered(FileName name) {
         return findUncoveredOrdinal(KeyRun.getFromOrdinal(name)) >= KeyRun.getEndOrdinal(name);
+    }
+
+    private boolean mayHoldAbandonedKeys(FileName name) {
+        return runs.stream()
+                .anyMatch(run -> run.lacksKeys()
+                        && run.fromOrdinal < KeyRun.getEndOrdinal(name)
+                        && KeyRun.getFromOrdinal(name) < run.endOrdinal);
+    }
+
+    /** Without space, the file keeps its name until the next start. */
+    private void preserveFile(FileName name) throws IOException {
+        TaskRunner.tryRun(() -> context.preservedFiles.preserveFiles(List.of(name)));
     }
 
     private void recordDamage(FileName name, DamagedFileException damage) {

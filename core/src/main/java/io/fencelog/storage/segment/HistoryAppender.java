@@ -129,6 +129,7 @@ public final class HistoryAppender {
                         removeBlocksThrough(index);
                     } else {
                         retryMillis = context.time.getMonotonicMillis() + StorageContext.RETRY_MILLIS;
+                        catalog.updateGaps();
                     }
                     callback.accept(result);
                 });

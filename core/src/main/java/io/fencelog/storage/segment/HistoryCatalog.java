@@ -26,6 +26,9 @@ final class HistoryCatalog {
     long appliedEndOffset;
     long trimOffset;
 
+    /** The segments are of this generation or a later one. */
+    long generation;
+
     /** Entries after this index are needed for replay. */
     long snapshotIndex;
 

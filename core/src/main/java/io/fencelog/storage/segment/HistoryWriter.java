@@ -10,8 +10,10 @@ import io.fencelog.storage.file.FileIds;
 import io.fencelog.storage.file.FileName;
 import io.fencelog.storage.file.ReplicaId;
 import io.fencelog.storage.file.StorageContext;
+import io.fencelog.storage.file.TaskRunner;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumMap;
@@ -20,6 +22,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +40,10 @@ final class HistoryWriter {
     private final Map<Source, SegmentWriter> writers = new EnumMap<>(Source.class);
     private final List<DiskFile> unusedHandles = new ArrayList<>();
     private final List<FileName> unusedFiles = new ArrayList<>();
+
+    /** These precede any further entry, so that start-up never prefers a file that is out of service. */
+    private final Queue<TaskRunner.IoTask> pendingRenames = new ArrayDeque<>();
+
     private boolean isDirectoryDirty;
 
     /** Whether this boot has applied an entry, so that no entries remain beyond the recovered log. */
@@ -95,6 +102,7 @@ final class HistoryWriter {
 
     /** Deletes at once, and durably, the files that could otherwise displace later segments at start-up. */
     void deleteUnusedFiles() throws IOException {
+        finishRenames();
         for (FileName name : unusedFiles) {
             context.disk.delete(name.toString());
             isDirectoryDirty = true;
@@ -211,6 +219,18 @@ final class HistoryWriter {
         }
     }
 
+    /** Like {@link #deleteSegments}, for segments of {@code generation} that may be the only copy of their entries. */
+    void setAsideSegments(Predicate<Extent> filter, long generation) throws IOException {
+        List<Segment> removed = segments.values().stream()
+                .filter(segment -> filter.test(segment.extent()))
+                .toList();
+        removed.forEach(this::removeSegment);
+        List<FileName> names =
+                removed.stream().map(segment -> segment.getFileName(replica)).toList();
+        pendingRenames.add(() -> context.preservedFiles.setAside(names, generation));
+        finishRenames();
+    }
+
     /** Deletes every file of the replica, snapshots included. */
     void deleteAllFiles() throws IOException {
         List.copyOf(segments.values()).forEach(this::removeSegment);
@@ -218,25 +238,25 @@ final class HistoryWriter {
     }
 
     /** Quarantines a file, unless it was cut or removed since it was read. */
-    void quarantineSegment(DamagedSegmentException damage) throws IOException {
+    void quarantineSegment(DamagedSegmentException damage, long generation) throws IOException {
         Segment current = findCurrent(damage.segment);
         if (current != null) {
             Quarantine.logDamage(current.getFileName(replica), damage.description);
             removeSegment(current);
-            quarantineFile(current.getFileName(replica));
+            quarantineFile(current.getFileName(replica), generation);
+            finishRenames();
         }
     }
 
-    /** The rename is durable before any entry is stored again, so start-up never prefers the damaged copy. */
-    void quarantineFile(FileName name) throws IOException {
-        try {
-            context.disk.rename(
-                    name.toString(),
-                    replica.getFileName(FileName.Kind.DAMAGED, name.getFileId()).toString());
-        } catch (DiskFullException | NoSuchFileException e) {
-            context.disk.delete(name.toString());
+    void quarantineFile(FileName name, long generation) {
+        pendingRenames.add(() -> context.preservedFiles.setAsideDamaged(name, generation));
+    }
+
+    private void finishRenames() throws IOException {
+        while (!pendingRenames.isEmpty()) {
+            pendingRenames.element().run();
+            pendingRenames.remove();
         }
-        context.disk.syncDirectory();
     }
 
     /** Returns the present state of {@code earlier}, or null if it was cut or removed. */
@@ -272,6 +292,7 @@ final class HistoryWriter {
     }
 
     private void writeBlock(Source source, MemoryBlock block) throws IOException {
+        finishRenames();
         SegmentWriter writer = prepareWriter(source, block.extent().firstIndex());
         writer.appendBlock(context.header, block, resources.getBlockBuffer(block));
         putSegment(writer.createView());

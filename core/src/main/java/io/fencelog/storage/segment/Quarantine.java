@@ -1,29 +1,22 @@
 package io.fencelog.storage.segment;
 
 import io.fencelog.storage.file.FileName;
-import io.fencelog.storage.file.ReplicaId;
-import io.fencelog.storage.file.StorageContext;
-import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps the damaged segment files of one replica until their entries have been fetched again. Event loop only. */
+/** Takes the damaged segment files of one replica out of service. Event loop only. */
 final class Quarantine {
     private static final Logger LOGGER = LoggerFactory.getLogger(Quarantine.class);
 
-    private final StorageContext context;
-    private final ReplicaId replica;
     private final HistoryCatalog catalog;
     private final SegmentTasks tasks;
-    private final List<FileName> quarantinedFiles = new ArrayList<>();
 
     /** Damage that recovery found, in files that are not renamed yet. */
     private List<FileName> damagedFiles = List.of();
 
-    Quarantine(StorageContext context, ReplicaId replica, HistoryCatalog catalog, SegmentTasks tasks) {
-        this.context = context;
-        this.replica = replica;
+    Quarantine(HistoryCatalog catalog, SegmentTasks tasks) {
+
         this.catalog = catalog;
         this.tasks = tasks;
     }
@@ -31,7 +24,6 @@ final class Quarantine {
     void restore(StoredSegments stored) {
         stored.damageByFile.forEach(Quarantine::logDamage);
         damagedFiles = List.copyOf(stored.damageByFile.keySet());
-        quarantinedFiles.addAll(stored.quarantinedFiles);
     }
 
     /** Returns whether damaged files await {@link #cleanUpAfterRecovery}. Nothing is written until then. */
@@ -39,35 +31,22 @@ final class Quarantine {
         return !damagedFiles.isEmpty();
     }
 
-    /** Removes the damaged and obsolete files that recovery found. Any loss must be durably recorded by now. */
+    /** Removes the damaged and obsolete files that recovery found.  */
     void cleanUpAfterRecovery() {
         List<FileName> names = damagedFiles;
+        long generation = catalog.generation;
         tasks.changeFiles(
                 () -> {
-                    for (FileName name : names) {
-                        tasks.writer.quarantineFile(name);
-                    }
+                    names.forEach(name -> tasks.writer.quarantineFile(name, generation));
                     tasks.writer.deleteUnusedFiles();
                 },
-                () -> {
-                    names.forEach(
-                            name -> quarantinedFiles.add(replica.getFileName(FileName.Kind.DAMAGED, name.getFileId())));
-                    damagedFiles = List.of();
-                });
+                () -> damagedFiles = List.of());
     }
 
     void quarantineSegment(DamagedSegmentException damage, Runnable callback) {
-        tasks.changeFiles(() -> tasks.writer.quarantineSegment(damage), () -> {
-            quarantinedFiles.add(replica.getFileName(FileName.Kind.DAMAGED, damage.segment.fileId()));
-            callback.run();
-        });
-    }
-
-    void deleteRepairedFiles() {
-        if (catalog.getGaps().isEmpty()) {
-            quarantinedFiles.forEach(context.deleter::deleteLater);
-            quarantinedFiles.clear();
-        }
+        // Unverified segments may precede the generation of the installed snapshot.
+        long generation = damage.segment.extent().lastIndex() <= catalog.unverifiedIndex ? 0 : catalog.generation;
+        tasks.changeFiles(() -> tasks.writer.quarantineSegment(damage, generation), callback);
     }
 
     static void logDamage(FileName name, String description) {

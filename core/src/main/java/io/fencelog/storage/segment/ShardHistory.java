@@ -42,6 +42,7 @@ public final class ShardHistory {
     private long snapshotEndOffset;
     private List<HistoryGap> requestedAbandonedGaps = List.of();
     private boolean hasImported;
+    private boolean hasUnloggedEntries;
 
     /** The trim offset at the last rewrite of the first segment. */
     private long removedTrimOffset;
@@ -58,9 +59,9 @@ public final class ShardHistory {
         isLoaded = isNew;
         context = resources.context;
         writer = new HistoryWriter(resources, replica);
-        cutter = new SegmentCutter(writer, replica);
+        cutter = new SegmentCutter(writer, replica, context.preservedFiles);
         tasks = new SegmentTasks(resources, writer, cutter, catalog);
-        quarantine = new Quarantine(context, replica, catalog, tasks);
+        quarantine = new Quarantine(catalog, tasks);
         reader = new HistoryReader(resources, replica, catalog, tasks, quarantine);
         blockTables = new BlockTableCache(resources, reader);
         appender = new HistoryAppender(resources, replica.shard(), catalog, tasks, quarantine, syncListener);
@@ -157,6 +158,57 @@ public final class ShardHistory {
         quarantine.cleanUpAfterRecovery();
     }
 
+    /** Notes that the segments are of {@code generation} or a later one. */
+    public void setGeneration(long generation) {
+        catalog.generation = generation;
+    }
+
+    public long getGeneration() {
+        return catalog.generation;
+    }
+
+    /** Notes that the log ends at {@code lastIndex}, so that segments may hold the only copy of later entries. Precedes all writes. */
+    public void markUnloggedEntries(long lastIndex) {
+        if (quarantine.isPending()
+                || catalog.segments.stream()
+                        .anyMatch(segment -> segment.extent().lastIndex() > lastIndex)) {
+            hasUnloggedEntries = true;
+            cutter.markUnloggedEntries(catalog.generation);
+        }
+    }
+
+    /** Sets aside what {@link #markUnloggedEntries} found, before any later write is durable. */
+    public void setAsideUnloggedEntries() {
+        if (hasUnloggedEntries) {
+            hasUnloggedEntries = false;
+            context.writeBarrier.runBeforeLaterWrites(completion -> {
+                long lastIndex = catalog.lastReadableIndex;
+                tasks.submitWrite(
+                        () -> {
+                            cutter.removeEntriesAfter(lastIndex);
+                            return true;
+                        },
+                        isRemoved -> {
+                            catalog.updateGaps();
+                            completion.accept(isRemoved.isPresent());
+                        });
+            });
+        }
+    }
+
+    public boolean hasUnquarantinedFiles() {
+        return quarantine.isPending();
+    }
+
+    /** Returns whether the segments hold every retained record, and every entry that a restart replays. */
+    public boolean isDurablyComplete() {
+        return catalog.getGaps().isEmpty() && catalog.durableSnapshotIndex == catalog.snapshotIndex;
+    }
+
+    public boolean hasAbandonedRecords() {
+        return requestedAbandonedGaps.stream().anyMatch(gap -> gap.endOffset() > catalog.trimOffset);
+    }
+
     public long getAppliedIndex() {
         return catalog.appliedIndex;
     }
@@ -199,7 +251,6 @@ public final class ShardHistory {
     public void setDurableSnapshotIndex(long index) {
         catalog.durableSnapshotIndex = index;
         compact();
-        quarantine.deleteRepairedFiles();
     }
 
     /** A gap closes only once its imported part is durable, because a voter may be removed as soon as it has closed. */
@@ -297,7 +348,7 @@ public final class ShardHistory {
                         catalog.unverifiedIndex = 0;
                         catalog.updateGaps();
                     }
-                    quarantine.deleteRepairedFiles();
+
                     callback.run();
                 });
     }
@@ -311,6 +362,7 @@ public final class ShardHistory {
         } catch (DamagedSegmentException e) {
             Quarantine.logDamage(e.segment.getFileName(replica), e.description);
         }
+        catalog.lastReadableIndex = Math.max(catalog.lastReadableIndex, catalog.appliedIndex);
     }
 
     /** Deletes all files of the replica. No other method may be called afterwards. */
@@ -325,7 +377,19 @@ public final class ShardHistory {
         Predicate<Extent> isTrimmed = catalog.createCompactionFilter();
         if (!catalog.segments.isEmpty()
                 && isTrimmed.test(catalog.segments.get(0).extent())) {
-            tasks.changeFiles(() -> writer.deleteSegments(isTrimmed), () -> {});
+            // A trim covers the records of the shard's history, which unverified segments may not hold.
+            long unverifiedIndex = catalog.segments.stream()
+                    .map(Segment::extent)
+                    .takeWhile(isTrimmed.and(extent -> extent.lastIndex() <= catalog.unverifiedIndex))
+                    .mapToLong(Extent::lastIndex)
+                    .max()
+                    .orElse(0);
+            tasks.changeFiles(
+                    () -> {
+                        cutter.setAsidePrefix(unverifiedIndex);
+                        writer.deleteSegments(isTrimmed);
+                    },
+                    () -> {});
         }
     }
 }

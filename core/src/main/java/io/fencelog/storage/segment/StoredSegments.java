@@ -21,7 +21,7 @@ final class StoredSegments {
 
     final Map<Long, SegmentWriter> writersByFileId = new TreeMap<>();
     final List<FileName> obsoleteFiles = new ArrayList<>();
-    final List<FileName> quarantinedFiles = new ArrayList<>();
+
     final Map<FileName, String> damageByFile = new LinkedHashMap<>();
 
     /** Opens an existing file. Its provider closes it. */
@@ -36,7 +36,7 @@ final class StoredSegments {
             if (name.kind() == FileName.Kind.SEGMENT) {
                 found.add(Segment.ofSealed(name));
             } else if (name.kind() == FileName.Kind.DAMAGED) {
-                quarantinedFiles.add(name);
+                damageByFile.put(name, "directory format 4 has quarantined it");
             } else if (name.kind() == FileName.Kind.OPEN) {
                 loadOpenSegment(name, syncPoint, opener).ifPresent(found::add);
             }
@@ -65,11 +65,10 @@ final class StoredSegments {
 
     private Optional<Segment> loadOpenSegment(FileName name, SyncPoint syncPoint, FileOpener opener)
             throws IOException {
-        SyncPoint.FilePrefix prefix =
-                name.getFileId() == syncPoint.appended().fileId() ? syncPoint.appended() : syncPoint.imported();
+        SyncPoint.FilePrefix prefix = syncPoint.findPrefix(name.getFileId()).orElse(null);
         // What no sync point covers is also in the WAL, in the source of a rewrite, or on the donor of an unfinished
         // import.
-        if (prefix.fileId() != name.getFileId()) {
+        if (prefix == null) {
             obsoleteFiles.add(name);
             return Optional.empty();
         }

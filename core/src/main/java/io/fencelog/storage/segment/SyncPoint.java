@@ -1,5 +1,8 @@
 package io.fencelog.storage.segment;
 
+import java.util.Optional;
+import java.util.stream.Stream;
+
 /**
  * How much of a replica's history is fsynced.
  *
@@ -13,6 +16,13 @@ public record SyncPoint(long index, FilePrefix appended, FilePrefix imported) {
     /** The fsynced bytes of an open segment, which end with a footer. Recovery ignores any later bytes. */
     public record FilePrefix(long fileId, long length) {
         static final FilePrefix NONE = new FilePrefix(0, 0);
+    }
+
+    /** Returns the fsynced part of the open segment {@code fileId}. */
+    public Optional<FilePrefix> findPrefix(long fileId) {
+        return Stream.of(appended, imported)
+                .filter(prefix -> prefix.fileId == fileId)
+                .findFirst();
     }
 
     public SyncPoint withIndex(long newIndex) {

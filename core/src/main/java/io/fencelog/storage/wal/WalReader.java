@@ -43,6 +43,9 @@ public final class WalReader {
         /** An unknown number of records is missing at this point. */
         void onDamage(String description);
 
+        /** {@code name} holds bytes that may be records, and that could not be replayed. */
+        default void onDamagedFile(FileName name) {}
+
         /** The log may continue beyond the last record. No other call follows. */
         default void onReadError(String description) {
             onDamage(description);
@@ -104,6 +107,7 @@ public final class WalReader {
             if (next == null) {
                 reportDamage("the WAL file with fileId=" + last.nextFileId() + " is missing");
             } else if (Objects.requireNonNullElse(findLastFrame(next), last).sequence() > last.sequence()) {
+                listener.onDamagedFile(next);
                 reportDamage(next + " has an invalid frame at position=0");
             } else {
                 liveFiles.put(++headSequence, next);
@@ -198,17 +202,20 @@ public final class WalReader {
             int expectedFileBytes = 0;
             for (FrameFormat.Header frame = cursor.findNextFrame(); frame != null; frame = cursor.findNextFrame()) {
                 if (frame.position() != position) {
+                    listener.onDamagedFile(name);
                     reportDamage(name + " has an invalid frame at position=" + position);
                 }
                 try {
                     replayFrame(cursor.readPayload(frame), frame.continuedBytes());
                 } catch (DamagedFileException e) {
+                    listener.onDamagedFile(name);
                     reportDamage(name + " at position=" + frame.position() + ": " + e.getMessage());
                 }
                 position = frame.getEndPosition();
                 expectedFileBytes = frame.fileBytes();
             }
             if ((isLastFile ? cursor.getFileBytes() : position) < expectedFileBytes) {
+                listener.onDamagedFile(name);
                 reportDamage(name + " is invalid or truncated from position=" + position + " of " + expectedFileBytes);
             }
             liveBytes += position;
@@ -239,6 +246,7 @@ public final class WalReader {
 
     private FrameCursor openCursor(FileName name) throws IOException {
         return new FrameCursor(disk, name, format, position -> {
+            listener.onDamagedFile(name);
             if (firstReadError == null) {
                 firstReadError = name + " cannot be read at position=" + position;
             }

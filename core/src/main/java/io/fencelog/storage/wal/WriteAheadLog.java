@@ -97,6 +97,11 @@ public final class WriteAheadLog {
         return !writer.hasQueuedRecords();
     }
 
+    /** Drops the writes since the last flush, as a crash would. Only {@link #stop} may follow. */
+    public void dropUnflushedWrites() {
+        group.clear();
+    }
+
     /** Completes once all writes are durable. */
     public CompletableFuture<Void> stop() {
 

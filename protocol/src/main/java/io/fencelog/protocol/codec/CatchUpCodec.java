@@ -60,6 +60,7 @@ final class CatchUpCodec {
                     .nonce(digestReply.nonce())
                     .lastTerm(digestReply.lastTerm())
                     .authoritative(toFlag(digestReply.authoritative()))
+                    .hasAllKeys(toFlag(digestReply.hasAllKeys()))
                     .entryTerm(digestReply.digest().term())
                     .entryChecksum(digestReply.digest().checksum());
         } else {
@@ -102,6 +103,7 @@ final class CatchUpCodec {
                         fields.nonce(),
                         fields.lastTerm(),
                         fields.authoritative() != 0,
+                        fields.hasAllKeys() != 0,
                         new EntryDigest(fields.entryTerm(), fields.entryChecksum()));
             }
             default -> throw input.createUnknownTemplateError("CatchUpMessage");
