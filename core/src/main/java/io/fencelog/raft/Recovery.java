@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  *
  * <ol>
  *   <li>Rejoin: a leader commits an entry without this replica's help, and this replica stores the log through it.
- *   <li>From peers, when there is no leader and the replica is trusted: it skips a term, and copies the most up-to-date
+ *   <li>From peers, when no leader commits and the replica is trusted: it skips a term, and copies the most up-to-date
  *       log that its peers report after they moved to that term.
  * </ol>
  */
@@ -42,12 +42,14 @@ final class Recovery {
     private final ShardContext context;
     private final RaftLog log;
     private final RoleTransitions roles;
+    private final LeaderStall leaderStall = new LeaderStall();
     private PeerProbes probes;
     private LogCopier copier;
     private RecoveryState state = RecoveryState.PROBING;
     private final long storedTerm;
     private long leaderContactMillis;
     private long leaderContactTerm;
+    private boolean rejoined;
 
     /** When this replica, once loaded, first had the answers of a majority. */
     private long majorityLoadedMillis = Long.MAX_VALUE;
@@ -101,6 +103,7 @@ final class Recovery {
 
     void restartUntrusted() {
         context.state().saveTrust(DiskTrust.LOST);
+        rejoined = false;
         abstainThroughTerm = Long.MAX_VALUE;
         copier.cancelFetch();
         if (state != RecoveryState.PROBING) {
@@ -136,6 +139,7 @@ final class Recovery {
             // a majority. A forgotten vote in the next term is ruled out only if no peer has reached that term.
             boolean nextTermUnused = haveAllAnswered() && context.getTerm() == grant.term();
             abstainThroughTerm = nextTermUnused ? grant.term() : grant.term() + 1;
+            rejoined = true;
             enterState(RecoveryState.RECOVERED);
         }
     }
@@ -180,7 +184,7 @@ final class Recovery {
     private RecoveryState findNextState(Membership membership) {
         return switch (state) {
             case PROBING -> canSkipTerm(membership) ? RecoveryState.FENCING : state;
-            case REJOINING -> roles.getRole().getLeaderId() == NodeInfo.NO_NODE ? RecoveryState.PROBING : state;
+            case REJOINING -> findStateAfterRejoining(membership);
             case FENCING, COPYING -> {
                 if (!membership.voters().equals(probedVoters) || !isTrusted()) {
                     yield RecoveryState.PROBING;
@@ -198,6 +202,25 @@ final class Recovery {
         };
     }
 
+    /** A Rejoin needs a majority without this replica, which a leader may lack although it stays in contact with one. */
+    private RecoveryState findStateAfterRejoining(Membership membership) {
+        if (!(roles.getRole() instanceof Follower follower) || follower.getLeaderId() == NodeInfo.NO_NODE) {
+            return RecoveryState.PROBING;
+        }
+        if (!isTrusted() || !membership.voters().contains(context.getNodeId())) {
+            return state;
+        }
+        boolean isStalled = leaderStall.detectStall(probes, follower.getLeaderId(), context.getTerm());
+        if (!isStalled || context.conflicts().contains(follower.getLeaderId(), context.getTerm())) {
+            return state;
+        }
+        // A leader was elected after this replica had skipped a term, and has supplied the entries in place of a donor.
+        if (membership.voters().equals(probedVoters) && follower.hasMatchedLeader() && copier.isComplete()) {
+            return areAnswersSufficient(membership, skippedTerm) ? RecoveryState.RECOVERED : state;
+        }
+        return areAnswersSufficient(membership, 0) ? RecoveryState.FENCING : state;
+    }
+
     private void enterState(RecoveryState next) {
         RecoveryState previous = state;
         if (!previous.getSuccessors().contains(next)) {
@@ -207,10 +230,10 @@ final class Recovery {
         state = next;
         if (next == RecoveryState.REJOINING) {
             copier.cancelFetch();
-        } else if (next == RecoveryState.FENCING && previous == RecoveryState.PROBING) {
+        } else if (next == RecoveryState.FENCING && previous != RecoveryState.COPYING) {
             skipTerm();
         } else if (next == RecoveryState.RECOVERED) {
-            becomeVoter(previous == RecoveryState.REJOINING);
+            becomeVoter();
         }
     }
 
@@ -221,7 +244,7 @@ final class Recovery {
         probes.requestRound();
     }
 
-    private void becomeVoter(boolean rejoined) {
+    private void becomeVoter() {
         LOG.info(
                 "shard={} term={}: recovered {} at index={}",
                 context.shard(),

@@ -12,8 +12,9 @@ import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** A leader's reads. A linearizable one waits for its ReadIndex round, and a subscriber's for new records. */
+/** A leader's reads. Each waits for its ReadIndex round, and a subscriber's first waits for new records. */
 final class ReadQueue {
     private static final int MAX_READ_BYTES = 1 << 20;
 
@@ -49,21 +50,18 @@ final class ReadQueue {
     }
 
     void add(Request request, Consumer<Reply> callback) {
-        Reply.Failure refusal = request instanceof Request.Read page
-                ? applied.state.findOffsetRefusal(page.generation(), page.fromOffset())
-                : null;
-        if (refusal != null) {
-            callback.accept(refusal);
-        } else if (!(request instanceof Request.Read read) || read.waitMillis() == 0) {
-            pendingReads.add(new PendingRead(leader.requestReadRound(), log.getCommitIndex(), request, callback));
-        } else if (applied.state.getEndOffset() - read.fromOffset() >= IMMEDIATE_RECORD_COUNT) {
-            serve(read, callback);
-        } else {
+        if (request instanceof Request.Read read
+                && read.waitMillis() > 0
+                && applied.state.getEndOffset() - read.fromOffset() < IMMEDIATE_RECORD_COUNT
+                && findRefusal(read) == null) {
             addPoll(new Poll(context.getNowMillis() + read.waitMillis(), read, callback));
+        } else {
+            addPendingRead(request, callback);
         }
     }
 
-    void serveConfirmed() {
+    /** Returns whether polls became due, whose round the next flush sends. */
+    boolean serveConfirmed() {
         while (!pendingReads.isEmpty()
                 && pendingReads.element().round() <= leader.getConfirmedReadRound()
                 && pendingReads.element().readIndex() <= applied.getIndex()) {
@@ -72,10 +70,12 @@ final class ReadQueue {
         }
         if (hasRecordsForPolls() && context.time().getMonotonicNanos() >= nextPollNanos) {
             servePolls();
+            return true;
         }
+        return false;
     }
 
-    /** Answers the polls that have records or have expired. */
+    /** Starts a round for the polls that have records or have expired. */
     void servePolls() {
         if (hasRecordsForPolls()) {
             nextPollNanos = context.time().getMonotonicNanos() + POLL_INTERVAL_NANOS;
@@ -85,7 +85,7 @@ final class ReadQueue {
             Poll poll = polls.remove();
             if (poll.read().fromOffset() < applied.state.getEndOffset()
                     || context.getNowMillis() >= poll.deadlineMillis()) {
-                serve(poll.read(), poll.callback());
+                addPendingRead(poll.read(), poll.callback());
             } else {
                 addPoll(poll);
             }
@@ -101,6 +101,16 @@ final class ReadQueue {
         return pendingReads.size();
     }
 
+    private void addPendingRead(Request request, Consumer<Reply> callback) {
+        pendingReads.add(new PendingRead(leader.requestReadRound(), log.getCommitIndex(), request, callback));
+    }
+
+    private Reply.@Nullable Failure findRefusal(Request request) {
+        return request instanceof Request.Read read
+                ? applied.state.findOffsetRefusal(read.generation(), read.fromOffset())
+                : null;
+    }
+
     private void addPoll(Poll poll) {
         polls.add(poll);
         minPollOffset = Math.min(minPollOffset, poll.read().fromOffset());
@@ -111,7 +121,10 @@ final class ReadQueue {
     }
 
     private void serve(Request request, Consumer<Reply> callback) {
-        if (request instanceof Request.Query query) {
+        Reply.Failure refusal = findRefusal(request);
+        if (refusal != null) {
+            callback.accept(refusal);
+        } else if (request instanceof Request.Query query) {
             callback.accept(runQuery(query));
         } else if (request instanceof Request.Read read) {
             applied.reader.read(
@@ -138,7 +151,8 @@ final class ReadQueue {
         try {
             byte[] value = applied.state.query(query.query());
             Limits.checkRange("query result length", value.length, 0, Limits.MAX_PAYLOAD_BYTES);
-            return new Reply.Value(value);
+            // The machine may reuse its array before another thread has encoded the reply.
+            return new Reply.Value(value.clone());
         } catch (Throwable exception) {
             MachineFailures.rethrowIfFatal(exception);
             // A query that ended the process would be retried through every other node, and end those too.

@@ -261,7 +261,7 @@ public final class Replica {
 
         boolean due = haltReason == null && tryStartService();
         if (service != null) {
-            service.reads.serveConfirmed();
+            due |= service.reads.serveConfirmed();
             service.deliveryWaits.serveDelivered();
             // Replies can produce new requests for this shard, such as the append that waited for an Open.
             due |= service.proposals.isProposalDue();

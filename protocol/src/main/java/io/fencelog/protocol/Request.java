@@ -35,8 +35,8 @@ public sealed interface Request
     }
 
     /**
-     * Reads the entries that hold records from {@code fromOffset} on; answered with {@link Reply.Entries}. With {@code
-     * waitMillis == 0} the read is linearizable. Otherwise it waits up to that long for a record, with no quorum round.
+     * Reads the entries that hold records from {@code fromOffset} on; answered with {@link Reply.Entries}. The read
+     * waits up to {@code waitMillis} for a record, and is linearizable.
      *
      * @param generation from the page that ended at {@code fromOffset}
      */

@@ -152,7 +152,7 @@ final class ReplyChecker {
 
     private void checkRead(Request.Read read, Reply.Entries reply) {
         long nextOffset = history.checkEntries(read.fromOffset(), reply.entries());
-        checkProperty("linearizable-read", read.waitMillis() > 0 || reply.endOffset() >= arrivalEndOffset, reply);
+        checkProperty("linearizable-read", reply.endOffset() >= arrivalEndOffset, reply);
         checkProperty(
                 "retained-records-readable", nextOffset > read.fromOffset() || nextOffset >= reply.endOffset(), reply);
     }

@@ -1,0 +1,25 @@
+package io.fencelog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.Request;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Node 1 has lost its peers, and has yet to step down. */
+class DeposedLeaderScenarioTest extends Scenario {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 300})
+    void pollIsRefused(int unreadRecordCount) {
+        commitPayments(unreadRecordCount);
+
+        assertRefusedAfterIsolation(new Request.Read(getEndOffset() - unreadRecordCount, 1000, 1 << 20, 50, 0));
+    }
+
+    private void assertRefusedAfterIsolation(Request request) {
+        network.dropPackets(packet -> packet.isBetweenNodes() && packet.hasEndpoint(1));
+
+        assertThat(awaitReply(sendCall(1, request))).isInstanceOf(Reply.Failure.class);
+    }
+}

@@ -1,0 +1,36 @@
+package io.fencelog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencelog.protocol.RaftMessage;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A restarted replica must not wait for one impaired peer while the others form a majority with it. */
+class RecoveryDelayScenarioTest extends Scenario {
+    @Test
+    void replicaRecoversFromPeersIfItsLeaderCannotCommitTheRejoin() {
+        crashNodes(List.of(3, 5));
+        // Node 2 answers the empty messages, so node 1 keeps leading.
+        network.dropPackets(packet -> packet.receiverId() == 2
+                && packet.message() instanceof RaftMessage.AppendEntries append
+                && !append.entries().isEmpty());
+
+        startNodes(List.of(3));
+
+        simulation.checkWritesResume();
+    }
+
+    @Test
+    void replicaThatGetsNoRejoinLeavesACommittingLeaderInItsTerm() {
+        long term = getReplica(1).getTerm();
+        crashNodes(List.of(3));
+        network.dropPackets(packet -> packet.message() instanceof RaftMessage.RejoinGranted);
+
+        startNodes(List.of(3));
+        events.runFor(5000);
+
+        assertThat(getReplica(3).isRecovering()).isTrue();
+        assertThat(getReplica(1).getTerm()).isEqualTo(term);
+    }
+}
