@@ -80,6 +80,9 @@ final class BenchCommand implements Callable<Integer> {
             Output.printProgress("error: " + e.getMessage());
             return ExitCode.USAGE;
         }
+        if (cluster.findInstanceId() != null) {
+            cluster.connectTransport().close();
+        }
         BenchResult result = BenchRun.execute(
                 workload, new BenchTarget(cluster.getServers(), cluster.getTls(), cluster.findLocalCluster()), options);
         output.printResult(result, result.formatSummary());

@@ -4,14 +4,17 @@ import io.fencelog.client.ClientBuilder;
 import io.fencelog.client.FencelogClient;
 import io.fencelog.client.FencelogTransport;
 import io.fencelog.harness.cluster.LocalCluster;
+import io.fencelog.protocol.ClusterIdentity;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.transport.TlsFiles;
 import io.fencelog.server.config.ClusterConfig;
 import io.fencelog.server.config.NodeConfig;
 import io.fencelog.server.security.NativeCryptography;
+import io.fencelog.server.status.ExpectedCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -64,10 +67,29 @@ final class ClusterOptions extends DirectoryOption {
             description = "The private key of --tls-cert.")
     private @Nullable Path tlsKey;
 
+    private @Nullable LocalCluster checkedCluster;
+
     /** Returns the local cluster, or null if {@code --servers} is given. */
     @Nullable
     LocalCluster findLocalCluster() throws IOException {
         return findRemoteServers() == null ? openLocalCluster() : null;
+    }
+
+    /** A copy of a local cluster has the ports and the identity of its original, which would execute the command. */
+    @Override
+    LocalCluster openLocalCluster() throws IOException {
+        if (checkedCluster == null) {
+            LocalCluster cluster = super.openLocalCluster();
+            cluster.checkPortOwners();
+            checkedCluster = cluster;
+        }
+        return checkedCluster;
+    }
+
+    /** Returns {@code --instance-id} as status shows it, or null. */
+    @Nullable
+    String findInstanceId() {
+        return instanceId == null ? null : HexFormat.of().toHexDigits(ClusterIdentity.parseInstanceId(instanceId));
     }
 
     String getServers() throws IOException {
@@ -125,19 +147,20 @@ final class ClusterOptions extends DirectoryOption {
         return createBuilder().connectTransport();
     }
 
-    record Members(String clusterId, List<NodeInfo> nodes) {}
+    record Members(ExpectedCluster expectedCluster, List<NodeInfo> nodes) {}
 
     Members findMembers() throws IOException {
         LocalCluster local = findLocalCluster();
         if (local != null) {
             ClusterConfig config = local.readConfig();
             return new Members(
-                    config.clusterId(),
+                    new ExpectedCluster(config.clusterId(), findInstanceId()),
                     config.nodes().stream().map(NodeConfig::toNodeInfo).toList());
         }
         try (FencelogTransport transport = connectTransport()) {
             return new Members(
-                    transport.getMetadata().clusterId(), transport.getMetadata().nodes());
+                    new ExpectedCluster(transport.getMetadata().clusterId(), findInstanceId()),
+                    transport.getMetadata().nodes());
         }
     }
 }

@@ -53,6 +53,7 @@ final class ConfirmCopyCommand implements Callable<Integer> {
                     "the replicas in %s will not vote until they catch up or a generation starts; add --yes to accept that"
                             .formatted(recovery.dataDirectories));
         }
+        recovery.createOfflineRecovery().checkInstanceId();
         for (Path directory : recovery.dataDirectories) {
             UnsafeRecovery.markAsCopied(new LocalDisk(directory));
             Output.printProgress("marked " + directory + " as copied");

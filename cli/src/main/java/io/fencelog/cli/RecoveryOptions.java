@@ -48,8 +48,7 @@ final class RecoveryOptions {
 
     /** See {@link GenerationPlanner.Decision}. */
     void recoverShards(Set<Integer> shards, boolean wholeCopy) throws IOException, InterruptedException {
-        RecoveryProcedure recovery =
-                dataDirectories.isEmpty() ? createOnlineRecovery() : new OfflineRecovery(dataDirectories);
+        RecoveryProcedure recovery = dataDirectories.isEmpty() ? createOnlineRecovery() : createOfflineRecovery();
         GenerationPlanner.Plan plan =
                 recovery.createPlan(new GenerationPlanner.Decision(shards, lostNodeIds, wholeCopy));
         if (plan.chosen().isEmpty()) {
@@ -94,12 +93,16 @@ final class RecoveryOptions {
                         : "Shard " + shard + " has abandoned offsets " + ranges + ". Reading one gets HISTORY_LOST.");
     }
 
+    OfflineRecovery createOfflineRecovery() {
+        return new OfflineRecovery(dataDirectories, procedure.cluster.findInstanceId());
+    }
+
     private OnlineRecovery createOnlineRecovery() throws IOException {
         ClusterOptions cluster = procedure.cluster;
         ClusterOptions.Members members = cluster.findMembers();
         return new OnlineRecovery(
                 new StatusClient(cluster.getTls(), cluster.timeout),
-                members.clusterId(),
+                members.expectedCluster(),
                 members.nodes(),
                 procedure.waitTimeout,
                 Output::printProgress);

@@ -38,7 +38,7 @@ final class StatusCommand implements Callable<Integer> {
         List<NodeInfo> nodes = members.nodes();
         while (true) {
             List<StatusReport> reports = client.fetchReachable(nodes);
-            reports.forEach(report -> report.checkClusterId(members.clusterId()));
+            members.expectedCluster().checkReports(reports);
             ClusterHealth health = ClusterHealth.of(nodes, reports);
             output.printResult(health, StatusTable.formatHealth(health, showShards));
             if (!watch) {

@@ -21,6 +21,7 @@ import io.fencelog.server.config.PortReservation;
 import io.fencelog.server.config.TuningKey;
 import io.fencelog.server.recovery.OnlineRecovery;
 import io.fencelog.server.service.NodeService;
+import io.fencelog.server.status.ExpectedCluster;
 import io.fencelog.server.status.StatusClient;
 import java.io.IOException;
 import java.net.URI;
@@ -241,7 +242,7 @@ public final class EmbeddedCluster implements AutoCloseable {
                 .collect(Collectors.toSet());
         OnlineRecovery recovery = new OnlineRecovery(
                 new StatusClient(config.nodes().get(0).tls(), WAIT_TIMEOUT),
-                config.clusterId(),
+                new ExpectedCluster(config.clusterId(), null),
                 config.createSeedMetadata().nodes(),
                 WAIT_TIMEOUT,
                 LOG::info);

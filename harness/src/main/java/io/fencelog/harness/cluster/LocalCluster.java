@@ -143,6 +143,12 @@ public final class LocalCluster {
         return new BackgroundJvm(directory.resolve("node-" + nodeId));
     }
 
+    /** Throws {@link IllegalStateException} if another cluster, such as a copy of this one, holds the ports of a node. */
+    public void checkPortOwners() {
+        ClusterConfig config = readConfig();
+        config.nodes().forEach(node -> PortOwners.checkOwner(config.clusterId(), node, getProcess(node.id())));
+    }
+
     public boolean hasProxy() {
         NodeConfig first = readConfig().nodes().get(0);
         return first.advertised().peerPort() != first.listen().peerPort();
@@ -156,6 +162,7 @@ public final class LocalCluster {
 
     /** Starts the nodes that are not running, and returns when every shard serves. After a failure it stops them again. */
     public void startAll() {
+        checkPortOwners();
         boolean proxyStarted = startProxy();
         List<NodeInfo> nodes = getNodes();
         List<NodeInfo> startedNodes =
@@ -178,6 +185,7 @@ public final class LocalCluster {
 
     /** Like {@link #startNode}, in parallel. */
     public void startNodes(List<NodeInfo> nodes) {
+        checkPortOwners();
         startProxy();
         nodes.forEach(node -> launchNode(node.id()));
         nodes.forEach(node -> awaitHttpSuccess(node, "/v1/status", client -> {}));
@@ -349,9 +357,11 @@ public final class LocalCluster {
         StatusClient client = new StatusClient(config.getNode(node.id()).tls(), Duration.ofSeconds(5));
         Polling.waitUntil(START_TIMEOUT, () -> path + " of node " + node.id() + "; see its server.log", () -> {
             getProcess(node.id()).checkRunning();
-            // Another cluster may hold the port, and answer before this node has failed to bind it.
+            // Another cluster may have taken the port meanwhile, and answer before this node has failed to bind it.
             Optional<StatusReport> status = client.fetchReachable(List.of(node)).stream()
                     .filter(report -> report.clusterId().equals(config.clusterId()))
+                    .filter(report -> report.dataDirectory() == null
+                            || PortOwners.hasDataDirectory(report, config.getNode(node.id())))
                     .findFirst();
             status.ifPresent(report -> checkRegisteredPort(client, node, report));
             check.accept(client);

@@ -166,7 +166,8 @@ final class StatusRoutes {
                 node.replicas().stream().filter(isMetadataShard.negate()).toList(),
                 node.diskFull(),
                 Version.CURRENT,
-                System.currentTimeMillis()));
+                System.currentTimeMillis(),
+                service.getNodeConfig().dataDirectory().toAbsolutePath().toString()));
     }
 
     private CompletableFuture<Response> scrapeMetrics() {

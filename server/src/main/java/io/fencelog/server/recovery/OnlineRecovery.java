@@ -2,11 +2,13 @@ package io.fencelog.server.recovery;
 
 import io.fencelog.api.Limits;
 import io.fencelog.node.GenerationPlanner;
+import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.raft.Survivor;
 import io.fencelog.replica.ReplicaRole;
 import io.fencelog.replica.ReplicaStatus;
+import io.fencelog.server.status.ExpectedCluster;
 import io.fencelog.server.status.StatusClient;
 import io.fencelog.server.status.StatusReport;
 import io.fencelog.storage.segment.HistoryGap;
@@ -31,16 +33,20 @@ public final class OnlineRecovery extends RecoveryProcedure {
     private static final int POLLS_PER_PROGRESS_LINE = 20;
 
     private final StatusClient client;
-    private final String clusterId;
+    private final ExpectedCluster expectedCluster;
     private final Map<Integer, NodeInfo> nodesById;
     private final Duration timeout;
     private final Consumer<String> progress;
 
     /** {@code timeout} limits each wait, and {@code progress} receives lines for the operator. */
     public OnlineRecovery(
-            StatusClient client, String clusterId, List<NodeInfo> nodes, Duration timeout, Consumer<String> progress) {
+            StatusClient client,
+            ExpectedCluster expectedCluster,
+            List<NodeInfo> nodes,
+            Duration timeout,
+            Consumer<String> progress) {
         this.client = client;
-        this.clusterId = clusterId;
+        this.expectedCluster = expectedCluster;
         nodesById = nodes.stream().collect(Collectors.toMap(NodeInfo::id, node -> node));
         this.timeout = timeout;
         this.progress = progress;
@@ -106,6 +112,7 @@ public final class OnlineRecovery extends RecoveryProcedure {
 
     @Override
     void startGeneration(GenerationPlanner.Plan plan) throws IOException, InterruptedException {
+        awaitReports(reports -> findOutdatedMetadata(plan, reports));
         for (Survivor survivor : plan.chosen()) {
             NodeInfo node = Objects.requireNonNull(nodesById.get(survivor.nodeId()));
             client.postJson(
@@ -124,6 +131,18 @@ public final class OnlineRecovery extends RecoveryProcedure {
                             plan.getKeptIndex(survivor.shard())));
         }
         awaitReports(reports -> findPendingStep(plan, reports));
+    }
+
+    /** The generation continues from the copy on the node that is chosen for the metadata shard, and supersedes every other. */
+    private static Optional<String> findOutdatedMetadata(GenerationPlanner.Plan plan, List<StatusReport> reports) {
+        long newestVersion =
+                reports.stream().mapToLong(StatusReport::metadataVersion).max().orElse(0);
+        return plan.chosen().stream()
+                .filter(chosen -> chosen.shard() == ClusterMetadata.METADATA_SHARD)
+                .flatMap(chosen -> reports.stream().filter(report -> report.node() == chosen.nodeId()))
+                .filter(report -> report.metadataVersion() < newestVersion)
+                .findFirst()
+                .map(report -> "node " + report.node() + " has metadataVersion=" + newestVersion + " from its peers");
     }
 
     private static Optional<String> findPendingStep(GenerationPlanner.Plan plan, List<StatusReport> reports) {
@@ -160,7 +179,7 @@ public final class OnlineRecovery extends RecoveryProcedure {
         long startNanos = System.nanoTime();
         for (int pollCount = 1; ; pollCount++) {
             List<StatusReport> reports = client.fetchReachable(List.copyOf(nodesById.values()));
-            reports.forEach(report -> report.checkClusterId(clusterId));
+            expectedCluster.checkReports(reports);
             Optional<String> condition = findCondition.apply(reports);
             if (condition.isEmpty()) {
                 return reports;

@@ -32,6 +32,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param diskFull whether free space is below the reserve
  * @param version the release that the node runs; null before 0.4.0
  * @param wallMillis the node's clock; 0 before 0.4.0
+ * @param dataDirectory the absolute path of the node's data; null before 0.5.0
  */
 public record StatusReport(
         int node,
@@ -57,7 +58,8 @@ public record StatusReport(
         List<ReplicaStatus> shards,
         boolean diskFull,
         @Nullable String version,
-        long wallMillis) {
+        long wallMillis,
+        @Nullable String dataDirectory) {
     public NodeObservation toObservation() {
         return new NodeObservation(
                 node,

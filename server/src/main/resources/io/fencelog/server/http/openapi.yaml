@@ -1174,7 +1174,7 @@ components:
         result: {$ref: '#/components/schemas/Base64'}
         duplicate: {type: boolean, description: 'An earlier attempt committed the request'}
         detailsTrimmed: {type: boolean, description: 'Replaces offset and result after a trim'}
-        sessionClosed: {type: boolean, description: 'With never, if no later sequence can commit'}
+        sessionClosed: {type: boolean, description: 'With never, if the session is closed and every later sequence is never too'}
         nextSequence: {type: integer, format: int64, minimum: 1, description: 'With never, if the sequences before this one are never too'}
     LedgerVerdict:
       type: object
@@ -1191,7 +1191,7 @@ components:
         credited: {type: boolean, description: 'With waitForCredit: whether the payee has the money'}
         duplicate: {type: boolean, description: 'An earlier attempt committed the request'}
         detailsTrimmed: {type: boolean, description: 'Replaces offset and result after a trim'}
-        sessionClosed: {type: boolean, description: 'With never, if no later sequence can commit'}
+        sessionClosed: {type: boolean, description: 'With never, if the session is closed and every later sequence is never too'}
         nextSequence: {type: integer, format: int64, minimum: 1, description: 'With never, if the sequences before this one are never too'}
     Record:
       type: object
@@ -1279,6 +1279,7 @@ components:
         diskFull: {type: boolean}
         version: {type: string, description: The release that the node runs}
         wallMillis: {type: integer, format: int64, description: The time on the clock of the node}
+        dataDirectory: {type: string, description: The absolute path of the data directory}
     ReplicaStatus:
       type: object
       required: [shard, role, term, leader, commitIndex, appliedIndex, uncommittedRecords]
