@@ -42,7 +42,7 @@ public sealed interface Reply {
     record Applied(long firstOffset, byte[] results) implements Reply {}
 
     /**
-     * One verdict per requested sequence, in order. If {@code sessionClosed}, no later sequence can commit.
+     * One verdict per requested sequence, in order. If {@code sessionClosed}, every later sequence is never.
      *
      * @param neverThrough unless 0, every sequence from the last requested one through this one is never
      */

@@ -170,21 +170,34 @@ final class SessionTable {
 
     /** Returns which of {@code count} sequences are committed; bit 0 stands for {@code firstSequence}. */
     BitSet findCommitted(SessionId session, long firstSequence, int count) {
+        StoredVerdicts stored = findStoredVerdicts(session);
+        BitSet committed = new BitSet(count);
+        for (int index = 0; index < count && firstSequence + index <= stored.settledThrough(); index++) {
+            committed.set(index, !neverRanges.contains(stored.neverHead(), firstSequence + index));
+        }
+        return committed;
+    }
+
+    /** Returns whether every sequence after {@code sequence} of a closed {@code session} is known to be never. */
+    boolean isNeverAfter(SessionId session, long sequence) {
+        StoredVerdicts stored = findStoredVerdicts(session);
+        return getKnownThrough(session) == Long.MAX_VALUE
+                && (sequence >= stored.settledThrough()
+                        || neverRanges.findFloorRangeEnd(stored.neverHead(), sequence + 1) >= stored.settledThrough());
+    }
+
+    private record StoredVerdicts(long settledThrough, long neverHead) {}
+
+    private StoredVerdicts findStoredVerdicts(SessionId session) {
         RowTable table = latest;
         long row = findLatestRow(session);
         if (row != RowTable.NONE && session.epoch() != getEpoch(row)) {
             table = superseded;
             row = superseded.findRow(key.setPair(row, session.epoch()));
         }
-        BitSet committed = new BitSet(count);
-        if (row != RowTable.NONE) {
-            long settledThrough = table.get(row + SETTLED_THROUGH);
-            long neverHead = table.get(row + NEVER_HEAD);
-            for (int index = 0; index < count && firstSequence + index <= settledThrough; index++) {
-                committed.set(index, !neverRanges.contains(neverHead, firstSequence + index));
-            }
-        }
-        return committed;
+        return row == RowTable.NONE
+                ? new StoredVerdicts(0, RowTable.NONE)
+                : new StoredVerdicts(table.get(row + SETTLED_THROUGH), table.get(row + NEVER_HEAD));
     }
 
     void prefetchRows(int lookupCount) {

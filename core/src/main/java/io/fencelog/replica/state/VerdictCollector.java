@@ -56,7 +56,9 @@ final class VerdictCollector {
         this.firstSequence = firstSequence;
         this.attempt = attempt == null ? null : new RecordBatch().wrap(attempt, 0);
         this.appliedRecords = appliedRecords;
-        sessionClosed = settledThrough == SessionTable.CLOSED;
+        sessionClosed = settledThrough == SessionTable.CLOSED
+                && !session.isMessageStream()
+                && state.getSessions().isNeverAfter(session, firstSequence + count - 1);
         missing = state.findCommitted(session, firstSequence, count);
         neverThrough =
                 missing.get(count - 1) ? 0 : state.getSessions().findNeverThrough(session, firstSequence + count - 1);
