@@ -48,7 +48,7 @@ class WrongClusterTest {
     void refusesLocalClusterWithAnotherInstanceId() throws IOException {
         ConfigFile.save(cluster.getConfig(), directory.resolve(LocalCluster.CONFIG_FILE));
 
-        for (String command : List.of("status", "unsafe-recover --all-shards --yes", "confirm-copy --yes", "bench")) {
+        for (String command : List.of("status", "unsafe-recover --all-shards --yes", "bench")) {
             assertThat(runCommand(1, command + OTHER_INSTANCE + " --dir " + directory))
                     .contains("instanceId=0123456789abcdef");
         }

@@ -41,6 +41,7 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
 
     final IoLoop loop;
     private final boolean sendsReplays;
+    private final CheckpointQueues checkpointQueues = new CheckpointQueues();
 
     LogOperations(IoLoop loop) {
         this(loop, false);
@@ -222,7 +223,8 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
     /** Deletes the records below {@code beforeOffset}, but none at or above a consumer's checkpoint. */
     public final CompletableFuture<ShardDescription> trim(int shard, long beforeOffset) {
         Limits.checkRange("beforeOffset", beforeOffset, 0, Long.MAX_VALUE);
-        return changeRetention(shard, call -> call.trimShard(beforeOffset));
+        return changeRetention(
+                shard, (core, callback) -> new RetentionCall(core, shard, callback).trimShard(beforeOffset));
     }
 
     /** Registers or moves a consumer's checkpoint, in generation 0. No trim deletes the records from {@code offset} on. */
@@ -230,19 +232,27 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
         return setCheckpoint(consumer, shard, offset, 0);
     }
 
-    /** Saves the end of a page of {@code generation}. Fails as {@link #read(int, long, int, long)} does. */
+    /**
+     * Saves the end of a page of {@code generation}. Fails as {@link #read(int, long, int, long)} does, and with {@code FENCED} if
+     * another change of the checkpoint took effect during this call. The calls on one object apply in their order.
+     */
     public final CompletableFuture<ShardDescription> setCheckpoint(
             String consumer, int shard, long offset, long generation) {
         Generation.checkRange(generation);
         Limits.checkName("consumer", consumer);
         Limits.checkRange("offset", offset, 0, Long.MAX_VALUE);
-        return changeRetention(shard, call -> call.changeCheckpoint(consumer, offset, generation));
+        return changeRetention(
+                shard,
+                (core, callback) -> checkpointQueues.addChange(core, shard, consumer, offset, generation, callback));
     }
 
     /** Deletes a consumer's checkpoint. Fails with {@code FENCED} if it may have been saved during this call. */
     public final CompletableFuture<ShardDescription> deleteCheckpoint(String consumer, int shard) {
         Limits.checkName("consumer", consumer);
-        return changeRetention(shard, call -> call.changeCheckpoint(consumer, Command.SetCheckpoint.DELETE, 0));
+        return changeRetention(
+                shard,
+                (core, callback) ->
+                        checkpointQueues.addChange(core, shard, consumer, Command.SetCheckpoint.DELETE, 0, callback));
     }
 
     /** Ends the current epoch of {@code clientId} on every shard, and returns the new, unused epoch. */
@@ -278,11 +288,11 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
         return (core, call) -> sendRead(core, shard, request, call.decodeReply(decoder));
     }
 
-    private CompletableFuture<ShardDescription> changeRetention(int shard, Consumer<RetentionCall> change) {
+    private CompletableFuture<ShardDescription> changeRetention(
+            int shard, BiConsumer<ClientCore, Consumer<Reply>> change) {
         checkShard(shard);
         Function<Reply, ShardDescription> decoder = reply -> ((Reply.ShardInfo) reply).toDescription(shard);
-        return PendingCall.start(
-                loop, (core, call) -> change.accept(new RetentionCall(core, shard, call.decodeReply(decoder))));
+        return PendingCall.start(loop, (core, call) -> change.accept(core, call.decodeReply(decoder)));
     }
 
     private Request markReplay(Request keyedRequest) {

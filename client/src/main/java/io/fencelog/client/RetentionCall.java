@@ -1,6 +1,5 @@
 package io.fencelog.client;
 
-import io.fencelog.api.ErrorCode;
 import io.fencelog.client.core.ClientCore;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Generation;
@@ -21,12 +20,14 @@ record RetentionCall(ClientCore core, int shard, Consumer<Reply> callback) {
                 info -> core.call(shard, new Command.Trim(Math.min(beforeOffset, info.getTrimLimit())), callback));
     }
 
+    /** A refused change does not read again: its own earlier attempt may have preceded the change that made it stale. */
     void changeCheckpoint(String consumer, long offset, long generation) {
         readAndCheckOffset(
                 "offset",
                 offset,
                 generation,
-                info -> sendChange(new Command.SetCheckpoint(consumer, offset, info.readIndex(), generation)));
+                info -> core.call(
+                        shard, new Command.SetCheckpoint(consumer, offset, info.readIndex(), generation), callback));
     }
 
     private void readAndCheckOffset(String field, long offset, long generation, Consumer<Reply.ShardInfo> onValid) {
@@ -40,17 +41,6 @@ record RetentionCall(ClientCore core, int shard, Consumer<Reply> callback) {
                 callback.accept(refusal);
             } else {
                 onValid.accept(info);
-            }
-        });
-    }
-
-    /** A refused deletion does not start again: its own earlier attempt may have preceded the new registration. */
-    private void sendChange(Command.SetCheckpoint change) {
-        core.call(shard, change, reply -> {
-            if (!change.isDeletion() && reply instanceof Reply.Failure failure && failure.code() == ErrorCode.FENCED) {
-                changeCheckpoint(change.consumer(), change.offset(), change.generation());
-            } else {
-                callback.accept(reply);
             }
         });
     }

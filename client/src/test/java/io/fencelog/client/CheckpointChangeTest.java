@@ -48,10 +48,9 @@ class CheckpointChangeTest {
     }
 
     @Test
-    void staleSaveStartsAgain() {
-        transport.setCheckpoint("audit", 0, 0).join();
+    void staleSaveFails() {
+        assertThatThrownBy(() -> transport.setCheckpoint("audit", 0, 0).join()).hasMessageContaining("stale");
 
-        assertThat(changes)
-                .containsOnly(new Command.SetCheckpoint("audit", 0, 7, 0), new Command.SetCheckpoint("audit", 0, 8, 0));
+        assertThat(changes).containsOnly(new Command.SetCheckpoint("audit", 0, 7, 0));
     }
 }

@@ -3,9 +3,11 @@ package io.fencelog.replica;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.Request;
 import io.fencelog.replica.state.ShardState;
 import java.util.ArrayDeque;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -14,25 +16,23 @@ import java.util.function.Consumer;
  * Proposes a leader's checkpoint changes, and refuses those that a later change has made stale. The log gets only
  * unconditional changes, which replicas of every release apply alike.
  *
- * <p>Invariant: the proposed, unapplied changes either all raise checkpoints, or are one that deletes or lowers one. No raise
- * makes another stale, so a check against the applied state still holds at the position of the change in this leader's log.
+ * <p>Invariant: each consumer has at most one proposed, unapplied change. So a check against the applied state still holds at
+ * the position of the change in this leader's log.
  */
 final class CheckpointRequests {
     private final ShardState state;
     private final ProposalQueue proposals;
-    private final Queue<WaitingChange> waiting = new ArrayDeque<>();
+    private final ReadQueue reads;
 
-    private int proposedCount;
-    private boolean resetProposed;
-
-    /** The last proposed offset of each consumer with an unapplied change. */
-    private final Map<String, Long> proposedOffsets = new HashMap<>();
+    /** Has a key for exactly the consumers with an unapplied change. */
+    private final Map<String, Queue<WaitingChange>> waitingByConsumer = new LinkedHashMap<>();
 
     private record WaitingChange(Command.SetCheckpoint change, Consumer<Reply> callback) {}
 
-    CheckpointRequests(ShardState state, ProposalQueue proposals) {
+    CheckpointRequests(ShardState state, ProposalQueue proposals, ReadQueue reads) {
         this.state = state;
         this.proposals = proposals;
+        this.reads = reads;
     }
 
     void add(Command.SetCheckpoint change, Consumer<Reply> callback) {
@@ -41,55 +41,58 @@ final class CheckpointRequests {
             callback.accept(refusal);
             return;
         }
+        boolean hasUnappliedChange = waitingByConsumer.containsKey(change.consumer());
+        Queue<WaitingChange> waiting =
+                waitingByConsumer.computeIfAbsent(change.consumer(), unused -> new ArrayDeque<>());
         waiting.add(new WaitingChange(change, callback));
-        proposeWaiting();
+        if (!hasUnappliedChange) {
+            proposeNext(change.consumer(), waiting);
+        }
     }
 
     void failAll(Reply.Failure failure) {
+        for (Queue<WaitingChange> waiting : List.copyOf(waitingByConsumer.values())) {
+            while (!waiting.isEmpty()) {
+                waiting.remove().callback().accept(failure);
+            }
+        }
+    }
+
+    private void proposeNext(String consumer, Queue<WaitingChange> waiting) {
         while (!waiting.isEmpty()) {
-            waiting.remove().callback().accept(failure);
-        }
-    }
-
-    private void proposeWaiting() {
-        while (!waiting.isEmpty()
-                && (proposedCount == 0
-                        || (!resetProposed && !isReset(waiting.element().change())))) {
             WaitingChange next = waiting.remove();
-            proposeChange(next.change(), next.callback());
+            // A refusal by ProposalQueue.add would recurse once for each waiting change.
+            Reply.Failure refusal = proposals.findDiskRefusal(next.change());
+            if (state.isStale(next.change())) {
+                answerStaleChange(next.change(), next.callback());
+            } else if (refusal != null) {
+                next.callback().accept(refusal);
+            } else {
+                proposals.add(next.change(), reply -> {
+                    next.callback().accept(reply);
+                    proposeNext(consumer, waiting);
+                });
+                return;
+            }
         }
+        waitingByConsumer.remove(consumer);
     }
 
-    private boolean isReset(Command.SetCheckpoint change) {
-        long appliedOffset = state.describe().checkpoints().getOrDefault(change.consumer(), 0L);
-        return change.offset() < Math.max(appliedOffset, proposedOffsets.getOrDefault(change.consumer(), 0L));
-    }
-
-    private void proposeChange(Command.SetCheckpoint change, Consumer<Reply> callback) {
-        if (state.isStale(change)) {
-            callback.accept(new Reply.Failure(
-                    ErrorCode.FENCED,
-                    "the checkpoint of consumer=%s may have been %s after readIndex=%d; read it again"
-                            .formatted(
-                                    change.consumer(),
-                                    isReset(change) ? "saved" : "deleted or lowered",
-                                    change.readIndex())));
-            return;
-        }
-        // A refusal by ProposalQueue.add would recurse once for each waiting change.
-        Reply.Failure refusal = proposals.findDiskRefusal(change);
-        if (refusal != null) {
+    /** A change is stale after its own first attempt too, so it succeeds if a linearizable read finds its offset. */
+    private void answerStaleChange(Command.SetCheckpoint change, Consumer<Reply> callback) {
+        Reply refusal = new Reply.Failure(
+                ErrorCode.FENCED,
+                "the checkpoint of consumer=%s may have been changed after readIndex=%d; read it again"
+                        .formatted(change.consumer(), change.readIndex()));
+        if (change.readIndex() == Command.SetCheckpoint.NO_READ) {
             callback.accept(refusal);
             return;
         }
-        proposedCount++;
-        resetProposed = isReset(change);
-        proposedOffsets.put(change.consumer(), change.offset());
-        proposals.add(change, reply -> {
-            proposedCount--;
-            proposedOffsets.remove(change.consumer(), change.offset());
-            callback.accept(reply);
-            proposeWaiting();
+        reads.add(new Request.Describe(), reply -> {
+            boolean hasOtherOffset = reply instanceof Reply.ShardInfo info
+                    && info.checkpoints().getOrDefault(change.consumer(), Command.SetCheckpoint.DELETE)
+                            != change.offset();
+            callback.accept(hasOtherOffset ? refusal : reply);
         });
     }
 }

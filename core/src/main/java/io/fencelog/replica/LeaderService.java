@@ -46,8 +46,8 @@ final class LeaderService {
         validator = new RequestValidator(
                 replica.getShard(), context.host().getMetadata().shardCount());
         proposals = new ProposalQueue(context, leader, log, state);
-        checkpoints = new CheckpointRequests(applied.state, proposals);
         reads = new ReadQueue(context, applied, leader, log);
+        checkpoints = new CheckpointRequests(applied.state, proposals, reads);
         opener = new SessionOpener(replica.getShard(), context.host(), proposals, replica::requestFlush);
         growth = new GrowthFilter(replica, context.host());
         sessions = new SessionRequests(replica, context, applied, proposals, opener, growth);

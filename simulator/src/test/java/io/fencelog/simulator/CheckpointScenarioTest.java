@@ -48,6 +48,23 @@ class CheckpointScenarioTest extends Scenario {
     }
 
     @Test
+    void raiseIsCheckedAgainstALowerRaiseThatHasNotCommitted() {
+        commitPayments(5);
+        Command delayedRaise = prepareChange(5);
+        Command laterRaise = prepareChange(2);
+        ActiveFault fault = network.dropPackets(packet -> packet.message() instanceof RaftMessage.AppendEntries);
+        CompletableFuture<Reply> saved = sendCall(1, laterRaise);
+        events.runFor(20);
+        CompletableFuture<Reply> delayed = sendCall(1, delayedRaise);
+        events.runFor(20);
+        assertThat(saved).isNotDone();
+        fault.heal();
+
+        assertFenced(delayed);
+        assertThat(describeShard().checkpoints()).containsEntry(CONSUMER, 2L);
+    }
+
+    @Test
     void duplicateSaveNeitherRestoresADeletedCheckpointNorAdvancesItsSuccessor() {
         Command save = prepareChange(getEndOffset());
         callWithRetries(save, SHARD);

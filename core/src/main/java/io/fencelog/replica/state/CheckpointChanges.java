@@ -2,14 +2,16 @@ package io.fencelog.replica.state;
 
 import io.fencelog.api.StateMachine;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.ReplicatedFormat;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The log indexes at which each consumer's checkpoint was last saved and last reset, which means deleted or lowered. They
@@ -30,6 +32,9 @@ final class CheckpointChanges {
     /** The bounds for every consumer that {@link #indexesByConsumer} lacks. */
     private Indexes forgotten;
 
+    /** From format 4 on, evictions go here and leave {@link #forgotten} unchanged. */
+    private @Nullable ForgottenConsumers evicted;
+
     private record Indexes(long saveIndex, long resetIndex) {}
 
     CheckpointChanges(long startIndex) {
@@ -37,43 +42,56 @@ final class CheckpointChanges {
         forgotten = new Indexes(startIndex, startIndex);
     }
 
-    static CheckpointChanges restore(DataInput input) throws IOException {
+    static CheckpointChanges restore(DataInput input, int formatVersion) throws IOException {
         CheckpointChanges changes = new CheckpointChanges(input.readLong());
         changes.forgetThrough(input.readLong());
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
             changes.indexesByConsumer.put(input.readUTF(), new Indexes(input.readLong(), input.readLong()));
         }
+        if (formatVersion >= ReplicatedFormat.V4) {
+            changes.evicted = ForgottenConsumers.restore(input);
+        }
         return changes;
     }
 
-    void recordChange(Command.SetCheckpoint change, boolean isReset, long index) {
-        Indexes previous = Objects.requireNonNullElse(indexesByConsumer.remove(change.consumer()), forgotten);
+    void raiseFormat(int formatVersion) {
+        if (evicted == null && formatVersion >= ReplicatedFormat.V4) {
+            evicted = new ForgottenConsumers();
+        }
+    }
+
+    /** {@code registeredConsumers} are those with a checkpoint after the change; they are never evicted. */
+    void recordChange(Command.SetCheckpoint change, boolean isReset, long index, Set<String> registeredConsumers) {
+        Indexes previous = findIndexes(change.consumer());
+        indexesByConsumer.remove(change.consumer());
         indexesByConsumer.put(
                 change.consumer(),
                 new Indexes(
                         change.isDeletion() ? previous.saveIndex() : index, isReset ? index : previous.resetIndex()));
         if (indexesByConsumer.size() > MAX_NAMES) {
-            Iterator<Indexes> iterator = indexesByConsumer.values().iterator();
-            Indexes oldest = iterator.next();
-            iterator.remove();
-            forgetThrough(Math.max(oldest.saveIndex(), oldest.resetIndex()));
+            evictConsumer(indexesByConsumer.keySet().stream()
+                    .filter(consumer -> !registeredConsumers.contains(consumer))
+                    .findFirst()
+                    .orElseThrow());
         }
     }
 
-    long getStartIndex() {
-        return startIndex;
+    /** Returns whether the checkpoint of {@code consumer} may have been deleted or lowered since changes were recorded. */
+    boolean wasEverReset(String consumer) {
+        return startIndex < findIndexes(consumer).resetIndex();
     }
 
-    /** Returns whether {@code change} could undo a change that followed {@code readIndex}. */
-    boolean isStale(Command.SetCheckpoint change, boolean isReset, long readIndex) {
-        Indexes indexes = indexesByConsumer.getOrDefault(change.consumer(), forgotten);
-        return (isReset && readIndex < indexes.saveIndex())
-                || (!change.isDeletion() && readIndex < indexes.resetIndex());
+    /** Returns whether {@code change} could undo a change that followed its {@code readIndex}. No deletion undoes another. */
+    boolean isStale(Command.SetCheckpoint change) {
+        Indexes indexes = findIndexes(change.consumer());
+        return change.readIndex() < indexes.saveIndex()
+                || (!change.isDeletion() && change.readIndex() < indexes.resetIndex());
     }
 
     StateMachine.Snapshot snapshot() {
         Map<String, Indexes> frozenIndexes = new LinkedHashMap<>(indexesByConsumer);
         long forgottenIndex = forgotten.saveIndex();
+        StateMachine.Snapshot frozenEvicted = evicted == null ? StateMachine.Snapshot.ofLongs() : evicted.snapshot();
         return stream -> {
             DataOutput output = new DataOutputStream(stream);
             output.writeLong(startIndex);
@@ -84,7 +102,27 @@ final class CheckpointChanges {
                 output.writeLong(consumer.getValue().saveIndex());
                 output.writeLong(consumer.getValue().resetIndex());
             }
+            frozenEvicted.writeTo(stream);
         };
+    }
+
+    private Indexes findIndexes(String consumer) {
+        Indexes indexes = indexesByConsumer.get(consumer);
+        if (indexes != null) {
+            return indexes;
+        }
+        long bound = Math.max(forgotten.saveIndex(), evicted == null ? 0 : evicted.findChangeBound(consumer));
+        return new Indexes(bound, bound);
+    }
+
+    private void evictConsumer(String consumer) {
+        Indexes indexes = Objects.requireNonNull(indexesByConsumer.remove(consumer));
+        long changeIndex = Math.max(indexes.saveIndex(), indexes.resetIndex());
+        if (evicted == null) {
+            forgetThrough(changeIndex);
+        } else {
+            evicted.addConsumer(consumer, changeIndex);
+        }
     }
 
     /** Notes that any checkpoint may have changed at or before {@code index}. */

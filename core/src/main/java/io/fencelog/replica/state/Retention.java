@@ -67,8 +67,7 @@ final class Retention {
     boolean isStale(Command.SetCheckpoint change) {
         boolean raisesWithoutRead =
                 hasFormat2 && change.readIndex() == Command.SetCheckpoint.NO_READ && !isReset(change);
-        return changes.isStale(
-                change, isReset(change), raisesWithoutRead ? changes.getStartIndex() : change.readIndex());
+        return raisesWithoutRead ? changes.wasEverReset(change.consumer()) : changes.isStale(change);
     }
 
     /** Starts from the same bounds on every replica, whichever snapshots they have loaded. */
@@ -77,6 +76,7 @@ final class Retention {
             hasFormat2 = true;
             changes = new CheckpointChanges(appliedIndex);
         }
+        changes.raiseFormat(formatVersion);
     }
 
     /** Returns whether {@code change} deletes or lowers a checkpoint. */
@@ -139,7 +139,7 @@ final class Retention {
                     ErrorCode.INVALID_REQUEST,
                     "consumer=" + consumer + " exceeds the limit of " + MAX_CONSUMERS + " consumers per shard");
         }
-        changes.recordChange(change, isReset(change), appliedIndex);
+        changes.recordChange(change, isReset(change), appliedIndex, changed.keySet());
         checkpoints = changed;
         return describe(endOffset);
     }
@@ -178,7 +178,7 @@ final class Retention {
         }
         hasFormat2 = formatVersion >= ReplicatedFormat.V2;
         if (hasFormat2) {
-            changes = CheckpointChanges.restore(input);
+            changes = CheckpointChanges.restore(input, formatVersion);
         }
     }
 }

@@ -140,10 +140,19 @@ final class Gateway {
             }
             timeout.cancel(false);
             if (reply instanceof Reply.Failure failure) {
-                result.completeExceptionally(ApiException.of(failure));
+                result.completeExceptionally(createException(failure));
             } else {
                 result.complete(reply);
             }
+        }
+
+        /** {@code FENCED} tells a caller with one attempt that its checkpoint was not changed, which a retry here cannot know. */
+        private ApiException createException(Reply.Failure failure) {
+            return retried && request instanceof Command.SetCheckpoint && failure.code() == ErrorCode.FENCED
+                    ? new ApiException(
+                            ErrorCode.LEADER_CHANGED,
+                            "the previous leader may have applied this change, and " + failure.message())
+                    : ApiException.of(failure);
         }
 
         private boolean shouldRetry(ErrorCode code) {

@@ -2,6 +2,7 @@ package io.fencelog.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.server.http.StubNodeService.Call;
@@ -34,6 +35,19 @@ class RetentionRoutesTest {
 
             assertThat(connection.readResponse().body()).contains("CONDITION_REQUIRED", "readIndex=1");
             assertThat(node.calls).isEmpty();
+        }
+    }
+
+    @Test
+    void changeWhoseFirstAttemptMayHaveCommittedIsNotRefused() throws Exception {
+        try (StubNodeService node = new StubNodeService(Map.of());
+                RawHttpConnection connection = node.openConnection()) {
+            connection.sendRequest("PUT /v1/shards/0/consumers/audit?readIndex=1", "{\"offset\":3}");
+            answerDescribe(node.takeCall());
+            node.takeCall().refuseWith(ErrorCode.LEADER_CHANGED);
+            node.takeCall().refuseWith(ErrorCode.FENCED);
+
+            assertThat(connection.readResponse().status()).isEqualTo(503);
         }
     }
 

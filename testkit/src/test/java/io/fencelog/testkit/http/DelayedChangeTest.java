@@ -8,6 +8,8 @@ import io.fencelog.api.Outcome;
 import io.fencelog.client.FencelogClient;
 import io.fencelog.testkit.EmbeddedCluster;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -51,6 +53,52 @@ class DelayedChangeTest {
         node.call(conditionalSave, "{'offset':6}").assertError(409, "FENCED");
         node.call(conditionalSave, "{'offset':1}").assertError(409, "FENCED");
         assertThat(client.trim(0, 6).join().trimOffset()).isEqualTo(3);
+    }
+
+    @Test
+    void delayedRaiseKeepsALaterAndLowerSave() throws Exception {
+        client.setCheckpoint("audit", 0, 1).join();
+        String conditionalSave = node.addCondition(SAVE, "{'offset':0}");
+        client.setCheckpoint("audit", 0, 3).join();
+
+        node.call(conditionalSave, "{'offset':6}").assertError(409, "FENCED");
+        assertThat(client.trim(0, 6).join().trimOffset()).isEqualTo(3);
+    }
+
+    @Test
+    void repeatedChangeSucceedsUntilAnotherFollows() throws Exception {
+        client.setCheckpoint("audit", 0, 5).join();
+        String conditionalSave = node.addCondition(SAVE, "{'offset':2}");
+        node.call(conditionalSave, "{'offset':2}").assertSuccess();
+
+        node.call(conditionalSave, "{'offset':2}").assertSuccess();
+        client.setCheckpoint("audit", 0, 4).join();
+        node.call(conditionalSave, "{'offset':2}").assertError(409, "FENCED");
+    }
+
+    @Test
+    void concurrentSavesOfOneClientApplyInCallOrder() {
+        LongStream.of(1, 2, 3, 6, 5, 1, 2, 4)
+                .mapToObj(offset -> client.setCheckpoint("audit", 0, offset))
+                .toList()
+                .forEach(CompletableFuture::join);
+
+        assertThat(client.describe(0).join().checkpoints()).containsEntry("audit", 4L);
+    }
+
+    @Test
+    void reportsSessionClosedOnlyAfterTheLastCommittedSequence() throws Exception {
+        node.call("POST /v1/resolve", "{'requestId':'engine:0:1:7'}").assertSuccess();
+        node.call("POST /v1/append", "{'requestId':'engine:0:1:8','key':'','payload':''}")
+                .assertSuccess();
+        node.call("POST /v1/resolve", "{'requestId':'engine:0:1:10'}").assertSuccess();
+        node.callWithCondition(FENCE).assertSuccess();
+
+        node.call("POST /v1/resolve", "{'requestId':'engine:0:1:7'}").assertBody("{'outcome':'never'}");
+        for (int sequence = 9; sequence <= 11; sequence++) {
+            node.call("POST /v1/resolve", "{'requestId':'engine:0:1:" + sequence + "'}")
+                    .assertBody("{'outcome':'never','sessionClosed':true}");
+        }
     }
 
     @Test
