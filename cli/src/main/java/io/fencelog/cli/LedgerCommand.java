@@ -4,6 +4,7 @@ import io.fencelog.api.RequestId;
 import io.fencelog.api.internal.Futures;
 import io.fencelog.client.FencelogTransport;
 import io.fencelog.client.LogOperations;
+import io.fencelog.ledger.CreditDecision;
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.ledger.LedgerStatus;
 import io.fencelog.ledger.client.AuditReport;
@@ -23,6 +24,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "ledger", description = "Moves money and reads balances. Amounts are positive integers in minor units.")
@@ -85,6 +87,13 @@ final class LedgerCommand {
     int postMissingCredit(
             @Mixin ClusterOptions cluster,
             @Mixin Output output,
+            @Option(
+                            names = "--disputed",
+                            paramLabel = "PAID|UNPAID",
+                            defaultValue = "NONE",
+                            description =
+                                    "What your own records show, if the retained ones do not decide a disputed credit.")
+                    CreditDecision decision,
             @Parameters(paramLabel = "SOURCE_SHARD", description = "The shard of the account that paid.")
                     Integer sourceShard,
             @Parameters(paramLabel = "PAIR_NUMBER", description = "The pair number in the transfer's result.")
@@ -95,7 +104,7 @@ final class LedgerCommand {
         UsageException.checkArguments(() -> new LedgerOperation.Credit(sourceShard, pairNumber, account, amount));
         try (FencelogTransport transport = cluster.connectTransport()) {
             LedgerStatus status = LedgerAudit.postMissingCredit(
-                            transport, new LedgerOperation.Credit(sourceShard, pairNumber, account, amount))
+                            transport, new LedgerOperation.Credit(sourceShard, pairNumber, account, amount), decision)
                     .join();
             String text = switch (status) {
                 case OK -> "Posted the credit.";
@@ -105,7 +114,9 @@ final class LedgerCommand {
                     "Nothing was posted: that credit may have arrived, and the records that would show it are not retained.";
                 case OVERFLOW -> "The credit is held until it fits the account.";
                 default ->
-                    "Nothing was posted: the audit does not list that pair number as missing on the account's shard.";
+                    decision == CreditDecision.PAID
+                            ? "Nothing was recorded: that credit has not arrived."
+                            : "Nothing was posted: the audit does not list that pair number as missing on the account's shard.";
             };
             output.printResult(Map.of("result", status.getText()), text);
             return ExitCodes.of(status == LedgerStatus.OK
@@ -137,6 +148,21 @@ final class LedgerCommand {
                                                                     .map(LedgerCommand::describeOrphan))
                                                     .collect(Collectors.joining("\n"))));
             return ExitCodes.of(report.violations().isEmpty());
+        }
+    }
+
+    @Command(
+            name = "accept-losses",
+            description = "Makes the audit omit the orphaned credits and clearing differences so far. Moves no money.")
+    void acceptLosses(
+            @Mixin ClusterOptions cluster,
+            @Mixin Output output,
+            @Option(names = "--yes", required = true, description = "Confirms that you have posted the missing debits.")
+                    boolean confirmed)
+            throws IOException {
+        try (FencelogTransport transport = cluster.connectTransport()) {
+            int pairCount = confirmed ? LedgerAudit.acceptLosses(transport).join() : 0;
+            output.printResult(Map.of("pairCount", pairCount), "Accepted the losses of " + pairCount + " shard pairs.");
         }
     }
 

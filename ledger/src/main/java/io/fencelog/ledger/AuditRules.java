@@ -2,7 +2,10 @@ package io.fencelog.ledger;
 
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /** Finds what is wrong with a ledger from the totals of its shards. No rule requires them to be read at the same instant. */
@@ -10,7 +13,19 @@ public final class AuditRules {
     private final List<CreditTotals> shards;
     private final List<String> violations = new ArrayList<>();
 
-    private AuditRules(List<CreditTotals> shards) {
+    private final List<LedgerTotals> laterShards;
+    private final Map<ShardPair, Orphans> orphansByPair;
+
+    /** The credits from {@code source} to {@code target}. */
+    public record ShardPair(int source, int target) {}
+
+    /** All orphaned credits of a pair, according to their records. The counters miss the amount of some, and a second recovery. */
+    public record Orphans(long count, long amount) {}
+
+    private AuditRules(
+            List<CreditTotals> shards, List<LedgerTotals> laterShards, Map<ShardPair, Orphans> orphansByPair) {
+        this.laterShards = laterShards;
+        this.orphansByPair = orphansByPair;
         this.shards = shards;
     }
 
@@ -20,20 +35,75 @@ public final class AuditRules {
      * @param laterShards read after all of {@code shards}, so that they include the transfer of every credit in those
      */
     public static List<String> findViolations(List<CreditTotals> shards, List<LedgerTotals> laterShards) {
-        AuditRules rules = new AuditRules(shards);
+        return findViolations(shards, laterShards, Map.of());
+    }
+
+    /** As {@link #findViolations(List, List)}, with the orphans of those pairs whose records are all retained. */
+    public static List<String> findViolations(
+            List<CreditTotals> shards, List<LedgerTotals> laterShards, Map<ShardPair, Orphans> orphansByPair) {
+        AuditRules rules = new AuditRules(shards, laterShards, orphansByPair);
         for (int target = 0; target < shards.size(); target++) {
             rules.checkShard(target);
             for (int source = 0; source < shards.size(); source++) {
-                rules.checkCredits(
-                        source,
-                        target,
-                        laterShards.get(source).pairs().get(target).sentCount());
-                if (source < target) {
+                boolean hasLoss = rules.hasUnacceptedLoss(source, target);
+                if (hasLoss) {
+                    rules.checkOrphans(source, target);
+                }
+                rules.checkCredits(source, target);
+                if (hasLoss && source < target) {
                     rules.checkClearing(source, target);
                 }
             }
         }
         return List.copyOf(rules.violations);
+    }
+
+    /** Returns the pairs with orphans or a difference in either direction, each with the change that accepts them on its target. */
+    public static Map<ShardPair, AcceptedLoss> findLosses(List<CreditTotals> shards, List<LedgerTotals> laterShards) {
+        AuditRules rules = new AuditRules(shards, laterShards, Map.of());
+        Map<ShardPair, AcceptedLoss> losses = new LinkedHashMap<>();
+        for (int source = 0; source < shards.size(); source++) {
+            for (int target = 0; target < shards.size(); target++) {
+                if (rules.hasUnacceptedLoss(source, target)) {
+                    long difference = rules.findClearingDifference(source, target)
+                            .orElse(rules.getAcceptedLoss(source, target).clearingDifference());
+                    losses.put(
+                            new ShardPair(source, target),
+                            new AcceptedLoss(source, rules.countOrphans(source, target), difference));
+                }
+            }
+        }
+        return losses;
+    }
+
+    private boolean hasUnacceptedLoss(int first, int second) {
+        return exceedsAcceptedLoss(first, second) || exceedsAcceptedLoss(second, first);
+    }
+
+    private boolean exceedsAcceptedLoss(int source, int target) {
+        AcceptedLoss accepted = getAcceptedLoss(source, target);
+        return countOrphans(source, target) > accepted.orphanedCount()
+                || findClearingDifference(source, target).orElse(accepted.clearingDifference())
+                        != accepted.clearingDifference();
+    }
+
+    private AcceptedLoss getAcceptedLoss(int source, int target) {
+        return shards.get(target).acceptedLosses().stream()
+                .filter(loss -> loss.otherShard() == source)
+                .findFirst()
+                .orElse(new AcceptedLoss(source, 0, 0));
+    }
+
+    private long countOrphans(int source, int target) {
+        return getCredits(target, source).orphanedCount() + countExcessCredits(source, target);
+    }
+
+    /** Counts the orphans that no later credit has revealed to {@code target}. */
+    private long countExcessCredits(int source, int target) {
+        return Math.max(
+                0,
+                getCounts(target, source).creditedCount()
+                        - laterShards.get(source).pairs().get(target).sentCount());
     }
 
     private void checkShard(int shard) {
@@ -48,17 +118,40 @@ public final class AuditRules {
         }
     }
 
-    private void checkCredits(int source, int target, long laterSentCount) {
+    private void checkOrphans(int source, int target) {
         CreditTotals.Pair credits = getCredits(target, source);
         long creditedCount = getCounts(target, source).creditedCount();
-        if (creditedCount > laterSentCount) {
+        long excessCount = countExcessCredits(source, target);
+        if (excessCount > 0) {
             violations.add("shard %d posted %d credits from shard %d, which sent %d transfers"
-                    .formatted(target, creditedCount, source, laterSentCount));
+                    .formatted(target, creditedCount, source, creditedCount - excessCount));
         }
-        if (credits.orphanedCount() > 0) {
-            violations.add("shard %d paid %d in %d credits whose transfers shard %d lost with its history"
-                    .formatted(target, credits.orphanedAmount(), credits.orphanedCount(), source));
+        Optional<Orphans> recorded = findRecordedOrphans(source, target);
+        Orphans orphans = recorded.orElse(new Orphans(credits.orphanedCount(), credits.orphanedAmount()));
+        if (orphans.count() > 0) {
+            boolean isAmountExact = recorded.isPresent()
+                    || findClearingDifference(source, target).equals(OptionalLong.of(0));
+            violations.add("shard %d paid %s in %d credits whose transfers shard %d lost with its history"
+                    .formatted(
+                            target, isAmountExact ? orphans.amount() : "an unknown amount", orphans.count(), source));
         }
+    }
+
+    private Optional<Orphans> findRecordedOrphans(int source, int target) {
+        return Optional.ofNullable(orphansByPair.get(new ShardPair(source, target)))
+                .filter(unused -> countExcessCredits(source, target) == 0);
+    }
+
+    /** Returns how much of the orphans' amount the counter of {@code target} lacks. */
+    private long getUncountedAmount(int source, int target) {
+        return findRecordedOrphans(source, target)
+                .map(orphans -> orphans.amount() - getCredits(target, source).orphanedAmount())
+                .orElse(0L);
+    }
+
+    private void checkCredits(int source, int target) {
+        CreditTotals.Pair credits = getCredits(target, source);
+        long creditedCount = getCounts(target, source).creditedCount();
         CreditTotals.Sums sent = credits.expectedExact()
                         && creditedCount == getCounts(source, target).sentCount()
                 ? getCredits(source, target).sent()
@@ -79,17 +172,29 @@ public final class AuditRules {
 
     /** This rule also covers the credits without totals: those of an earlier release, and those that an administrator posted. */
     private void checkClearing(int first, int second) {
+        OptionalLong difference = findClearingDifference(first, second);
+        long unexplainedAmount =
+                difference.orElse(0) + getUncountedAmount(first, second) + getUncountedAmount(second, first);
+        if (difference.isPresent() && unexplainedAmount != 0) {
+            BigInteger sum = sumClearingAccounts(first, second);
+            violations.add("the clearing accounts of shards %d and %d sum to %d, but their unpaid transfers to %d"
+                    .formatted(first, second, sum, sum.longValue() - unexplainedAmount));
+        }
+    }
+
+    private OptionalLong findClearingDifference(int first, int second) {
         OptionalLong forward = findUnpaidAmount(first, second);
         OptionalLong backward = findUnpaidAmount(second, first);
-        BigInteger sum = getCounts(first, second)
+        return forward.isPresent() && backward.isPresent()
+                ? OptionalLong.of(
+                        sumClearingAccounts(first, second).longValue() - forward.getAsLong() - backward.getAsLong())
+                : OptionalLong.empty();
+    }
+
+    private BigInteger sumClearingAccounts(int first, int second) {
+        return getCounts(first, second)
                 .clearingBalance()
                 .add(getCounts(second, first).clearingBalance());
-        if (forward.isPresent()
-                && backward.isPresent()
-                && sum.longValue() != forward.getAsLong() + backward.getAsLong()) {
-            violations.add("the clearing accounts of shards %d and %d sum to %d, but their unpaid transfers to %d"
-                    .formatted(first, second, sum, forward.getAsLong() + backward.getAsLong()));
-        }
     }
 
     /** Returns what {@code source} has sent and {@code target} has not paid, modulo 2^64, if their totals determine it. */

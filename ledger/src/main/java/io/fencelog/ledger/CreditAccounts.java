@@ -9,8 +9,12 @@ import java.io.DataInput;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,10 +32,14 @@ final class CreditAccounts {
     private static final int ORPHANED_COUNT = 10;
     private static final int PAIR_VALUES = 12;
 
+    /** Set beside the number of missing ranges in a snapshot that includes accepted losses. */
+    private static final long ACCEPTED_LOSSES_FLAG = 1L << Integer.SIZE;
+
     private final LongArena values;
     private final HeldCredits held = new HeldCredits();
     private final List<MissingCredits> missingRanges = new ArrayList<>();
     private long missingHash;
+    private final SortedMap<Integer, AcceptedLoss> acceptedLosses = new TreeMap<>();
 
     CreditAccounts(int shardCount) {
         values = new LongArena();
@@ -43,9 +51,17 @@ final class CreditAccounts {
         held.restore(input);
         missingHash = input.readLong();
         byte[] range = new byte[MissingCredits.BYTES];
-        for (long remaining = input.readLong(); remaining > 0; remaining--) {
+        long countAndFlag = input.readLong();
+        for (long remaining = countAndFlag & ~ACCEPTED_LOSSES_FLAG; remaining > 0; remaining--) {
             input.readFully(range);
             missingRanges.add(MissingCredits.decode(OperationLayout.wrap(range)));
+        }
+        byte[] loss = new byte[AcceptedLoss.BYTES];
+        for (long remaining = (countAndFlag & ACCEPTED_LOSSES_FLAG) == 0 ? 0 : input.readLong();
+                remaining > 0;
+                remaining--) {
+            input.readFully(loss);
+            acceptLoss(AcceptedLoss.decode(OperationLayout.wrap(loss)));
         }
     }
 
@@ -91,6 +107,10 @@ final class CreditAccounts {
             addValues(source, RECEIVED, expectedAmount, expectedHash);
         }
         setValue(source, EXPECTED_EXACT, hasTotals ? 1 : 0);
+    }
+
+    void acceptLoss(AcceptedLoss loss) {
+        acceptedLosses.put(loss.otherShard(), loss);
     }
 
     void recordSkipped(MissingCredits range) {
@@ -140,7 +160,7 @@ final class CreditAccounts {
         return credit;
     }
 
-    /** Writes the length and bytes of {@code ledger}, the values of each pair, and the missing ranges. */
+    /** Writes the length and bytes of {@code ledger}, the values of each pair, the accepted losses, and the missing ranges. */
     byte[] encodeTotals(LedgerTotals ledger) {
         byte[] ledgerBytes = ledger.encode();
         List<MissingCredits> ranges = missingRanges.subList(0, Math.min(missingRanges.size(), CreditTotals.MAX_RANGES));
@@ -148,10 +168,14 @@ final class CreditAccounts {
                 [Integer.BYTES
                         + ledgerBytes.length
                         + (int) values.size() * Long.BYTES
+                        + Integer.BYTES
+                        + acceptedLosses.size() * AcceptedLoss.BYTES
                         + ranges.size() * MissingCredits.BYTES];
         ByteBuffer output =
                 OperationLayout.wrap(answer).putInt(ledgerBytes.length).put(ledgerBytes);
         LongStream.range(0, values.size()).map(values::get).forEach(output::putLong);
+        output.putInt(acceptedLosses.size());
+        acceptedLosses.values().forEach(loss -> output.put(loss.encode()));
         ranges.forEach(range -> output.put(range.encode()));
         return answer;
     }
@@ -175,11 +199,14 @@ final class CreditAccounts {
                     input.getLong(),
                     input.getLong()));
         }
+        List<AcceptedLoss> losses = Stream.generate(() -> AcceptedLoss.decode(input))
+                .limit(input.getInt())
+                .toList();
         List<MissingCredits> ranges = new ArrayList<>();
         while (input.hasRemaining()) {
             ranges.add(MissingCredits.decode(input));
         }
-        return new CreditTotals(ledger, List.copyOf(pairs), List.copyOf(ranges));
+        return new CreditTotals(ledger, List.copyOf(pairs), List.copyOf(ranges), losses);
     }
 
     void prefetchPairs(int accessCount) {
@@ -187,7 +214,10 @@ final class CreditAccounts {
     }
 
     long getContentHash() {
-        return Hashing.combine(Hashing.combine(values.getContentHash(), held.getContentHash()), missingHash);
+        long hash = Hashing.combine(Hashing.combine(values.getContentHash(), held.getContentHash()), missingHash);
+        return acceptedLosses.values().stream()
+                .mapToLong(loss -> Arrays.hashCode(loss.encode()))
+                .reduce(hash, Hashing::combine);
     }
 
     long getHeapBytes() {
@@ -196,13 +226,21 @@ final class CreditAccounts {
 
     StateMachine.Snapshot snapshot() {
         List<MissingCredits> frozenRanges = List.copyOf(missingRanges);
+        List<AcceptedLoss> frozenLosses = List.copyOf(acceptedLosses.values());
         return StateMachine.Snapshot.concat(
                 values.snapshot(),
                 held.snapshot(),
-                StateMachine.Snapshot.ofLongs(missingHash, frozenRanges.size()),
+                StateMachine.Snapshot.ofLongs(
+                        missingHash, frozenRanges.size() | (frozenLosses.isEmpty() ? 0 : ACCEPTED_LOSSES_FLAG)),
                 output -> {
                     for (MissingCredits range : frozenRanges) {
                         output.write(range.encode());
+                    }
+                    if (!frozenLosses.isEmpty()) {
+                        StateMachine.Snapshot.ofLongs(frozenLosses.size()).writeTo(output);
+                    }
+                    for (AcceptedLoss loss : frozenLosses) {
+                        output.write(loss.encode());
                     }
                 });
     }

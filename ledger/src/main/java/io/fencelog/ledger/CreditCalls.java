@@ -2,13 +2,20 @@ package io.fencelog.ledger;
 
 import io.fencelog.api.Committed;
 import io.fencelog.api.HistoryLostException;
+import io.fencelog.api.LogRecord;
+import io.fencelog.api.PairStoppedException;
 import io.fencelog.api.RecordPage;
+import io.fencelog.api.RequestId;
 import io.fencelog.api.ShardDescription;
 import io.fencelog.api.Verdict;
 import io.fencelog.api.internal.Futures;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The calls about credits, for any transport that implements the abstract methods. */
 public interface CreditCalls {
@@ -24,8 +31,14 @@ public interface CreditCalls {
         return failure instanceof HistoryLostException loss ? loss.getSurvivingOffset() : -1;
     }
 
-    /** Completes once the target shard has applied or skipped a message. */
+    /** Completes once the target shard has applied or skipped a message. A disputed one counts as skipped. */
     CompletableFuture<Verdict> awaitDelivery(int sourceShard, int targetShard, long pairNumber);
+
+    /** Completes with a test of whether {@code sourceShard} has lost the message that has a given request ID on {@code targetShard}. */
+    CompletableFuture<Predicate<RequestId>> fetchLostMessages(int sourceShard, int targetShard);
+
+    /** Returns the request ID of an append with an idempotency key. */
+    RequestId getRequestId(int shard, byte[] recordKey, String idempotencyKey);
 
     /** Commits a change for {@link LedgerStateMachine#applyChange}, and completes with its result. */
     CompletableFuture<byte[]> commitChange(int shard, byte[] change);
@@ -40,7 +53,7 @@ public interface CreditCalls {
 
     /**
      * Returns one sentence per pair whose last credit is not the one that its source sent. Totals cannot tell that from transfers
-     * in transit, and a client's credit of release 0.3.0 has none.
+     * in transit, and a client's credit of release 0.3.0 has none. Any other failure to confirm a credit fails the call.
      */
     default CompletableFuture<List<String>> findStoppedPairs(List<CreditTotals> shards) {
         return Futures.collectShards(shards.size(), target -> findStoppedSources(shards, target))
@@ -61,18 +74,15 @@ public interface CreditCalls {
                             .sent()
                             .equals(shards.get(target).pairs().get(source).expected())) {
                 found = found.thenCompose(violations -> awaitDelivery(source, target, creditedCount)
-                        .handle((verdict, failure) -> {
-                            if (failure != null) {
-                                violations.add(
-                                        "shard %d cannot confirm the last credit of shard %d; if the pair has stopped, run `fencelog messages resume --shard %d`: %s"
-                                                .formatted(
-                                                        source,
-                                                        target,
-                                                        source,
-                                                        Futures.unwrapFailure(failure)
-                                                                .getMessage()));
+                        .thenApply(verdict -> violations)
+                        .exceptionallyCompose(failure -> {
+                            if (!(Futures.unwrapFailure(failure) instanceof PairStoppedException stop)) {
+                                return CompletableFuture.failedFuture(failure);
                             }
-                            return violations;
+                            violations.add(
+                                    "shard %d cannot confirm the last credit of shard %d; if the pair has stopped, run `fencelog messages resume --shard %d`: %s"
+                                            .formatted(source, target, source, stop.getMessage()));
+                            return CompletableFuture.completedFuture(violations);
                         }));
             }
         }
@@ -87,24 +97,70 @@ public interface CreditCalls {
     /**
      * Pays a missing credit, after removing the credits of its pair that have arrived from the missing ones. Completes with
      * {@link LedgerStatus#OK} if this call paid it, with {@link LedgerStatus#MALFORMED} if its transfer has another payee or
-     * amount, with {@link LedgerStatus#DISPUTED} if it may have arrived, and otherwise with its status.
+     * amount, with {@link LedgerStatus#DISPUTED} if the retained records do not show whether it has arrived, and otherwise
+     * with its status.
      */
     default CompletableFuture<LedgerStatus> postMissingCredit(LedgerOperation.Credit credit, int shardCount) {
+        return postMissingCredit(credit, CreditDecision.NONE, shardCount);
+    }
+
+    /** As {@link #postMissingCredit(LedgerOperation.Credit, int)}, but {@code decision} settles a disputed credit. */
+    default CompletableFuture<LedgerStatus> postMissingCredit(
+            LedgerOperation.Credit credit, CreditDecision decision, int shardCount) {
         int shard = Accounts.getShard(credit.account(), shardCount);
         return query(shard, LedgerQuery.encodeCreditTotals()).thenCompose(answer -> {
             List<MissingCredits> ranges = CreditTotals.decode(answer).missingRanges().stream()
                     .filter(range -> range.sourceShard() == credit.sourceShard())
                     .toList();
             return ranges.stream().anyMatch(range -> range.contains(credit.sourceShard(), credit.pairNumber()))
-                    ? matchCredits(ranges, shardCount).thenCompose(match -> postMatchedCredit(shard, credit, match))
-                    : queryStatus(credit.sourceShard(), shard, credit.pairNumber());
+                    ? matchCredits(ranges, shardCount)
+                            .thenCompose(match -> postMatchedCredit(shard, credit, decision, match))
+                    : verifyCredit(shard, credit, shardCount);
         });
     }
 
+    /** Completes with the status of a pair number that is not missing, if a record shows that it belongs to {@code credit}. */
+    private CompletableFuture<LedgerStatus> verifyCredit(int shard, LedgerOperation.Credit credit, int shardCount) {
+        return queryStatus(credit.sourceShard(), shard, credit.pairNumber()).thenCompose(status -> {
+            if (status != LedgerStatus.ALREADY_CREDITED && status != LedgerStatus.OVERFLOW) {
+                return CompletableFuture.completedFuture(status);
+            }
+            return findLastCredit(
+                            credit.sourceShard(),
+                            credit.pairNumber(),
+                            record -> CreditMatcher.findSentCredit(record, shard, shardCount))
+                    .thenCompose(sent -> sent.isPresent()
+                            ? CompletableFuture.completedFuture(sent)
+                            : findLastCredit(
+                                    shard,
+                                    credit.pairNumber(),
+                                    record -> CreditMatcher.findArrivedCredit(record, credit.sourceShard())))
+                    .thenApply(found -> found.map(other -> other.equals(credit) ? status : LedgerStatus.MALFORMED)
+                            .orElse(LedgerStatus.DISPUTED));
+        });
+    }
+
+    private CompletableFuture<Optional<LedgerOperation.Credit>> findLastCredit(
+            int shard, long pairNumber, Function<LogRecord, LedgerOperation.@Nullable Credit> decoder) {
+        List<LedgerOperation.Credit> credits = new ArrayList<>();
+        return new LogScanner(this, shard, record -> {
+                    LedgerOperation.Credit credit = decoder.apply(record);
+                    return credit != null && credit.pairNumber() == pairNumber && credits.add(credit);
+                })
+                .scanRecords()
+                .thenApply(complete -> credits.stream().reduce((earlier, later) -> later));
+    }
+
     private CompletableFuture<LedgerStatus> postMatchedCredit(
-            int shard, LedgerOperation.Credit credit, CreditMatch match) {
-        if (match.isUndecided(credit)) {
+            int shard, LedgerOperation.Credit credit, CreditDecision decision, CreditMatch match) {
+        if (match.isUndecided(credit) && decision == CreditDecision.NONE) {
             return CompletableFuture.completedFuture(LedgerStatus.DISPUTED);
+        }
+        if (decision == CreditDecision.PAID && !match.paid().contains(credit)) {
+            return match.isUndecided(credit)
+                    ? commitChange(shard, OperationLayout.encodeArrival(credit))
+                            .thenApply(result -> LedgerResult.decode(result).status())
+                    : CompletableFuture.completedFuture(LedgerStatus.CREDIT_OUT_OF_ORDER);
         }
         if (!match.findCredit(credit.pairNumber()).orElse(credit).equals(credit)) {
             return CompletableFuture.completedFuture(LedgerStatus.MALFORMED);

@@ -1,9 +1,11 @@
 package io.fencelog.ledger;
 
+import io.fencelog.api.RequestId;
 import io.fencelog.ledger.LedgerOperation.Credit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -11,8 +13,10 @@ import java.util.stream.Stream;
  * because one of the two shards has trimmed the records that would decide it. Both lists are in pair number order.
  *
  * @param paid the credits that arrived, under their own pair number or another
+ * @param paidCreditIds the request IDs of their records
  */
-public record CreditMatch(List<MissingCredits> ranges, List<Credit> paid, List<Credit> unpaid) {
+public record CreditMatch(
+        List<MissingCredits> ranges, List<Credit> paid, List<Credit> unpaid, Set<RequestId> paidCreditIds) {
     /** Returns {@code ranges} without the numbers of {@code paid}. */
     public List<MissingCredits> findRemainingRanges() {
         List<MissingCredits> parts = new ArrayList<>();
@@ -27,6 +31,12 @@ public record CreditMatch(List<MissingCredits> ranges, List<Credit> paid, List<C
             parts.add(range.intersect(nextNumber, Long.MAX_VALUE));
         }
         return parts.stream().filter(part -> part.getCount() > 0).toList();
+    }
+
+    /** Returns whether every credit of {@code ranges} is known to be paid or unpaid. */
+    public boolean isComplete() {
+        return paid.size() + unpaid.size()
+                == ranges.stream().mapToLong(MissingCredits::getCount).sum();
     }
 
     /** Returns whether {@code credit} may have arrived, and the retained records do not show whether it has. */

@@ -1,28 +1,29 @@
 package io.fencelog.ledger;
 
 import io.fencelog.api.LogRecord;
+import io.fencelog.api.MessageStream;
 import io.fencelog.api.Never;
-import io.fencelog.api.RecordPage;
 import io.fencelog.api.RequestId;
-import io.fencelog.api.ShardDescription;
-import io.fencelog.api.internal.Futures;
 import io.fencelog.ledger.LedgerOperation.Credit;
 import io.fencelog.ledger.LedgerOperation.Transfer;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Matches the transfers of one pair's missing numbers with the target's credits, by transfer offset. Pair numbers cannot decide
- * that, because a diverged leader numbers the same transfers differently. Both logs are read backward from their ends.
+ * Matches the transfers of one pair's missing numbers with the target's credits, by request ID. Pair numbers and offsets cannot
+ * decide that, because a diverged leader or a discarded generation gives the same transfers other ones.
+ * Both logs are read backward from their ends.
  */
 final class CreditMatcher {
-    private static final int WINDOW_RECORDS = 4096;
 
     private final CreditCalls calls;
     private final List<MissingCredits> ranges;
@@ -31,17 +32,25 @@ final class CreditMatcher {
     private final int targetShard;
     private final NavigableMap<Long, OwedCredit> owedByOffset = new TreeMap<>();
     private final Set<Long> paidOffsets = new HashSet<>();
+    private final Set<RequestId> matchedCreditIds = new HashSet<>();
+
+    /** By the transfer's request ID, and by that of the replay or the original of a session's transfer. */
+    private final Map<String, OwedCredit> owedByRequestId = new HashMap<>();
+
+    /** The arrived credits that name no transfer: those that an administrator has posted, and orphans of release 0.4.0. */
+    private final Set<Credit> postedCredits = new HashSet<>();
+
+    private final Set<List<Long>> unnamedOrphans = new HashSet<>();
+
+    private Predicate<RequestId> isLostMessage = messageId -> false;
 
     /** The credit of any transfer after this offset is among the records that were read. */
     private long coveredAfterOffset = Long.MAX_VALUE;
 
-    /** Any credit may be among the abandoned records of the target. */
-    private boolean targetHasGap;
-
     /** The number under which the credit of the transfer at {@link #coveredAfterOffset} arrived. */
     private long firstRetainedNumber = Long.MAX_VALUE;
 
-    private record OwedCredit(long transferOffset, RequestId transferId, Credit credit) {}
+    private record OwedCredit(long transferOffset, Credit credit) {}
 
     CreditMatcher(CreditCalls calls, List<MissingCredits> ranges, int shardCount) {
         this.calls = calls;
@@ -52,51 +61,80 @@ final class CreditMatcher {
     }
 
     CompletableFuture<CreditMatch> matchCredits() {
-        return scanShard(sourceShard, this::collectTransfer)
+        LogScanner targetScanner = new LogScanner(calls, targetShard, this::matchCredit);
+        return new LogScanner(calls, sourceShard, this::collectTransfer)
+                .scanRecords()
                 .thenCompose(unused -> owedByOffset.isEmpty()
                         ? CompletableFuture.completedFuture(true)
-                        : scanShard(targetShard, this::matchCredit))
+                        : calls.fetchLostMessages(sourceShard, targetShard).thenCompose(filter -> {
+                            isLostMessage = filter;
+                            return targetScanner.scanRecords();
+                        }))
                 .thenCompose(complete ->
                         complete ? CompletableFuture.completedFuture(true) : checkTrimmedCreditsAreEarlier())
                 .thenApply(complete -> new CreditMatch(
                         ranges,
-                        selectCredits(paidOffsets::contains),
-                        selectCredits(offset -> !paidOffsets.contains(offset)
-                                && !targetHasGap
-                                && (complete || offset > coveredAfterOffset))));
+                        selectCredits(owed -> paidOffsets.contains(owed.transferOffset())),
+                        selectCredits(owed -> !paidOffsets.contains(owed.transferOffset())
+                                && !targetScanner.hasGap()
+                                && !postedCredits.contains(owed.credit())
+                                && !unnamedOrphans.contains(getPayment(owed.credit()))
+                                && (complete || owed.transferOffset() > coveredAfterOffset)),
+                        Set.copyOf(matchedCreditIds)));
     }
 
     /** Returns whether no earlier record is needed. */
     private boolean collectTransfer(LogRecord record) {
-        LedgerResult result = LedgerResult.decode(record.result());
-        if (!result.needsCredit()
-                || !(LedgerOperation.decode(record.payload()) instanceof Transfer transfer)
-                || Accounts.getShard(transfer.creditAccount(), shardCount) != targetShard) {
+        Credit credit = findSentCredit(record, targetShard, shardCount);
+        if (credit == null) {
             return false;
         }
-        if (ranges.stream().anyMatch(range -> range.contains(sourceShard, result.pairNumber()))) {
-            Credit credit = new Credit(sourceShard, result.pairNumber(), transfer.creditAccount(), transfer.amount());
-            owedByOffset.put(record.offset(), new OwedCredit(record.offset(), record.requestId(), credit));
+        if (ranges.stream().anyMatch(range -> range.contains(sourceShard, credit.pairNumber()))) {
+            OwedCredit owed = new OwedCredit(record.offset(), credit);
+            String requestId = record.requestId().toString();
+            String idempotencyKey = record.idempotencyKey();
+            owedByOffset.put(record.offset(), owed);
+            owedByRequestId.put(requestId, owed);
+            owedByRequestId.put(
+                    calls.getRequestId(sourceShard, record.key(), Objects.requireNonNullElse(idempotencyKey, requestId))
+                            .toString(),
+                    owed);
+            if (idempotencyKey != null) {
+                owedByRequestId.putIfAbsent(idempotencyKey, owed);
+            }
         }
-        return ranges.stream().allMatch(range -> result.pairNumber() <= range.firstPairNumber());
+        return ranges.stream().allMatch(range -> credit.pairNumber() <= range.firstPairNumber());
     }
 
     /** Returns whether no earlier record is needed: credits arrive in the order of their transfers. */
     private boolean matchCredit(LogRecord record) {
         CreditOrigin origin = CreditOrigin.of(record).orElse(null);
-        LedgerStatus status = LedgerResult.decode(record.result()).status();
-        if (origin == null
-                || (status != LedgerStatus.OK && status != LedgerStatus.OVERFLOW)
-                || !(LedgerOperation.decode(record.payload()) instanceof Credit credit)
-                || credit.sourceShard() != sourceShard) {
+        Credit credit = findArrivedCredit(record, sourceShard);
+        if (credit == null) {
             return false;
         }
-        OwedCredit owed = owedByOffset.get(origin.transferOffset());
-        if (owed != null
-                && owed.credit().account() == credit.account()
-                && owed.credit().amount() == credit.amount()
-                && (origin.transferRequestId() == null || owed.transferId().equals(origin.transferRequestId()))) {
-            paidOffsets.add(origin.transferOffset());
+        if (origin == null) {
+            if (MessageStream.of(record.requestId()).isPresent()) {
+                postedCredits.add(credit);
+            }
+            return false;
+        }
+        boolean isLost = isLostMessage.test(record.requestId());
+        RequestId transferId = origin.transferRequestId();
+        if (isLost && transferId == null) {
+            unnamedOrphans.add(getPayment(credit));
+            return false;
+        }
+        OwedCredit owed = transferId == null
+                ? owedByOffset.get(origin.transferOffset())
+                : owedByRequestId.get(transferId.toString());
+        if (owed != null && getPayment(owed.credit()).equals(getPayment(credit))) {
+            paidOffsets.add(owed.transferOffset());
+            matchedCreditIds.add(record.requestId());
+        }
+        if (isLost) {
+            // Its transfer offset belongs to another history.
+            return false;
         }
         if (origin.transferOffset() < coveredAfterOffset) {
             coveredAfterOffset = origin.transferOffset();
@@ -126,53 +164,37 @@ final class CreditMatcher {
                 .anyMatch(owed -> range.contains(sourceShard, owed.credit().pairNumber()));
     }
 
-    private List<Credit> selectCredits(LongPredicate offsetCondition) {
+    private List<Credit> selectCredits(Predicate<OwedCredit> condition) {
         return owedByOffset.values().stream()
-                .filter(owed -> offsetCondition.test(owed.transferOffset()))
+                .filter(condition)
                 .map(OwedCredit::credit)
                 .toList();
     }
 
-    /** Completes with false if {@code visitor} needs a trimmed record. */
-    private CompletableFuture<Boolean> scanShard(int shard, Predicate<LogRecord> visitor) {
-        return calls.describe(shard)
-                .thenCompose(description -> scanBefore(description, description.endOffset(), visitor));
+    /** Returns the credit from {@code sourceShard} that {@code record} has paid or holds, if any. */
+    static @Nullable Credit findArrivedCredit(LogRecord record, int sourceShard) {
+        LedgerStatus status = LedgerResult.decode(record.result()).status();
+        boolean isHeld = status == LedgerStatus.OVERFLOW
+                && MessageStream.of(record.requestId()).isPresent();
+        return (status == LedgerStatus.OK || isHeld)
+                        && LedgerOperation.decode(record.payload()) instanceof Credit credit
+                        && credit.sourceShard() == sourceShard
+                ? credit
+                : null;
     }
 
-    private CompletableFuture<Boolean> scanBefore(
-            ShardDescription shard, long endOffset, Predicate<LogRecord> visitor) {
-        if (endOffset == shard.trimOffset()) {
-            return CompletableFuture.completedFuture(endOffset == 0);
-        }
-        long fromOffset = Math.max(shard.trimOffset(), endOffset - WINDOW_RECORDS);
-        return scanWindow(shard, fromOffset, endOffset, visitor)
-                .thenCompose(finished ->
-                        finished ? CompletableFuture.completedFuture(true) : scanBefore(shard, fromOffset, visitor));
+    private static List<Long> getPayment(Credit credit) {
+        return List.of(credit.account(), credit.amount());
     }
 
-    /** Visits every record of the window, and completes with whether {@code visitor} returned true for any. */
-    private CompletableFuture<Boolean> scanWindow(
-            ShardDescription shard, long fromOffset, long endOffset, Predicate<LogRecord> visitor) {
-        if (fromOffset == endOffset) {
-            return CompletableFuture.completedFuture(false);
-        }
-        return readPage(shard, fromOffset, endOffset).thenCompose(page -> {
-            boolean finished = page.records().stream().map(visitor::test).reduce(false, Boolean::logicalOr);
-            return scanWindow(shard, page.nextOffset(), endOffset, visitor)
-                    .thenApply(laterFinished -> finished || laterFinished);
-        });
-    }
-
-    /** Completes with an empty page for abandoned records. */
-    private CompletableFuture<RecordPage> readPage(ShardDescription shard, long fromOffset, long endOffset) {
-        return calls.read(shard, fromOffset, (int) (endOffset - fromOffset)).exceptionallyCompose(failure -> {
-            long nextOffset = calls.findSurvivingOffset(Futures.unwrapFailure(failure));
-            if (nextOffset <= fromOffset) {
-                return CompletableFuture.failedFuture(failure);
-            }
-            targetHasGap |= shard.shard() == targetShard;
-            return CompletableFuture.completedFuture(
-                    new RecordPage(List.of(), Math.min(nextOffset, endOffset), shard.endOffset(), shard.generation()));
-        });
+    /** Returns the credit for {@code targetShard} that {@code record} has sent, if any. */
+    static @Nullable Credit findSentCredit(LogRecord record, int targetShard, int shardCount) {
+        LedgerResult result = LedgerResult.decode(record.result());
+        return result.needsCredit()
+                        && LedgerOperation.decode(record.payload()) instanceof Transfer transfer
+                        && Accounts.getShard(transfer.creditAccount(), shardCount) == targetShard
+                ? new Credit(
+                        record.requestId().shard(), result.pairNumber(), transfer.creditAccount(), transfer.amount())
+                : null;
     }
 }

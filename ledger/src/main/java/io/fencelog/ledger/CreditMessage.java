@@ -25,8 +25,10 @@ final class CreditMessage {
     private static final int SENT_HASH_FIELD = SENT_AMOUNT_FIELD + Long.BYTES;
     private static final int REQUEST_ID_FIELD = SENT_HASH_FIELD + Long.BYTES;
 
+    static final int MAX_BYTES = REQUEST_ID_FIELD + RequestId.MAX_ENCODED_BYTES;
+
     private final byte[] key = new byte[Accounts.MAX_DIGITS];
-    private final byte[] payload = new byte[REQUEST_ID_FIELD + RequestId.MAX_ENCODED_BYTES];
+    private final byte[] payload = new byte[MAX_BYTES];
     private final ByteBuffer output = OperationLayout.wrap(payload);
     private int keyLength;
     private int payloadLength;

@@ -8,7 +8,8 @@ import java.util.List;
  * @param pairs by the other shard's number
  * @param missingRanges the first {@link #MAX_RANGES} ranges of credits that will never be delivered to this shard
  */
-public record CreditTotals(LedgerTotals ledger, List<Pair> pairs, List<MissingCredits> missingRanges) {
+public record CreditTotals(
+        LedgerTotals ledger, List<Pair> pairs, List<MissingCredits> missingRanges, List<AcceptedLoss> acceptedLosses) {
     public static final int MAX_RANGES = 4096;
 
     /** The sums, modulo 2^64, of the amounts of some transfers and of a hash of each one's pair number, payee and amount. */

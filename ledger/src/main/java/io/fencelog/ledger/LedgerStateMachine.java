@@ -144,6 +144,12 @@ public final class LedgerStateMachine implements StateMachine, MigrationHooks {
     @Override
     public byte[] applyChange(RecordView change) {
         byte[] payload = change.copyPayload();
+        if (payload.length == AcceptedLoss.BYTES && payload[0] == AcceptedLoss.TYPE) {
+            AcceptedLoss loss = AcceptedLoss.decode(OperationLayout.wrap(payload));
+            Limits.checkRange("otherShard", loss.otherShard(), 0, shardCount - 1L);
+            requireCredits().acceptLoss(loss);
+            return encodeResult(LedgerStatus.OK);
+        }
         if (payload.length == LedgerOperation.Credit.BYTES && payload[0] == OperationLayout.ARRIVAL) {
             return recordArrival(OperationLayout.getSourceShard(payload, 0), OperationLayout.getPairNumber(payload, 0));
         }

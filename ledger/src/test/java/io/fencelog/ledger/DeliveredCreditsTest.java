@@ -39,6 +39,20 @@ class DeliveredCreditsTest {
     }
 
     @Test
+    void acceptedLossSurvivesASnapshot() throws IOException {
+        AcceptedLoss loss = new AcceptedLoss(0, 2, -30);
+        ledger.getMachine(1).applyChange(ledger.createView(1, loss.encode()));
+        long stateHash = ledger.getMachine(1).getStateHash();
+
+        ledger.restore(1, ledger.getMachine(1).snapshot());
+
+        assertThat(ledger.getMachine(1).getStateHash()).isEqualTo(stateHash);
+        assertThat(CreditTotals.decode(ledger.getMachine(1).query(LedgerQuery.encodeCreditTotals()))
+                        .acceptedLosses())
+                .containsExactly(loss);
+    }
+
+    @Test
     void clientCreditMovesNoMoney() {
         Credit forged = new Credit(0, 1, OTHER_PAYEE, 1);
         assertThat(ledger.apply(forged).status()).isEqualTo(LedgerStatus.CREDIT_OUT_OF_ORDER);

@@ -2,12 +2,15 @@ package io.fencelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.ledger.CreditTotals;
+import io.fencelog.ledger.LedgerQuery;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +32,25 @@ class ShardCallRelayScenarioTest extends MessageScenario {
 
         assertThat(awaitReply(sendCall(1, request))).isInstanceOf(Reply.Value.class);
         assertThat(List.of(getLeaderId(SHARD), getLeaderId(1))).containsExactly(1, 2);
+    }
+
+    @Test
+    void failedConfirmationIsNoEvidenceOfAStoppedPair() {
+        commitTransfers(1, 1);
+        awaitCredits(1, 1, 5000);
+        ActiveFault outage = stopShard(1);
+        commitTransfers(1, 1);
+        SimulatedCreditCalls calls = new SimulatedCreditCalls(simulation);
+        List<CreditTotals> totals = IntStream.range(0, SHARD_COUNT)
+                .mapToObj(shard -> CreditTotals.decode(
+                        calls.query(shard, LedgerQuery.encodeCreditTotals()).join()))
+                .toList();
+
+        CompletableFuture<List<String>> violations = calls.findStoppedPairs(totals);
+        events.runUntil(violations::isDone, 20_000);
+
+        assertThat(violations).isCompletedExceptionally();
+        outage.heal();
     }
 
     @Test

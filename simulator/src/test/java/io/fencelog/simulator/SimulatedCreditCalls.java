@@ -1,17 +1,21 @@
 package io.fencelog.simulator;
 
 import io.fencelog.api.RecordPage;
+import io.fencelog.api.RequestId;
 import io.fencelog.api.ShardDescription;
 import io.fencelog.api.Verdict;
 import io.fencelog.client.core.ClientOptions;
 import io.fencelog.client.core.Replies;
 import io.fencelog.ledger.CreditCalls;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.MessageReplies;
+import io.fencelog.protocol.PairRanges;
 import io.fencelog.protocol.RecordPages;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** Runs the ledger's procedures for credits through a simulated client. */
 final class SimulatedCreditCalls implements CreditCalls {
@@ -64,6 +68,17 @@ final class SimulatedCreditCalls implements CreditCalls {
     public CompletableFuture<Verdict> awaitDelivery(int sourceShard, int targetShard, long pairNumber) {
         Request.AwaitDelivery request = new Request.AwaitDelivery(targetShard, pairNumber, 0);
         return call(sourceShard, request).thenApply(reply -> MessageReplies.decodeVerdict(request, reply));
+    }
+
+    @Override
+    public CompletableFuture<Predicate<RequestId>> fetchLostMessages(int sourceShard, int targetShard) {
+        return call(sourceShard, new Request.DescribePair(targetShard))
+                .thenApply(reply -> PairRanges.decode(reply)::hasLostMessage);
+    }
+
+    @Override
+    public RequestId getRequestId(int shard, byte[] recordKey, String idempotencyKey) {
+        return KeyId.of(recordKey, idempotencyKey).toRequestId(shard);
     }
 
     @Override

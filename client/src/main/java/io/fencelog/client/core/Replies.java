@@ -5,6 +5,7 @@ import io.fencelog.api.FencelogException;
 import io.fencelog.api.HistoryLostException;
 import io.fencelog.api.Never;
 import io.fencelog.api.OffsetTrimmedException;
+import io.fencelog.api.PairStoppedException;
 import io.fencelog.api.RequestId;
 import io.fencelog.api.Unknown;
 import io.fencelog.api.Verdict;
@@ -24,6 +25,9 @@ public final class Replies {
         if (failure.details() instanceof FailureDetails.SurvivingHistory surviving) {
             return new HistoryLostException(failure.message(), surviving.generation(), surviving.survivingOffset());
         }
+        if (failure.details() instanceof FailureDetails.DifferentMessages) {
+            return new PairStoppedException(failure.message());
+        }
         return new FencelogException(failure.code(), failure.message());
     }
 
@@ -42,7 +46,8 @@ public final class Replies {
         return new Reply.Failure(
                 cause.code(),
                 operation + " on shard=" + shard + " did not succeed within " + elapsedMillis + " ms: "
-                        + cause.message());
+                        + cause.message(),
+                cause.details());
     }
 
     public static Unknown toUnknown(RequestId id, Reply.Failure cause) {

@@ -3,7 +3,10 @@ package io.fencelog.ledger.client;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.FencelogException;
 
-/** A transfer's debit is posted and its credit may not be. The cluster will pay it; sending the transfer again would pay twice. */
+/**
+ * A transfer was posted and its payee may lack the money. The cluster pays a delayed or held credit, and an administrator a
+ * missing one; a new request would pay twice. With {@link ErrorCode#HISTORY_LOST}, a recovery has discarded this posting.
+ */
 public final class CreditPendingException extends FencelogException {
     private static final long serialVersionUID = 1;
 
@@ -12,7 +15,9 @@ public final class CreditPendingException extends FencelogException {
     CreditPendingException(LedgerOutcome.Posted transfer, Throwable cause) {
         super(
                 cause instanceof FencelogException refusal ? refusal.getCode() : ErrorCode.UNAVAILABLE,
-                "transfer requestId=%s is debited and must not be sent again; its credit is pending: %s"
+                (LedgerRecords.hasCode(cause, ErrorCode.HISTORY_LOST)
+                                ? "a recovery has discarded this posting of transfer requestId=%s, so reconcile it: %s"
+                                : "transfer requestId=%s is debited and must not be sent again; its credit is pending: %s")
                         .formatted(transfer.requestId(), cause.getMessage()),
                 cause);
         this.transfer = transfer;

@@ -4,6 +4,7 @@ import io.fencelog.api.internal.Futures;
 import io.fencelog.client.LogOperations;
 import io.fencelog.ledger.AuditRules;
 import io.fencelog.ledger.CreditCalls;
+import io.fencelog.ledger.CreditDecision;
 import io.fencelog.ledger.CreditMatch;
 import io.fencelog.ledger.CreditTotals;
 import io.fencelog.ledger.LedgerOperation;
@@ -11,12 +12,13 @@ import io.fencelog.ledger.LedgerQuery;
 import io.fencelog.ledger.LedgerStatus;
 import io.fencelog.ledger.LedgerTotals;
 import io.fencelog.ledger.MissingCredits;
-import io.fencelog.protocol.Generation;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -29,11 +31,25 @@ public final class LedgerAudit {
     public static CompletableFuture<AuditReport> run(LogOperations log) {
         LedgerRecords.checkStateMachine(log);
         return Futures.collectShards(log.getShardCount(), shard -> queryCreditTotals(log, shard))
-                .thenCompose(shards -> findViolations(log, shards)
-                        .thenCompose(violations -> matchMissingCredits(log, shards)
-                                .thenCombine(
-                                        new OrphanReader(log).readOrphans(violations.isEmpty() ? List.of() : shards),
-                                        (matches, orphans) -> createReport(shards, matches, orphans, violations))));
+                .thenCompose(shards -> Futures.collectShards(shards.size(), shard -> queryTotals(log, shard))
+                        .thenCompose(laterShards -> auditTotals(log, shards, laterShards)));
+    }
+
+    /**
+     * Records that an administrator has accounted for the current orphaned credits and differences of clearing accounts, so that
+     * later audits report only new ones. It moves no money, and completes with the number of changed pairs.
+     */
+    public static CompletableFuture<Integer> acceptLosses(LogOperations log) {
+        LedgerRecords.checkStateMachine(log);
+        CreditCalls calls = new ClientCreditCalls(log);
+        return Futures.collectShards(log.getShardCount(), shard -> queryCreditTotals(log, shard))
+                .thenCompose(shards -> Futures.collectShards(shards.size(), shard -> queryTotals(log, shard))
+                        .thenApply(laterShards -> AuditRules.findLosses(shards, laterShards)))
+                .thenCompose(losses -> Futures.collectResults(losses.entrySet().stream()
+                        .map(loss -> calls.commitChange(
+                                loss.getKey().target(), loss.getValue().encode()))
+                        .toList()))
+                .thenApply(List::size);
     }
 
     /** Reads the internal accounts and pair counters of one shard linearizably. */
@@ -46,27 +62,45 @@ public final class LedgerAudit {
      * and it is safe to repeat. A credit that is not missing moves no money; see {@link CreditCalls#postMissingCredit}.
      */
     public static CompletableFuture<LedgerStatus> postMissingCredit(LogOperations log, LedgerOperation.Credit credit) {
+        return postMissingCredit(log, credit, CreditDecision.NONE);
+    }
+
+    /** Also settles a disputed credit that the retained records do not decide. A wrong {@code decision} pays twice, or never. */
+    public static CompletableFuture<LedgerStatus> postMissingCredit(
+            LogOperations log, LedgerOperation.Credit credit, CreditDecision decision) {
         LedgerRecords.checkStateMachine(log);
-        return new ClientCreditCalls(log, Generation.UNSPECIFIED).postMissingCredit(credit, log.getShardCount());
+        return new ClientCreditCalls(log).postMissingCredit(credit, decision, log.getShardCount());
     }
 
     private static CompletableFuture<CreditTotals> queryCreditTotals(LogOperations log, int shard) {
         return log.query(shard, LedgerQuery.encodeCreditTotals()).thenApply(CreditTotals::decode);
     }
 
-    private static CompletableFuture<List<String>> findViolations(LogOperations log, List<CreditTotals> shards) {
-        return Futures.collectShards(shards.size(), shard -> queryTotals(log, shard))
-                .thenCombine(
-                        new ClientCreditCalls(log, Generation.UNSPECIFIED).findStoppedPairs(shards),
-                        (totals, stopped) -> Stream.concat(
-                                        AuditRules.findViolations(shards, totals).stream(), stopped.stream())
-                                .toList());
+    private static CompletableFuture<AuditReport> auditTotals(
+            LogOperations log, List<CreditTotals> shards, List<LedgerTotals> laterShards) {
+        Set<AuditRules.ShardPair> pairs =
+                new LinkedHashSet<>(AuditRules.findLosses(shards, laterShards).keySet());
+        // A missing credit hides the difference of the clearing accounts, which may be the only trace of an orphan in
+        // the totals.
+        shards.stream()
+                .flatMap(shard -> shard.missingRanges().stream())
+                .forEach(range -> pairs.add(new AuditRules.ShardPair(range.sourceShard(), range.targetShard())));
+        OrphanReader reader = new OrphanReader(log);
+        return new ClientCreditCalls(log)
+                .findStoppedPairs(shards)
+                .thenCompose(stopped -> matchMissingCredits(log, shards)
+                        .thenCombine(reader.readOrphans(pairs), (matches, orphans) -> {
+                            List<String> violations =
+                                    new ArrayList<>(AuditRules.findViolations(shards, laterShards, reader.getTotals()));
+                            violations.addAll(stopped);
+                            return createReport(shards, matches, orphans, violations);
+                        }));
     }
 
     /** Matches one pair at a time, which bounds the reads in flight. */
     private static CompletableFuture<List<CreditMatch>> matchMissingCredits(
             LogOperations log, List<CreditTotals> shards) {
-        CreditCalls calls = new ClientCreditCalls(log, Generation.UNSPECIFIED);
+        CreditCalls calls = new ClientCreditCalls(log);
         Map<List<Integer>, List<MissingCredits>> rangesByPair = shards.stream()
                 .flatMap(shard -> shard.missingRanges().stream())
                 .collect(Collectors.groupingBy(

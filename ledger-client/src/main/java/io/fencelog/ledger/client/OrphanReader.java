@@ -1,14 +1,24 @@
 package io.fencelog.ledger.client;
 
+import io.fencelog.api.Committed;
+import io.fencelog.api.ErrorCode;
+import io.fencelog.api.RequestId;
 import io.fencelog.client.LogOperations;
-import io.fencelog.ledger.CreditTotals;
+import io.fencelog.ledger.AuditRules;
+import io.fencelog.ledger.CreditOrigin;
+import io.fencelog.ledger.LedgerResult;
+import io.fencelog.ledger.MissingCredits;
+import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.MessageRange;
 import io.fencelog.protocol.MessageReader;
 import io.fencelog.protocol.PairRanges;
 import io.fencelog.protocol.Request;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads the orphaned credits for one audit, with one call in flight. */
@@ -16,23 +26,23 @@ final class OrphanReader {
     private final LogOperations log;
     private final List<OrphanedCredit> orphans = new ArrayList<>();
 
+    private final Map<AuditRules.ShardPair, AuditRules.Orphans> totalsByPair = new HashMap<>();
+
     OrphanReader(LogOperations log) {
         this.log = log;
     }
 
-    /** Examines only the pairs whose totals show orphans. */
-    CompletableFuture<List<OrphanedCredit>> readOrphans(List<CreditTotals> shards) {
+    /** Returns the totals of the pairs of which {@link #readOrphans} has found every orphan. */
+    Map<AuditRules.ShardPair, AuditRules.Orphans> getTotals() {
+        return totalsByPair;
+    }
+
+    CompletableFuture<List<OrphanedCredit>> readOrphans(Set<AuditRules.ShardPair> pairs) {
         CompletableFuture<?> done = CompletableFuture.allOf();
-        for (int pairIndex = 0; pairIndex < shards.size() * shards.size(); pairIndex++) {
-            int source = pairIndex / shards.size();
-            int target = pairIndex % shards.size();
-            if (shards.get(target).pairs().get(source).orphanedCount() > 0
-                    || shards.get(target).ledger().pairs().get(source).creditedCount()
-                            > shards.get(source).ledger().pairs().get(target).sentCount()) {
-                done = done.thenCompose(unused -> describePair(target, source))
-                        .thenCompose(ranges -> describePair(source, target)
-                                .thenCompose(sourceRanges -> readRanges(source, target, sourceRanges, ranges)));
-            }
+        for (AuditRules.ShardPair pair : pairs) {
+            done = done.thenCompose(unused -> describePair(pair.target(), pair.source()))
+                    .thenCompose(ranges -> describePair(pair.source(), pair.target())
+                            .thenCompose(sourceRanges -> readRanges(pair, sourceRanges, ranges)));
         }
         return done.thenApply(unused -> orphans.stream()
                 .sorted(Comparator.comparingLong(OrphanedCredit::debitAccount)
@@ -41,20 +51,87 @@ final class OrphanReader {
                 .toList());
     }
 
-    private CompletableFuture<?> readRanges(int source, int target, PairRanges sourceRanges, PairRanges targetRanges) {
-        MessageReader reader =
-                new MessageReader(target, targetRanges.lostGeneration(), request -> log.call(target, request));
+    private CompletableFuture<?> readRanges(
+            AuditRules.ShardPair pair, PairRanges sourceRanges, PairRanges targetRanges) {
+        MessageReader reader = new MessageReader(
+                pair.target(), targetRanges.lostGeneration(), request -> log.call(pair.target(), request));
+        List<MessageRange> ranges = targetRanges.findOrphans(sourceRanges);
+        List<OrphanedCredit> credits = new ArrayList<>();
         CompletableFuture<?> done = CompletableFuture.allOf();
-        for (MessageRange range : targetRanges.findOrphans(sourceRanges).stream()
-                .flatMap(all -> MessageReader.splitRange(all).stream())
-                .toList()) {
+        for (MessageRange range : ranges) {
             if (range.generation() >= sourceRanges.lostGeneration()) {
                 continue; // A diverged leader has used these numbers, perhaps for transfers that are debited.
             }
-            done = done.thenCompose(unused -> reader.readRecords(source, range))
-                    .thenAccept(records -> records.forEach(record -> orphans.add(OrphanedCredit.of(record))));
+            for (MessageRange part : MessageReader.splitRange(range)) {
+                done = done.thenCompose(unused -> reader.readRecords(pair.source(), part))
+                        .thenAccept(records -> records.stream()
+                                .filter(record -> CreditOrigin.of(record).isPresent())
+                                .forEach(record -> credits.add(OrphanedCredit.of(record))));
+            }
         }
-        return done;
+        return done.thenCompose(unused -> removeDebitedCredits(pair, targetRanges, credits))
+                .thenAccept(undebited -> {
+                    orphans.addAll(undebited);
+                    if (credits.size()
+                                    == ranges.stream()
+                                            .mapToLong(MessageRange::getCount)
+                                            .sum()
+                            && targetRanges.findSkippedOrphans(sourceRanges).isEmpty()) {
+                        totalsByPair.put(
+                                pair,
+                                new AuditRules.Orphans(
+                                        undebited.size(),
+                                        undebited.stream()
+                                                .mapToLong(OrphanedCredit::amount)
+                                                .sum()));
+                    }
+                });
+    }
+
+    /** The source's history may have the transfer of a lost message under another pair number, which is then disputed. */
+    private CompletableFuture<List<OrphanedCredit>> removeDebitedCredits(
+            AuditRules.ShardPair pair, PairRanges targetRanges, List<OrphanedCredit> credits) {
+        List<MissingCredits> ranges = targetRanges.skipped().stream()
+                .filter(range -> range.getCount() > 0)
+                .map(range -> new MissingCredits(pair.source(), pair.target(), range.firstNumber(), range.lastNumber()))
+                .toList();
+        if (credits.isEmpty() || ranges.isEmpty()) {
+            return CompletableFuture.completedFuture(credits);
+        }
+        return new ClientCreditCalls(log)
+                .matchCredits(ranges, log.getShardCount())
+                .thenCompose(match -> {
+                    List<OrphanedCredit> undebited = new ArrayList<>();
+                    CompletableFuture<?> done = CompletableFuture.allOf();
+                    for (OrphanedCredit credit : credits) {
+                        if (!match.paidCreditIds().contains(credit.requestId())) {
+                            done = done.thenCompose(unused -> match.isComplete()
+                                            ? CompletableFuture.completedFuture(false)
+                                            : lookUpDebit(credit))
+                                    .thenAccept(isDebited -> {
+                                        if (!isDebited) {
+                                            undebited.add(credit);
+                                        }
+                                    });
+                        }
+                    }
+                    return done.thenApply(unused -> undebited);
+                });
+    }
+
+    /** Completes with whether the key of the credit's transfer is posted. That verdict outlasts a trim. */
+    private CompletableFuture<Boolean> lookUpDebit(OrphanedCredit credit) {
+        RequestId id = credit.transferRequestId();
+        if (id == null || !KeyId.isKeyEpoch(id.epoch())) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return log.lookUp(id)
+                .thenApply(verdict -> verdict.orElse(null) instanceof Committed committed
+                        && LedgerResult.decode(committed.result()).needsCredit())
+                .exceptionallyCompose(failure -> LedgerRecords.hasCode(failure, ErrorCode.HISTORY_LOST)
+                                || LedgerRecords.hasCode(failure, ErrorCode.KEY_EXPIRED)
+                        ? CompletableFuture.completedFuture(false)
+                        : CompletableFuture.failedFuture(failure));
     }
 
     private CompletableFuture<PairRanges> describePair(int shard, int otherShard) {

@@ -86,27 +86,41 @@ final class Postings {
         boolean isKeyed = KeyId.isKeyEpoch(id.epoch());
         CompletableFuture<@Nullable Void> paid = credit == null
                 ? CompletableFuture.completedFuture(null)
-                : new ClientCreditCalls(log, Generation.ofRequest(id))
+                : new ClientCreditCalls(log, Generation.ofRequest(id), () -> checkTransfer(log, transfer))
                         .awaitCredit(
                                 credit.sourceShard(),
                                 Accounts.getShard(credit.account(), log.getShardCount()),
                                 credit.pairNumber())
                         .thenAccept(status -> checkPaid(credit, status));
-        if (isKeyed && (credit == null || log.getMetadata().getGeneration() > 0)) {
-            PaymentKey key = transfer.key();
-            paid = paid.thenCompose(unused -> key == null
-                            ? log.lookUp(id)
-                            : log.lookUp(Accounts.getKey(key.account()), key.idempotencyKey()))
-                    .thenAccept(verdict -> checkKeyedTransfer(transfer, verdict));
+        if (isKeyed && credit == null) {
+            paid = checkTransfer(log, transfer);
         }
         return paid.exceptionally(failure -> {
             throw new CreditPendingException(transfer, Futures.unwrapFailure(failure));
         });
     }
 
+    /** Fails unless the shard's current history has {@code transfer}. A session's request that is lost gets {@code HISTORY_LOST}. */
+    private static CompletableFuture<@Nullable Void> checkTransfer(LogOperations log, LedgerOutcome.Posted transfer) {
+        RequestId id = transfer.requestId();
+        if (!KeyId.isKeyEpoch(id.epoch())) {
+            return log.resolve(id).thenAccept(verdict -> {
+                if (!(verdict instanceof Committed)) {
+                    throw createLoss(transfer.offset());
+                }
+            });
+        }
+        PaymentKey key = transfer.key();
+        return (key == null ? log.lookUp(id) : log.lookUp(Accounts.getKey(key.account()), key.idempotencyKey()))
+                .thenAccept(verdict -> checkKeyedTransfer(transfer, verdict));
+    }
+
     /** A keyed request ID does not tell its generation, in which another transfer may have had the same pair number. */
     private static void checkKeyedTransfer(LedgerOutcome.Posted transfer, Optional<Verdict> verdict) {
-        if (!(verdict.orElse(null) instanceof Committed committed) || committed.offset() != transfer.offset()) {
+        Credit credit = transfer.credit();
+        if (!(verdict.orElse(null) instanceof Committed committed)
+                || committed.offset() != transfer.offset()
+                || (credit != null && LedgerResult.decode(committed.result()).pairNumber() != credit.pairNumber())) {
             throw createLoss(transfer.offset());
         }
         if (transfer.credit() == null && needsCredit(committed)) {

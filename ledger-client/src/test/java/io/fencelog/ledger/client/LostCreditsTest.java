@@ -111,7 +111,7 @@ class LostCreditsTest {
                 .connect();
     }
 
-    private static void copyFiles(Path sourceDirectory, Path targetDirectory) throws IOException {
+    static void copyFiles(Path sourceDirectory, Path targetDirectory) throws IOException {
         try (Stream<Path> files = Files.list(sourceDirectory)) {
             for (Path file : files.toList()) {
                 Files.copy(file, targetDirectory.resolve(file.getFileName()));

@@ -1,16 +1,21 @@
 package io.fencelog.server.http;
 
+import io.fencelog.api.ErrorCode;
+import io.fencelog.api.RequestId;
 import io.fencelog.ledger.Accounts;
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.ledger.LedgerQuery;
 import io.fencelog.ledger.LedgerResult;
 import io.fencelog.ledger.LedgerStateMachine;
 import io.fencelog.ledger.LedgerStatus;
+import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.IdempotencyKey;
 import io.fencelog.protocol.KeyScope;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
+import io.fencelog.protocol.SessionId;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.node.ObjectNode;
@@ -73,7 +78,10 @@ final class LedgerRoutes {
         }
         LedgerResult result = LedgerResult.decode(settlement.verdict().result());
         CompletableFuture<Boolean> paid = result.needsCredit()
-                ? new GatewayCreditCalls(gateway, Generation.ofRequest(settlement.requestId()))
+                ? new GatewayCreditCalls(
+                                gateway,
+                                Generation.ofRequest(settlement.requestId()),
+                                () -> checkTransfer(gateway, settlement))
                         .awaitCredit(
                                 settlement.requestId().shard(),
                                 Accounts.getShard(creditAccount, gateway.getShardCount()),
@@ -82,6 +90,24 @@ final class LedgerRoutes {
                 : CompletableFuture.completedFuture(result.isPosted());
         return paid.thenApply(credited ->
                 settlement.toResponse((json, bytes) -> putResult(json, bytes).put("credited", credited)));
+    }
+
+    /** Fails unless the shard's current history has the transfer with the same pair number. */
+    private static CompletableFuture<?> checkTransfer(Gateway gateway, Settlement transfer) {
+        RequestId id = transfer.requestId();
+        KeyScope scope = transfer.scope();
+        Request request = scope == null
+                ? new Command.Resolve(SessionId.of(id), id.sequence(), 1)
+                : scope.key().createLookup();
+        return gateway.call(id.shard(), request, Reply.class).thenAccept(reply -> {
+            if (!(reply instanceof Reply.Verdicts current)
+                    || !Arrays.equals(
+                            current.verdicts().get(0).result(),
+                            transfer.verdict().result())) {
+                throw new ApiException(
+                        ErrorCode.HISTORY_LOST, "the surviving history lacks the result of requestId=" + id);
+            }
+        });
     }
 
     private static CompletableFuture<Response> postDeposit(Exchange exchange) {
@@ -99,7 +125,7 @@ final class LedgerRoutes {
                 body.getLong("pairNumber", 1),
                 body.getLong("account", 0),
                 body.getLong("amount", 1));
-        return new GatewayCreditCalls(gateway, Generation.UNSPECIFIED)
+        return new GatewayCreditCalls(gateway)
                 .postMissingCredit(credit, gateway.getShardCount())
                 .thenApply(status -> Response.ofJson(Response.createObject().put("result", status.getText())));
     }

@@ -27,8 +27,10 @@ class CreditUpgradeTest {
             assertThat(fetchTotals(node, 0).missingRanges()).containsExactly(new MissingCredits(1, 0, 2, 3));
             assertThat(postMissingCredit(node, 2, 4, 20)).isEqualTo("ok");
             cluster.restartNode(1);
-            for (long pairNumber : new long[] {1, 2, 4}) {
-                assertThat(postMissingCredit(node, pairNumber, 4, 20)).isEqualTo("already_credited");
+            assertThat(postMissingCredit(node, 2, 4, 20)).isEqualTo("already_credited");
+            for (long[] credit : new long[][] {{1, 1}, {4, 4000}}) {
+                assertThat(postMissingCredit(node, credit[0], 4, credit[1])).isEqualTo("already_credited");
+                assertThat(postMissingCredit(node, credit[0], 4, 20)).isEqualTo("malformed");
             }
             assertThat(postMissingCredit(node, 6, 4, 20)).isEqualTo("credit_out_of_order");
 

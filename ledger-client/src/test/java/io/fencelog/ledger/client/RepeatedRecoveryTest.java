@@ -1,0 +1,375 @@
+package io.fencelog.ledger.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fencelog.client.FencelogClient;
+import io.fencelog.client.FencelogTransport;
+import io.fencelog.ledger.Accounts;
+import io.fencelog.ledger.CreditCalls;
+import io.fencelog.ledger.CreditDecision;
+import io.fencelog.ledger.CreditMatch;
+import io.fencelog.ledger.LedgerOperation.Credit;
+import io.fencelog.ledger.LedgerStatus;
+import io.fencelog.ledger.MissingCredits;
+import io.fencelog.replica.OrphanStatus;
+import io.fencelog.testkit.EmbeddedCluster;
+import io.fencelog.testkit.Polling;
+import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Two shards with one replica each, which return to copies of their directories in any order. */
+@Timeout(300)
+class RepeatedRecoveryTest {
+    private static final int PAYEE_SHARD = 0;
+    private static final int PAYER_SHARD = 1;
+    private static final long PAYER = 1;
+    private static final long PAYEE = 4;
+    private static final long OTHER_PAYEE = 5;
+
+    private final EmbeddedCluster cluster;
+    private final Path copiesDirectory;
+    private final FencelogTransport log;
+    private final KeyedLedgerClient ledger;
+
+    private record Copy(int nodeId, Path directory) {}
+
+    RepeatedRecoveryTest(@TempDir Path copiesDirectory) throws IOException {
+        this.copiesDirectory = copiesDirectory;
+        cluster = EmbeddedCluster.builder()
+                .nodes(2)
+                .replicas(1)
+                .shards(2)
+                .stateMachine("ledger")
+                .start();
+        log = FencelogClient.builder()
+                .servers(cluster.getServers())
+                .deadline(Duration.ofMinutes(1))
+                .connectTransport();
+        ledger = new KeyedLedgerClient(log);
+        ledger.deposit("funding", PAYER, 5000).join();
+    }
+
+    @AfterEach
+    void stopCluster() throws IOException {
+        log.close();
+        cluster.close();
+    }
+
+    @Test
+    void creditThatADiscardedGenerationDisplacedIsListedAsUnpaid() throws Exception {
+        Copy original = loseUndeliveredTransfers(() -> postTransfer("rent", PAYEE, 1250));
+        payTransfer("other", OTHER_PAYEE, 3);
+
+        restoreCopies(original);
+
+        AuditReport report = runAudit();
+        assertThat(report.unpaidCredits()).containsExactly(new AuditReport.UnpaidCredit(PAYER_SHARD, 1, PAYEE, 1250));
+        assertThat(report.orphanedCredits()).extracting(OrphanedCredit::amount).containsExactly(3L);
+        assertThat(postMissing(1, PAYEE, 1250)).isEqualTo(LedgerStatus.OK);
+        assertThat(getBalance(PAYEE)).isEqualTo(1250);
+    }
+
+    @Test
+    void creditOfADiscardedReplayIsNeitherUnpaidNorOrphaned() throws Exception {
+        Copy original = loseUndeliveredTransfers(() -> {
+            postTransfer("unanswered", OTHER_PAYEE, 3);
+            postTransfer("rent", PAYEE, 1250);
+        });
+        payTransfer("rent", PAYEE, 1250);
+
+        restoreCopies(original);
+
+        AuditReport report = runAudit();
+        assertThat(report.unpaidCredits())
+                .extracting(AuditReport.UnpaidCredit::amount)
+                .containsExactly(3L);
+        assertThat(report.orphanedCredits()).isEmpty();
+        assertThat(postMissing(2, PAYEE, 1250)).isEqualTo(LedgerStatus.ALREADY_CREDITED);
+        assertThat(postMissing(1, OTHER_PAYEE, 3)).isEqualTo(LedgerStatus.OK);
+        assertThat(getBalance(PAYEE)).isEqualTo(1250);
+        restoreCopies(copyShard(PAYER_SHARD));
+        assertThat(runAudit().violations()).isEmpty();
+    }
+
+    @Test
+    void regainedCreditIsNotPaidAgainByItsReplay() throws Exception {
+        regainReplayedCredit();
+
+        assertThat(getBalance(PAYEE)).isEqualTo(1250);
+        assertThat(runAudit().orphanedCredits()).isEmpty();
+        assertThat(postMissing(1, PAYEE, 1250)).isEqualTo(LedgerStatus.ALREADY_CREDITED);
+        payTransfer("later", PAYEE, 1);
+        assertThat(getBalance(PAYEE)).isEqualTo(1251);
+        assertThat(runAudit().violations()).isEmpty();
+    }
+
+    @Test
+    void trimmedOrphanOfAnEarlierRecoveryNeedsNoOperator() throws Exception {
+        createOrphan();
+        trimShard(PAYEE_SHARD);
+
+        restoreCopies(copyShard(PAYER_SHARD));
+
+        assertThatThrownBy(log.lookUp(Accounts.getKey(PAYER), "rent")::join).hasMessageContaining("HISTORY_LOST");
+    }
+
+    @Test
+    void creditOfAnAdministratorCountsAsAnUnidentifiedOrphan() throws Exception {
+        Copy payerCopy = copyShard(PAYER_SHARD);
+        Copy payeeCopy = copyShard(PAYEE_SHARD);
+        payTransfer("rent", PAYEE, 1250);
+        trimShard(PAYER_SHARD);
+        restoreCopies(payeeCopy);
+        assertThat(postMissing(1, PAYEE, 1250)).isEqualTo(LedgerStatus.OK);
+
+        confirmCopies(payerCopy);
+
+        waitUntil(
+                "the unidentified orphan",
+                () -> cluster.getService(payerCopy.nodeId()).getStatus().node().replicas().stream()
+                        .anyMatch(replica -> new OrphanStatus(0, 1, List.of(), List.of())
+                                .equals(replica.keys().orphans())));
+    }
+
+    @Test
+    void orphanedAmountIsExactAfterARedelivery() throws Exception {
+        payTransfer("first", PAYEE, 10);
+        createOrphan();
+        Copy payeeCopy = copyShard(PAYEE_SHARD);
+        payTransfer("last", PAYEE, 7);
+
+        restoreCopies(payeeCopy);
+
+        assertThat(runAudit().violations())
+                .containsExactly("shard 0 paid 1250 in 1 credits whose transfers shard 1 lost with its history");
+    }
+
+    @Test
+    void postMissingComparesACreditedPairNumberWithItsRecords() {
+        payTransfer("rent", PAYEE, 1250);
+
+        for (int trimmedShard : List.of(PAYER_SHARD, PAYEE_SHARD)) {
+            assertThat(postMissing(1, OTHER_PAYEE, 1250)).isEqualTo(LedgerStatus.MALFORMED);
+            assertThat(postMissing(1, PAYEE, 1250)).isEqualTo(LedgerStatus.ALREADY_CREDITED);
+            trimShard(trimmedShard);
+        }
+
+        assertThat(postMissing(1, OTHER_PAYEE, 1250)).isEqualTo(LedgerStatus.DISPUTED);
+    }
+
+    @Test
+    void waitForACreditFailsIfItsReplayHasAnotherPairNumber() throws Exception {
+        ledger.deposit("full", PAYEE, Long.MAX_VALUE).join();
+        Copy payerCopy = copyShard(PAYER_SHARD);
+        Copy payeeCopy = copyShard(PAYEE_SHARD);
+        ledger.deposit("unrelated", PAYER, 7).join();
+        LedgerOutcome.Posted original = postTransfer("rent", PAYEE, 1250);
+        restoreCopies(payerCopy, payeeCopy);
+        payTransfer("other", OTHER_PAYEE, 3);
+
+        assertThatThrownBy(ledger.postCredit(original)::join).hasMessageContaining("HISTORY_LOST");
+        assertThat(postTransfer("rent", PAYEE, 1250).offset()).isEqualTo(original.offset());
+        assertThatThrownBy(ledger.postCredit(original)::join).hasMessageContaining("HISTORY_LOST");
+    }
+
+    @Test
+    void waitThatStartsBeforeARecoveryFailsForALostTransfer() throws Exception {
+        Copy payerCopy = copyShard(PAYER_SHARD);
+        int payeeNodeId = cluster.awaitLeader(PAYEE_SHARD);
+        cluster.stopNode(payeeNodeId);
+        CompletableFuture<?> credited = ledger.postCredit(postTransfer("rent", PAYEE, 1250));
+        cluster.stopNode(payerCopy.nodeId());
+        cluster.startNode(payeeNodeId);
+        startCopies(payerCopy);
+        cluster.reconcileKeys();
+
+        payTransfer("other", OTHER_PAYEE, 3);
+
+        assertThatThrownBy(credited::join).hasCauseInstanceOf(CreditPendingException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"PAID", "UNPAID"})
+    void administratorDecidesADisputedCreditWithoutRecords(CreditDecision decision) throws Exception {
+        if (decision == CreditDecision.PAID) {
+            regainReplayedCredit();
+        } else {
+            restoreCopies(loseUndeliveredTransfers(() -> postTransfer("rent", PAYEE, 1250)));
+        }
+        trimShard(PAYER_SHARD);
+        assertThat(postMissing(1, PAYEE, 1250)).isEqualTo(LedgerStatus.DISPUTED);
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            LedgerAudit.postMissingCredit(log, new Credit(PAYER_SHARD, 1, PAYEE, 1250), decision)
+                    .join();
+        }
+
+        assertThat(getBalance(PAYEE)).isEqualTo(1250);
+        assertThat(runAudit().violations()).isEmpty();
+    }
+
+    @Test
+    void auditReportsOnlyTheLossesAfterTheAcceptedOnes() throws Exception {
+        createOrphan();
+        assertThat(runAudit().violations()).isNotEmpty();
+
+        LedgerAudit.acceptLosses(log).join();
+
+        assertThat(runAudit().violations()).isEmpty();
+        payTransfer("later", PAYEE, 1);
+        assertThat(runAudit().violations()).isEmpty();
+        Copy payerCopy = copyShard(PAYER_SHARD);
+        payTransfer("second", PAYEE, 20);
+        restoreCopies(payerCopy);
+        assertThat(runAudit().violations()).isNotEmpty();
+        assertThat(runAudit().orphanedCredits())
+                .extracting(OrphanedCredit::amount)
+                .contains(20L);
+    }
+
+    @Test
+    void matchContinuesAfterATrimPassesItsNextRead() {
+        payTransfer("rent", PAYEE, 1250);
+        CreditCalls calls = new ClientCreditCalls(log);
+        CreditCalls trimmingCalls = (CreditCalls) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {CreditCalls.class}, (proxy, method, arguments) -> {
+                    if (method.getName().equals("read")) {
+                        log.trim(PAYER_SHARD, 1).join();
+                    }
+                    return method.isDefault()
+                            ? InvocationHandler.invokeDefault(proxy, method, arguments)
+                            : awaitIfFuture(method.invoke(calls, arguments));
+                });
+
+        CreditMatch match = trimmingCalls
+                .matchCredits(List.of(new MissingCredits(PAYER_SHARD, PAYEE_SHARD, 1, 1)), 2)
+                .join();
+
+        assertThat(match.paid()).containsExactly(new Credit(PAYER_SHARD, 1, PAYEE, 1250));
+    }
+
+    /** Keeps the dependent calls on the test's thread, where they may block. */
+    private static Object awaitIfFuture(Object result) {
+        if (result instanceof CompletableFuture<?> future) {
+            future.handle((value, failure) -> value).join();
+        }
+        return result;
+    }
+
+    private void createOrphan() throws Exception {
+        Copy payerCopy = copyShard(PAYER_SHARD);
+        payTransfer("rent", PAYEE, 1250);
+        restoreCopies(payerCopy);
+    }
+
+    /** Both shards lose a transfer, which is then repeated. The payee's shard then returns to the original credit. */
+    private void regainReplayedCredit() throws Exception {
+        Copy payerCopy = copyShard(PAYER_SHARD);
+        Copy payeeCopy = copyShard(PAYEE_SHARD);
+        payTransfer("rent", PAYEE, 1250);
+        Copy creditedCopy = copyShard(PAYEE_SHARD);
+        restoreCopies(payerCopy, payeeCopy);
+        payTransfer("rent", PAYEE, 1250);
+        restoreCopies(creditedCopy);
+    }
+
+    /** Returns a copy of the payer's shard with the transfers of {@code action}, which the running shard has lost. */
+    private Copy loseUndeliveredTransfers(Runnable action) throws Exception {
+        Copy earlierCopy = copyShard(PAYER_SHARD);
+        int payeeNodeId = cluster.awaitLeader(PAYEE_SHARD);
+        cluster.stopNode(payeeNodeId);
+        action.run();
+        Copy laterCopy = stopAndCopy(earlierCopy.nodeId());
+        cluster.startNode(payeeNodeId);
+        startCopies(earlierCopy);
+        cluster.reconcileKeys();
+        return laterCopy;
+    }
+
+    private Copy copyShard(int shard) throws IOException {
+        Copy copy = stopAndCopy(cluster.awaitLeader(shard));
+        cluster.startNode(copy.nodeId());
+        cluster.awaitReady();
+        return copy;
+    }
+
+    private Copy stopAndCopy(int nodeId) throws IOException {
+        Copy copy = new Copy(nodeId, Files.createTempDirectory(copiesDirectory, "copy"));
+        cluster.stopNode(nodeId);
+        LostCreditsTest.copyFiles(getDataDirectory(nodeId), copy.directory());
+        return copy;
+    }
+
+    private void restoreCopies(Copy... copies) throws Exception {
+        confirmCopies(copies);
+        cluster.reconcileKeys();
+    }
+
+    private void confirmCopies(Copy... copies) throws Exception {
+        Stream.of(copies).forEach(copy -> cluster.stopNode(copy.nodeId()));
+        startCopies(copies);
+    }
+
+    private void startCopies(Copy... copies) throws Exception {
+        for (Copy copy : copies) {
+            cluster.wipeNode(copy.nodeId());
+            LostCreditsTest.copyFiles(copy.directory(), Files.createDirectories(getDataDirectory(copy.nodeId())));
+            cluster.startNode(copy.nodeId());
+        }
+        cluster.confirmCopy();
+    }
+
+    private Path getDataDirectory(int nodeId) {
+        return cluster.getConfig().getNode(nodeId).dataDirectory();
+    }
+
+    private void trimShard(int shard) {
+        long endOffset = log.describe(shard).join().endOffset();
+        waitUntil(
+                "the trim",
+                () -> log.describeMessages(shard).join().stream()
+                                .allMatch(pair -> pair.acknowledgedCount() == pair.sentCount())
+                        && log.trim(shard, endOffset).join().trimOffset() == endOffset);
+    }
+
+    private LedgerOutcome.Posted postTransfer(String idempotencyKey, long payee, long amount) {
+        return (LedgerOutcome.Posted)
+                ledger.transfer(idempotencyKey, PAYER, payee, amount).join();
+    }
+
+    private void payTransfer(String idempotencyKey, long payee, long amount) {
+        ledger.postCredit(postTransfer(idempotencyKey, payee, amount)).join();
+    }
+
+    private LedgerStatus postMissing(long pairNumber, long account, long amount) {
+        return LedgerAudit.postMissingCredit(log, new Credit(PAYER_SHARD, pairNumber, account, amount))
+                .join();
+    }
+
+    private AuditReport runAudit() {
+        return LedgerAudit.run(log).join();
+    }
+
+    private long getBalance(long account) {
+        return LedgerClient.getBalance(log, account).join();
+    }
+
+    private static void waitUntil(String description, BooleanSupplier condition) {
+        Polling.waitUntil(Duration.ofMinutes(1), () -> description, condition);
+    }
+}
