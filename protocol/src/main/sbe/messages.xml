@@ -125,6 +125,9 @@
   <sbe:message name="TopologyPoll" id="8">
     <field name="knownVersion" id="1" type="int64"/>
   </sbe:message>
+  <sbe:message name="Revocations" id="20">
+    <data name="lines" id="1" type="text"/>
+  </sbe:message>
   <sbe:message name="Deliveries" id="32">
     <field name="shard" id="1" type="int32"/>
     <field name="originId" id="2" type="int32"/>

@@ -12,6 +12,7 @@ public sealed interface PeerMessage extends Message
                 PeerMessage.Bundle,
                 PeerMessage.Heartbeat,
                 PeerMessage.TopologyPoll,
+                PeerMessage.Revocations,
                 PeerMessage.HashReport,
                 PeerMessage.Deliveries,
                 PeerMessage.Receipts,
@@ -45,6 +46,9 @@ public sealed interface PeerMessage extends Message
 
     /** The latest state hash of each of the sender's replicas. */
     record HashReport(SortedMap<Integer, HashVote> votesByShard) implements PeerMessage {}
+
+    /** Revoked certificates, one per line. The transport handles this message. */
+    record Revocations(String lines) implements PeerMessage {}
 
     /** Requests a {@link Message.Topology} if the receiver's metadata is newer than {@code knownVersion}. */
     record TopologyPoll(long knownVersion) implements PeerMessage {}

@@ -12,7 +12,9 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -83,10 +85,13 @@ final class BackgroundThreads implements AutoCloseable {
         return task -> executor.execute(() -> runGuarded(task));
     }
 
-    void repeatTask(String name, Runnable task, long delayMillis) {
-        ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(createThreadFactory(name));
+    /** Returns an executor of the task's thread, which drops the tasks that follow {@link #close}. */
+    Executor repeatTask(String name, Runnable task, long delayMillis) {
+        ScheduledExecutorService executor =
+                new ScheduledThreadPoolExecutor(1, createThreadFactory(name), new ThreadPoolExecutor.DiscardPolicy());
         executors.add(executor);
         executor.scheduleWithFixedDelay(() -> runGuarded(task), delayMillis, delayMillis, TimeUnit.MILLISECONDS);
+        return otherTask -> executor.execute(() -> runGuarded(otherTask));
     }
 
     ThreadFactory createThreadFactory(String name) {

@@ -1,15 +1,18 @@
 package io.fencelog.server;
 
+import io.fencelog.protocol.transport.RevocationSet;
 import io.fencelog.protocol.transport.TlsContexts;
 import io.fencelog.protocol.transport.TlsFiles;
 import io.fencelog.server.config.ClusterConfig;
 import io.fencelog.server.config.NodeConfig;
 import io.fencelog.server.security.CrlRequirement;
+import io.fencelog.server.security.RevocationStore;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,15 +53,20 @@ final class ListenerSecurity {
         }
         CrlRequirement requirement = new CrlRequirement(node.dataDirectory());
         requirement.checkFile(files);
-        TlsContexts tls = TlsContexts.loadForServer(files, node.advertised().host());
+        RevocationSet revocations = new RevocationSet();
+        RevocationStore store = new RevocationStore(node.dataDirectory(), revocations);
+        TlsContexts tls = TlsContexts.loadForServer(files, node.advertised().host(), revocations);
+        store.saveEntries();
         requirement.recordUse(tls);
-        threads.repeatTask(
+        Executor reloadThread = threads.repeatTask(
                 "tls-reload",
                 () -> {
                     reloadTls(tls, files);
+                    store.saveEntries();
                     requirement.recordUse(tls);
                 },
                 RELOAD_INTERVAL_MILLIS);
+        revocations.setGrowthListener(() -> reloadThread.execute(store::saveEntries));
         warnOfExpiry(tls, files);
         threads.repeatTask("tls-expiry", () -> warnOfExpiry(tls, files), EXPIRY_CHECK_INTERVAL.toMillis());
         return tls;

@@ -105,7 +105,8 @@ final class NodeRuntime implements NodeService {
                         peerBufferBytes,
                         4 * tuning.quorumTimeoutMillis(),
                         PEER_IDLE_TIMEOUT_MILLIS + tuning.heartbeatMillis()));
-        CallAuthorizer authorizer = new CallAuthorizer(config, TimeSource.SYSTEM, auditLog, loop);
+        CallAuthorizer authorizer =
+                new CallAuthorizer(config, TimeSource.SYSTEM, auditLog, loop, sockets::lacksRevocations);
         clients = new ClientTransport(sockets, driver, authorizer, config, TimeSource.SYSTEM, options.replyFilter());
         inProcessCalls = new InProcessCalls(loop, driver, authorizer, config);
     }

@@ -34,6 +34,8 @@ import io.fencelog.protocol.codec.sbe.PingEncoder;
 import io.fencelog.protocol.codec.sbe.ReadinessDecoder;
 import io.fencelog.protocol.codec.sbe.ReadinessEncoder;
 import io.fencelog.protocol.codec.sbe.ReceiptsDecoder;
+import io.fencelog.protocol.codec.sbe.RevocationsDecoder;
+import io.fencelog.protocol.codec.sbe.RevocationsEncoder;
 import io.fencelog.protocol.codec.sbe.TopologyDecoder;
 import io.fencelog.protocol.codec.sbe.TopologyPollDecoder;
 import io.fencelog.protocol.codec.sbe.TopologyPollEncoder;
@@ -113,6 +115,8 @@ public final class MessageCodec {
             output.begin(topologyPollEncoder).knownVersion(poll.knownVersion());
         } else if (message instanceof PeerMessage.HashReport report) {
             HashReportCodec.encode(report, output);
+        } else if (message instanceof PeerMessage.Revocations revocations) {
+            output.begin(new RevocationsEncoder()).lines(revocations.lines());
         } else if (message instanceof Message.Hello hello) {
             encodeHello(hello);
         } else {
@@ -170,6 +174,10 @@ public final class MessageCodec {
             case TopologyDecoder.TEMPLATE_ID -> new Message.Topology(MetadataCodec.decode(input));
             case TopologyPollDecoder.TEMPLATE_ID ->
                 new PeerMessage.TopologyPoll(input.begin(topologyPollDecoder).knownVersion());
+            case RevocationsDecoder.TEMPLATE_ID -> {
+                input.begin(new RevocationsDecoder());
+                yield new PeerMessage.Revocations(input.readText());
+            }
             case HelloDecoder.TEMPLATE_ID -> decodeHello();
             default -> throw input.createUnknownTemplateError("Message");
         };

@@ -23,6 +23,7 @@ final class CertificateGuard extends ChannelDuplexHandler {
     private final SslHandler tls;
     private final Supplier<TrustedAuthorities> currentAuthorities;
     private @Nullable TrustedAuthorities checkedAuthorities;
+    private int checkedRevocationCount;
     private long expiryMillis;
     private @Nullable SSLException refusal;
 
@@ -73,13 +74,18 @@ final class CertificateGuard extends ChannelDuplexHandler {
     /** Returns false, and closes the connection, if the certificate is no longer valid. */
     private boolean checkCertificate(ChannelHandlerContext context) {
         TrustedAuthorities authorities = currentAuthorities.get();
-        if (refusal == null && (authorities != checkedAuthorities || System.currentTimeMillis() > expiryMillis)) {
+        int revocationCount = authorities.getRevocationCount();
+        if (refusal == null
+                && (authorities != checkedAuthorities
+                        || revocationCount != checkedRevocationCount
+                        || System.currentTimeMillis() > expiryMillis)) {
             SSLSession session = tls.engine().getSession();
             try {
                 expiryMillis = authorities
                         .verifyChain(List.of(session.getPeerCertificates()))
                         .toEpochMilli();
                 checkedAuthorities = authorities;
+                checkedRevocationCount = revocationCount;
             } catch (CertificateException | SSLPeerUnverifiedException e) {
                 refusal = new SSLException(e);
                 session.invalidate();

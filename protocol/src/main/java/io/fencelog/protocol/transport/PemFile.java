@@ -7,9 +7,9 @@ import java.security.InvalidKeyException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.PublicKey;
-import java.security.cert.CRL;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
+import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.ArrayList;
@@ -51,10 +51,10 @@ final class PemFile {
         return certificates;
     }
 
-    List<CRL> parseRevocationLists() throws GeneralSecurityException {
-        List<CRL> lists = new ArrayList<>();
+    List<X509CRL> parseRevocationLists() throws GeneralSecurityException {
+        List<X509CRL> lists = new ArrayList<>();
         for (byte[] block : decodeBlocks("X509 CRL")) {
-            lists.add(CertificateFactory.getInstance("X.509").generateCRL(new ByteArrayInputStream(block)));
+            lists.add((X509CRL) CertificateFactory.getInstance("X.509").generateCRL(new ByteArrayInputStream(block)));
         }
         return lists;
     }

@@ -15,6 +15,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
+import java.security.cert.CRLException;
+import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
@@ -36,17 +38,19 @@ public final class TlsContexts {
 
     private final TlsFiles files;
     private final @Nullable String ownHost;
+    private final RevocationSet revocations;
     private volatile LoadedContexts current;
     private volatile @Nullable String reloadFailure;
 
-    private TlsContexts(TlsFiles files, @Nullable String ownHost) throws IOException {
+    private TlsContexts(TlsFiles files, @Nullable String ownHost, RevocationSet revocations) throws IOException {
         this.files = files;
         this.ownHost = ownHost;
+        this.revocations = revocations;
         current = loadContexts(readFiles(files));
     }
 
     public static TlsContexts load(TlsFiles files) throws IOException {
-        return new TlsContexts(files, null);
+        return new TlsContexts(files, null, new RevocationSet());
     }
 
     /**
@@ -54,47 +58,59 @@ public final class TlsContexts {
      * a wrong key, CA, name or date is refused before it cuts the node off.
      */
     public static TlsContexts loadForServer(TlsFiles files, String host) throws IOException {
-        return new TlsContexts(files, host);
+        return loadForServer(files, host, new RevocationSet());
+    }
+
+    /** Like {@link #loadForServer(TlsFiles, String)}, and adds the entries of every list that it reads to {@code revocations}. */
+    public static TlsContexts loadForServer(TlsFiles files, String host, RevocationSet revocations) throws IOException {
+        return new TlsContexts(files, host, revocations);
     }
 
     /**
      * Reads the files again, and returns whether they changed. New connections present the new certificate, and
      * the new CA file applies to open connections too.
      *
-     * @throws IOException if the files are invalid; the previous contents then stay in use
+     * @throws IOException if the files are invalid; the previous certificate then stays in use, but a valid CA file and
+     *     valid revocation lists still apply
      */
     public boolean reloadIfChanged() throws IOException {
         try {
             PemContents contents = readFiles(hasCrl() ? files.withRequiredCrl(files.crl()) : files);
             boolean changed = !contents.equals(current.contents());
             if (changed) {
-                LoadedContexts next = loadContexts(contents);
-                next.authorities().cacheChainsOf(current.authorities());
-                current = next;
+                replaceContexts(contents);
             }
             reloadFailure = null;
             return changed;
         } catch (IOException | RuntimeException e) {
             reloadFailure = "keeping the previous certificates: " + e.getMessage();
+            reloadTrustFiles(e);
             throw e;
         }
     }
 
-    /** Returns why the files need attention, or null. A failed reload also leaves new revocations without effect. */
+    /** Returns why the files need attention, or null. */
     public @Nullable String findProblem() {
+        if (current.chain().stream().anyMatch(revocations::isRevoked)) {
+            return "the certificate of " + getSubject() + " is revoked";
+        }
         return getExpiry().isBefore(Instant.now())
                 ? "the certificate, or one on its path to the CA, expired at " + getExpiry()
                 : reloadFailure;
     }
 
-    /** Returns whether {@link TlsFiles#crl} is in use. A reload then fails without that file, so its revocations stay. */
+    public RevocationSet getRevocations() {
+        return revocations;
+    }
+
+    /** Returns whether {@link TlsFiles#crl} is in use. A reload then fails without that file. */
     public boolean hasCrl() {
         return current.contents().crl() != null;
     }
 
     /** Returns the subject of the certificate in use, as an RFC 2253 name. */
     public String getSubject() {
-        return current.subject();
+        return current.chain().get(0).getSubjectX500Principal().getName();
     }
 
     /** Returns when the certificate in use expires, or for a node the first certificate on the path to its CA. */
@@ -119,10 +135,44 @@ public final class TlsContexts {
         return ((JdkSslContext) current.client()).context().getSocketFactory();
     }
 
+    /** Applies {@link TlsFiles#crl} and {@link TlsFiles#ca} each by itself, so that another file's fault keeps nobody trusted. */
+    private void reloadTrustFiles(Exception reloadException) {
+        try {
+            addRevocations(readFile("crl", files.crl()));
+        } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
+            reloadException.addSuppressed(e);
+        }
+        try {
+            PemContents previous = current.contents();
+            String ca = readFile("ca", files.ca());
+            if (!ca.equals(previous.ca())) {
+                replaceContexts(new PemContents(ca, previous.certificate(), previous.key(), previous.crl()));
+            }
+        } catch (IOException e) {
+            reloadException.addSuppressed(e);
+        }
+    }
+
+    private void replaceContexts(PemContents contents) throws IOException {
+        LoadedContexts next = loadContexts(contents);
+        next.authorities().cacheChainsOf(current.authorities());
+        current = next;
+    }
+
+    /** Trusts the lists in {@code pem} like the CA file, whatever their signatures and dates, and returns their count. */
+    private int addRevocations(String pem) throws GeneralSecurityException {
+        List<X509CRL> lists = new PemFile(pem).parseRevocationLists();
+        lists.forEach(revocations::addList);
+        return lists.size();
+    }
+
     private LoadedContexts loadContexts(PemContents pem) throws IOException {
         try {
-            TrustedAuthorities authorities =
-                    new TrustedAuthorities(new PemFile(pem.ca()), pem.crl() == null ? null : new PemFile(pem.crl()));
+            addRevocations(pem.ca());
+            if (pem.crl() != null && addRevocations(pem.crl()) == 0) {
+                throw new CRLException("tls.crl has no PEM block X509 CRL");
+            }
+            TrustedAuthorities authorities = new TrustedAuthorities(new PemFile(pem.ca()), revocations);
             List<X509Certificate> chain = new PemFile(pem.certificate()).parseCertificates();
             PrivateKey key = new PemFile(pem.key()).parsePrivateKey(chain.get(0).getPublicKey());
             // Netty cannot make BoringSSL accept Ed25519 and P-521 keys; see journal/tls.md.
@@ -144,13 +194,7 @@ public final class TlsContexts {
                 verifyHandshake(client, server, ownHost);
                 expiry = authorities.verifyChain(List.copyOf(chain));
             }
-            return new LoadedContexts(
-                    pem,
-                    authorities,
-                    client,
-                    server,
-                    chain.get(0).getSubjectX500Principal().getName(),
-                    expiry);
+            return new LoadedContexts(pem, authorities, client, server, chain, expiry);
         } catch (IllegalArgumentException | GeneralSecurityException | IOException e) {
             throw new IOException("cannot load " + files + ": " + e.getMessage(), e);
         }
@@ -211,6 +255,6 @@ public final class TlsContexts {
             TrustedAuthorities authorities,
             SslContext client,
             SslContext server,
-            String subject,
+            List<X509Certificate> chain,
             Instant expiry) {}
 }

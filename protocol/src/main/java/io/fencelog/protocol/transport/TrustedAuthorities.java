@@ -4,8 +4,6 @@ import java.io.IOException;
 import java.net.Socket;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
-import java.security.cert.CRL;
-import java.security.cert.CRLException;
 import java.security.cert.CertPathBuilder;
 import java.security.cert.CertStore;
 import java.security.cert.Certificate;
@@ -17,7 +15,6 @@ import java.security.cert.TrustAnchor;
 import java.security.cert.X509CertSelector;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -29,21 +26,20 @@ import java.util.stream.Stream;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedTrustManager;
-import org.jspecify.annotations.Nullable;
 
-/** The certificates and revocation lists of one version of the CA and CRL files. Thread-safe. */
+/** The certificates of one version of the CA file, less those that are revoked. Thread-safe. */
 final class TrustedAuthorities extends X509ExtendedTrustManager {
     private static final int MAX_CACHED_CHAINS = 16_384;
 
     private final Set<TrustAnchor> anchors = new HashSet<>();
-    /** Trusted like the CA file, whatever their signatures and dates. */
-    private final List<CRL> revocationLists = new ArrayList<>();
+    private final RevocationSet revocations;
 
     private final X509ExtendedTrustManager delegate;
     /** Filled by handshakes and reloads, so that an event loop rarely verifies a signature. */
     private final Map<List<Certificate>, PKIXCertPathBuilderResult> pathsByChain = new ConcurrentHashMap<>();
 
-    TrustedAuthorities(PemFile file, @Nullable PemFile crlFile) throws GeneralSecurityException, IOException {
+    TrustedAuthorities(PemFile file, RevocationSet revocations) throws GeneralSecurityException, IOException {
+        this.revocations = revocations;
         KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
         store.load(null, null);
         for (X509Certificate certificate : file.parseCertificates()) {
@@ -53,10 +49,6 @@ final class TrustedAuthorities extends X509ExtendedTrustManager {
         TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
         factory.init(store);
         delegate = (X509ExtendedTrustManager) factory.getTrustManagers()[0];
-        if (crlFile != null && !revocationLists.addAll(crlFile.parseRevocationLists())) {
-            throw new CRLException("tls.crl has no PEM block X509 CRL");
-        }
-        revocationLists.addAll(file.parseRevocationLists());
     }
 
     /**
@@ -74,12 +66,16 @@ final class TrustedAuthorities extends X509ExtendedTrustManager {
             pathsByChain.put(chain, path);
         }
         for (X509Certificate certificate : listCertificates(path)) {
-            if (revocationLists.stream().anyMatch(list -> list.isRevoked(certificate))) {
+            if (revocations.isRevoked(certificate)) {
                 throw new CertificateException("the certificate of %s with serial=%X is revoked"
                         .formatted(certificate.getSubjectX500Principal(), certificate.getSerialNumber()));
             }
         }
         return getExpiry(path);
+    }
+
+    int getRevocationCount() {
+        return revocations.getEntries().size();
     }
 
     /** Builds the paths of the chains that {@code previous} has verified, whose connections may be open. */

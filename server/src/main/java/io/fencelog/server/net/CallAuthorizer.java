@@ -16,6 +16,7 @@ import io.fencelog.server.security.AuditLog;
 import io.fencelog.server.security.Caller;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,13 +24,16 @@ import org.jspecify.annotations.Nullable;
 public final class CallAuthorizer {
     private final AuditLog auditLog;
     private final NodeLoop loop;
+    private final BooleanSupplier lacksRevocations;
 
     private final TimeSource time;
     private final int maxNewSessionsPerSecond;
     private final Map<String, Integer> newSessionsByIdentity = new HashMap<>();
     private long currentSecond;
 
-    public CallAuthorizer(ClusterConfig config, TimeSource time, AuditLog auditLog, NodeLoop loop) {
+    public CallAuthorizer(
+            ClusterConfig config, TimeSource time, AuditLog auditLog, NodeLoop loop, BooleanSupplier lacksRevocations) {
+        this.lacksRevocations = lacksRevocations;
         this.auditLog = auditLog;
         this.loop = loop;
         this.time = time;
@@ -73,6 +77,11 @@ public final class CallAuthorizer {
     }
 
     private Reply.@Nullable Failure findRefusal(Caller caller, Request request) {
+        if (lacksRevocations.getAsBoolean()) {
+            return new Reply.Failure(
+                    ErrorCode.UNAVAILABLE,
+                    "this node started on an empty directory, and no peer has told it the revoked certificates yet");
+        }
         String denial = AccessPolicy.findDenial(caller, request);
         if (denial != null) {
             return new Reply.Failure(ErrorCode.FORBIDDEN, denial);

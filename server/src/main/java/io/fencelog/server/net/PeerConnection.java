@@ -31,6 +31,7 @@ final class PeerConnection extends Connection {
     private static final int FIRST_MESSAGE_TIMEOUT_MILLIS = 2000;
 
     private final PeerTransport transport;
+    private final RevocationExchange revocations;
 
     private final boolean dialed;
 
@@ -55,6 +56,7 @@ final class PeerConnection extends Connection {
     PeerConnection(PeerTransport transport, NodeLoop loop, @Nullable PeerLink dialedLink) {
         super(loop);
         this.transport = transport;
+        revocations = transport.getSockets().createRevocationExchange(this);
         link = dialedLink;
         dialed = dialedLink != null;
     }
@@ -85,6 +87,7 @@ final class PeerConnection extends Connection {
     /** Drops the message if the outbound buffer is full; the protocol treats that as loss. */
     void send(PeerMessage message) {
         if (!isFull()) {
+            revocations.sendNewEntries();
             write(message);
             acknowledgementDue = false;
             awaitingInput = true;
@@ -180,7 +183,12 @@ final class PeerConnection extends Connection {
         if (!(message instanceof PeerMessage peerMessage)) {
             return;
         }
-        if (admitted) {
+        if (message instanceof PeerMessage.Revocations received) {
+            // The certificate of a node suffices, so these are not the first message of an address check.
+            if (remoteHello != null && !refused) {
+                revocations.receiveEntries(received);
+            }
+        } else if (admitted) {
             acknowledgementDue = true;
             Objects.requireNonNull(link).recordUse();
             PeerMessage accepted = transport.getAdmission().filterMessage(link.getPeerId(), peerMessage);

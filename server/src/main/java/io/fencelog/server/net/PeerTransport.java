@@ -91,6 +91,10 @@ public final class PeerTransport implements PeerNetwork {
         return getLink(nodeId, trafficClass).getOutboundBytes() >= options.getCongestionBytes();
     }
 
+    Sockets getSockets() {
+        return sockets;
+    }
+
     NodeInput getInput() {
         return input;
     }

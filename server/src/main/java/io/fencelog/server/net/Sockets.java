@@ -7,6 +7,7 @@ import io.fencelog.protocol.WireVersion;
 import io.fencelog.protocol.codec.MessageCodec;
 import io.fencelog.protocol.transport.HostResolver;
 import io.fencelog.protocol.transport.MessageChannel;
+import io.fencelog.protocol.transport.RevocationSet;
 import io.fencelog.protocol.transport.TlsContexts;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -68,6 +69,16 @@ public final class Sockets {
 
     void setIdentitySource(Supplier<NodeIdentity> source) {
         identitySource = source;
+    }
+
+    /** Returns whether this node uses TLS, began on an empty directory, and has not yet heard from a node that knows the cluster. */
+    public boolean lacksRevocations() {
+        NodeIdentity identity = identitySource.get();
+        return tls != null && identity.startedEmpty() && identity.cluster().instanceId() == 0;
+    }
+
+    RevocationExchange createRevocationExchange(Connection connection) {
+        return new RevocationExchange(tls == null ? new RevocationSet() : tls.getRevocations(), connection);
     }
 
     int getNodeId() {

@@ -6,12 +6,12 @@ import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.StringReader;
-import java.io.Writer;
+import java.io.StringWriter;
 import java.math.BigInteger;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.StandardOpenOption;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -153,6 +153,17 @@ public final class CertificateAuthority {
      */
     public void revokeCertificate(BigInteger serialNumber) throws IOException {
         X509CertificateHolder caCertificate = readCertificate(CA_NAME);
+        // A file lock excludes only other processes.
+        synchronized (CertificateAuthority.class) {
+            try (FileChannel lockFile = FileChannel.open(
+                    directory.resolve("tls.crl.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+                lockFile.lock();
+                extendRevocationList(caCertificate, serialNumber);
+            }
+        }
+    }
+
+    private void extendRevocationList(X509CertificateHolder caCertificate, BigInteger serialNumber) throws IOException {
         Date now = Date.from(Instant.now());
         Extension keyIdentifier = createKeyIdentifier(caCertificate);
         Path listFile = getOwnFiles().crl();
@@ -273,18 +284,13 @@ public final class CertificateAuthority {
         }
     }
 
-    /** Replaces a file atomically. It gets its permissions at creation, so a key is never readable by other users. */
     static void writePem(Path file, List<Object> blocks, String permissions) throws IOException {
-        Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-        Files.deleteIfExists(temporaryFile);
-        Files.createFile(
-                temporaryFile, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions)));
-        try (Writer writer = Files.newBufferedWriter(temporaryFile);
-                JcaPEMWriter pemWriter = new JcaPEMWriter(writer)) {
+        StringWriter text = new StringWriter();
+        try (JcaPEMWriter pemWriter = new JcaPEMWriter(text)) {
             for (Object block : blocks) {
                 pemWriter.writeObject(block);
             }
         }
-        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.replaceFile(file, text.toString(), permissions);
     }
 }

@@ -27,6 +27,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import javax.net.SocketFactory;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -168,6 +173,39 @@ class MutualTlsTest {
             });
             unaffected.assertResponsive();
         }
+    }
+
+    @Test
+    void refusesRemovedCaWhileOwnKeyFailsToLoad() throws Exception {
+        TlsFiles otherFiles = issueNode(createOtherAuthority(), "node-2", VALID);
+        String ownCa = Files.readString(nodeFiles.ca());
+        Files.writeString(nodeFiles.ca(), ownCa + Files.readString(otherFiles.ca()));
+        nodeTls.reloadIfChanged();
+        assertAccessEnds(otherFiles, () -> {
+            Files.writeString(nodeFiles.ca(), ownCa);
+            Files.delete(nodeFiles.key());
+            assertThatThrownBy(nodeTls::reloadIfChanged).hasMessageContaining("tls.key");
+        });
+    }
+
+    @Test
+    void keepsEveryConcurrentRevocation() throws Exception {
+        List<Callable<Integer>> revocations = IntStream.rangeClosed(1, 16)
+                .<Callable<Integer>>mapToObj(serial -> () -> {
+                    authority.revokeCertificate(BigInteger.valueOf(serial));
+                    return serial;
+                })
+                .toList();
+        ExecutorService executor = Executors.newFixedThreadPool(revocations.size());
+        try {
+            for (Future<Integer> result : executor.invokeAll(revocations)) {
+                result.get();
+            }
+        } finally {
+            executor.shutdown();
+        }
+
+        assertThat(TlsContexts.load(nodeFiles).getRevocations().getEntries()).hasSameSizeAs(revocations);
     }
 
     @Test

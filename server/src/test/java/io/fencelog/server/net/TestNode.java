@@ -74,7 +74,8 @@ final class TestNode implements NodeInput, AutoCloseable {
                                 config,
                                 new SteppingClock(0),
                                 new AuditLog(unusedNode.dataDirectory(), Runnable::run),
-                                loop),
+                                loop,
+                                sockets::lacksRevocations),
                         config,
                         new SteppingClock(TimeSlice.MAX_NANOS / TIME_CHECKS_PER_SLICE),
                         reply -> true)
