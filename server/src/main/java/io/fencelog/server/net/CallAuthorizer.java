@@ -102,6 +102,8 @@ public final class CallAuthorizer {
             Limits.checkHost(addition.node().host());
         } else if (change instanceof MetadataChange.ReplaceNode replacement) {
             Limits.checkHost(replacement.node().host());
+        } else if (change instanceof MetadataChange.MoveNode move) {
+            Limits.checkHost(move.node().host());
         }
     }
 

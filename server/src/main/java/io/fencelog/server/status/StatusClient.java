@@ -85,8 +85,7 @@ public final class StatusClient {
 
     /** Returns the body of a successful response. The future fails for an error status too. */
     public CompletableFuture<byte[]> fetchBody(NodeInfo node, String path) {
-        URI uri = createUri(node, path);
-        return CompletableFuture.supplyAsync(() -> readBody(uri), EXECUTOR);
+        return CompletableFuture.supplyAsync(() -> readBody(createUri(node, path)), EXECUTOR);
     }
 
     /** Blocks, and throws with the node's reason unless it answers with success. */
