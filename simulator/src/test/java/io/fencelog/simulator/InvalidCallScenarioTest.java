@@ -77,7 +77,10 @@ class InvalidCallScenarioTest extends Scenario {
     /** The server refuses the others before the node sees them. */
     private static boolean isAdmitted(Request request) {
         if (request instanceof Request.Replay replay) {
-            return !(replay.request() instanceof Request.Replay);
+            return !(replay.request() instanceof Request.Replay || replay.request() instanceof Request.Relay);
+        }
+        if (request instanceof Request.Relay relay) {
+            return !(relay.request() instanceof Request.Relay) && isAdmitted(relay.request());
         }
         return !(request instanceof Command command)
                 || (command.getType().getSender() == CommandType.Sender.CLIENT
