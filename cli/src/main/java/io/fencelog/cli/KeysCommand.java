@@ -92,7 +92,7 @@ final class KeysCommand {
             throws IOException {
         if (!confirmed) {
             throw new UsageException(
-                    "a replay of a skipped orphan's transfer pays its payee again; add --yes to accept that");
+                    "replayed transfers to a shard with skipped orphans get HISTORY_LOST, and you must check their payees; add --yes to accept that");
         }
         try (FencelogTransport transport = cluster.connectTransport()) {
             List<Integer> selected = shards.getShards(transport);

@@ -217,7 +217,7 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
         checkShard(sourceShard);
         checkShard(request.destinationShard());
         Limits.checkRange("pairNumber", request.pairNumber(), 1, RequestId.MAX_NUMBER);
-        return call(sourceShard, request).thenApply(reply -> MessageReplies.decodeVerdict(request, reply));
+        return call(sourceShard, request).thenApply(reply -> MessageReplies.decodeUndisputedVerdict(request, reply));
     }
 
     /** Deletes the records below {@code beforeOffset}, but none at or above a consumer's checkpoint. */
