@@ -120,6 +120,7 @@
       <field name="stateHash" id="5" type="int64"/>
       <field name="copied" id="6" type="flag"/>
       <field name="soleVoter" id="7" type="flag"/>
+      <field name="entryChecksum" id="8" type="int32"/>
     </group>
   </sbe:message>
   <sbe:message name="TopologyPoll" id="8">
@@ -368,6 +369,7 @@
     <field name="previousIndex" id="4" type="int64"/>
     <field name="lastIndex" id="5" type="int64"/>
     <field name="lastTerm" id="6" type="int64"/>
+    <field name="chunkCount" id="20" type="int32"/>
   </sbe:message>
   <sbe:message name="LogChunk" id="310" description="Followed by LogEntries">
     <field name="shard" id="1" type="int32"/>
@@ -377,6 +379,7 @@
     <field name="previousTerm" id="5" type="int64"/>
     <field name="snapshotRequired" id="6" type="flag"/>
     <field name="previousChecksum" id="30" type="optionalChecksum"/>
+    <field name="continued" id="20" type="flag"/>
   </sbe:message>
   <sbe:message name="LogEntries" id="311">
     <group name="entries" id="1">
@@ -418,6 +421,10 @@
     <field name="authoritative" id="4" type="flag"/>
     <field name="entryTerm" id="5" type="int64"/>
     <field name="entryChecksum" id="6" type="int32"/>
+    <field name="lastIndex" id="24" type="int64"/>
+    <field name="commitIndex" id="21" type="int64"/>
+    <field name="gapToIndex" id="22" type="int64"/>
+    <field name="gapEndOffset" id="23" type="int64"/>
     <field name="hasAllKeys" id="20" type="flag"/>
   </sbe:message>
 </sbe:messageSchema>

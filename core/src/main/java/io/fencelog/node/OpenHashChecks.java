@@ -17,8 +17,9 @@ import java.util.stream.IntStream;
 /** The votes for each hash check of one replica after the last that a majority confirmed, so that a voter may lag by any time. */
 final class OpenHashChecks {
     private static final int MAX_CHECKS = 32;
-    private static final Comparator<StateDigest> LOG_ORDER =
-            Comparator.comparingLong(StateDigest::term).thenComparingLong(StateDigest::index);
+    private static final Comparator<StateDigest> LOG_ORDER = Comparator.comparingLong(StateDigest::term)
+            .thenComparingLong(StateDigest::index)
+            .thenComparingInt(StateDigest::entryChecksum);
 
     /** Identifies the state that the own votes describe, which a peer's snapshot replaces. */
     final HashCheck ownCheck;
@@ -27,7 +28,7 @@ final class OpenHashChecks {
     boolean rejected;
 
     private final NavigableMap<StateDigest, Map<Integer, HashVote>> votesByCheck = new TreeMap<>(LOG_ORDER);
-    private StateDigest confirmed = new StateDigest(0, 0, 0);
+    private StateDigest confirmed = new StateDigest(0, 0, 0, 0);
 
     OpenHashChecks(HashCheck ownCheck) {
         this.ownCheck = ownCheck;
@@ -57,7 +58,7 @@ final class OpenHashChecks {
     Confirmation findConfirmation(int donorId, LogBase snapshotBase) {
         Confirmation confirmation = Confirmation.NONE;
         for (Map<Integer, HashVote> votesByNode : votesByCheck
-                .tailMap(new StateDigest(snapshotBase.index(), snapshotBase.term(), 0))
+                .tailMap(new StateDigest(snapshotBase.index(), snapshotBase.term(), Integer.MIN_VALUE, 0))
                 .values()) {
             HashVote donorVote = votesByNode.get(donorId);
             List<HashVote> equalVotes = votesByNode.values().stream()

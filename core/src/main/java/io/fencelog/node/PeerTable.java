@@ -176,6 +176,11 @@ final class PeerTable implements Peers {
     }
 
     @Override
+    public boolean isBulkCongested(int nodeId) {
+        return network.isCongested(nodeId, TrafficClass.BULK);
+    }
+
+    @Override
     public long getSilenceMillis(int nodeId) {
         return clock.getAsLong() - getPeer(nodeId).messageMillis;
     }

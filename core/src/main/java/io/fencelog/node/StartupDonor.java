@@ -77,6 +77,7 @@ final class StartupDonor {
                         previous.term(),
                         previous.checksum(),
                         false,
+                        false,
                         isAvailable ? copyChunk(log, previousIndex) : List.of()));
     }
 

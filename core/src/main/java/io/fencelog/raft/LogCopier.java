@@ -19,6 +19,11 @@ final class LogCopier {
     /** Round trips are compared in these units, so that jitter does not select the donor. */
     private static final long ROUND_TRIP_UNIT_MILLIS = 50;
 
+    /** Each answered fetch multiplies the chunks of the next by this factor, so a long copy takes few round trips. */
+    private static final int CHUNK_COUNT_FACTOR = 8;
+
+    private static final int MAX_CHUNK_COUNT = 64;
+
     private static final Comparator<RaftMessage.ProbeReply> LOG_END_ORDER = Comparator.comparingLong(
                     RaftMessage.ProbeReply::lastTerm)
             .thenComparingLong(RaftMessage.ProbeReply::lastIndex);
@@ -29,6 +34,9 @@ final class LogCopier {
 
     /** Its nonce tells its answers from those of any earlier fetch, also of an earlier boot. */
     private RaftMessage.@Nullable LogFetch pending;
+
+    /** The {@code previousIndex} of the next chunk that answers {@code pending}. */
+    private long expectedIndex;
 
     private int donorId;
 
@@ -61,7 +69,7 @@ final class LogCopier {
             context.send(
                     donorId,
                     new RaftMessage.LogFetch(
-                            context.shard(), context.getTerm(), pending.nonce(), RaftMessage.LogFetch.PROBE, 0, 0));
+                            context.shard(), context.getTerm(), pending.nonce(), RaftMessage.LogFetch.PROBE, 0, 0, 0));
         }
     }
 
@@ -75,7 +83,7 @@ final class LogCopier {
         if (getWaitedMillis() - answerAgeMillis >= CHUNK_TIMEOUT_MILLIS) {
             abandonDonor();
         } else if (answerAgeMillis >= DONOR_TIMEOUT_MILLIS
-                || fetch.previousIndex() < log.getCommitIndex()
+                || expectedIndex < log.getCommitIndex()
                 || context.conflicts().contains(donorId, fetch.lastTerm())
                 || isDonorSuperseded(fetch)) {
             pending = null;
@@ -106,17 +114,19 @@ final class LogCopier {
         }
         // After a crash, logs usually differ in their last few entries only.
         long guessIndex = Math.min(log.getLastIndex(), answer.lastIndex() - 1);
-        fetchAfter(Math.max(log.getCommitIndex(), guessIndex), answer.lastIndex(), answer.lastTerm());
+        fetchAfter(Math.max(log.getCommitIndex(), guessIndex), answer.lastIndex(), answer.lastTerm(), 1);
     }
 
     void onLogChunk(RaftMessage.LogChunk chunk) {
         RaftMessage.LogFetch fetch = pending;
-        if (fetch == null || chunk.nonce() != fetch.nonce()) {
+        if (fetch == null
+                || chunk.nonce() != fetch.nonce()
+                || (chunk.previousIndex() != expectedIndex && chunk.previousIndex() != RaftMessage.LogFetch.PROBE)) {
             return;
         }
         if (chunk.previousIndex() == RaftMessage.LogFetch.PROBE) {
             if (deferredChunk == null) {
-                fetchAfter(fetch.previousIndex(), fetch.lastIndex(), fetch.lastTerm());
+                fetchAfter(expectedIndex, fetch.lastIndex(), fetch.lastTerm(), 1);
             } else {
                 fetchMillis = context.getNowMillis();
             }
@@ -133,7 +143,7 @@ final class LogCopier {
         } else if (log.contains(chunk.previousIndex(), chunk.previousTerm(), chunk.previousChecksum())) {
             mergeChunk(fetch, chunk);
         } else if (chunk.previousIndex() > log.getCommitIndex()) {
-            fetchAfter(log.getCommitIndex(), fetch.lastIndex(), fetch.lastTerm());
+            fetchAfter(log.getCommitIndex(), fetch.lastIndex(), fetch.lastTerm(), 1);
         } else {
             // No entry of the donor after the conflict can commit, however up to date its log looks.
             context.conflicts().add(donorId, fetch.lastTerm());
@@ -156,10 +166,15 @@ final class LogCopier {
             deferredChunk = chunk;
             return;
         }
-        pending = null;
         long copiedIndex = chunk.previousIndex() + chunk.entries().size();
-        if (copiedIndex < fetch.lastIndex()) {
-            fetchAfter(copiedIndex, fetch.lastIndex(), fetch.lastTerm());
+        if (chunk.continued()) {
+            expectedIndex = copiedIndex;
+            fetchMillis = context.getNowMillis();
+        } else if (copiedIndex < fetch.lastIndex()) {
+            int chunkCount = Math.min(MAX_CHUNK_COUNT, CHUNK_COUNT_FACTOR * fetch.chunkCount());
+            fetchAfter(copiedIndex, fetch.lastIndex(), fetch.lastTerm(), chunkCount);
+        } else {
+            pending = null;
         }
     }
 
@@ -208,10 +223,11 @@ final class LogCopier {
                 .isPresent();
     }
 
-    private void fetchAfter(long previousIndex, long lastIndex, long lastTerm) {
+    private void fetchAfter(long previousIndex, long lastIndex, long lastTerm, int chunkCount) {
         long nonce = context.node().random().nextLong();
-        pending =
-                new RaftMessage.LogFetch(context.shard(), context.getTerm(), nonce, previousIndex, lastIndex, lastTerm);
+        pending = new RaftMessage.LogFetch(
+                context.shard(), context.getTerm(), nonce, previousIndex, lastIndex, lastTerm, chunkCount);
+        expectedIndex = previousIndex;
         fetchMillis = context.getNowMillis();
         context.send(donorId, pending);
     }

@@ -9,6 +9,9 @@ public interface Peers {
     /** Returns whether replication to {@code nodeId} should wait for its connection to drain. */
     boolean isCongested(int nodeId);
 
+    /** Like {@link #isCongested}, for the connection that carries each {@link RaftMessage.LogChunk}. */
+    boolean isBulkCongested(int nodeId);
+
     /** Returns the time since the last message of any shard from {@code nodeId}. */
     long getSilenceMillis(int nodeId);
 

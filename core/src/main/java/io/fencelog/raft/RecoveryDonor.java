@@ -52,12 +52,26 @@ final class RecoveryDonor {
         } else if (previousIndex < log.getBaseIndex()) {
             sendEvictedEntries(answer);
         } else if (previousIndex < fetch.lastIndex() && log.contains(fetch.lastIndex(), fetch.lastTerm())) {
+            sendCachedEntries(answer);
+        } else {
+            sendChunk(answer, EntryDigest.UNKNOWN, false, List.of());
+        }
+    }
+
+    private void sendCachedEntries(Answer answer) {
+        RaftLog log = context.log();
+        long previousIndex = answer.fetch().previousIndex();
+        boolean continued = true;
+        for (int count = 1; continued; count++) {
             // Entries that were appended since the probe would otherwise cost another round trip.
             List<LogEntry> entries = log.getEntries(
                     previousIndex, log.getLastIndex(), context.node().chunkBytes());
-            sendChunk(answer, log.getDigest(previousIndex), false, entries);
-        } else {
-            sendChunk(answer, EntryDigest.UNKNOWN, false, List.of());
+            continued = count < answer.fetch().chunkCount()
+                    && previousIndex + entries.size() < answer.fetch().lastIndex()
+                    && !context.state().isAwaitingFsync()
+                    && !context.getPeers().isBulkCongested(answer.peerId());
+            sendChunk(answer, previousIndex, log.getDigest(previousIndex), false, continued, entries);
+            previousIndex += entries.size();
         }
     }
 
@@ -79,16 +93,27 @@ final class RecoveryDonor {
     }
 
     private void sendChunk(Answer answer, EntryDigest previous, boolean snapshotRequired, List<LogEntry> entries) {
+        sendChunk(answer, answer.fetch().previousIndex(), previous, snapshotRequired, false, entries);
+    }
+
+    private void sendChunk(
+            Answer answer,
+            long previousIndex,
+            EntryDigest previous,
+            boolean snapshotRequired,
+            boolean continued,
+            List<LogEntry> entries) {
         context.send(
                 answer.peerId(),
                 new RaftMessage.LogChunk(
                         context.shard(),
                         answer.term(),
                         answer.fetch().nonce(),
-                        answer.fetch().previousIndex(),
+                        previousIndex,
                         previous.term(),
                         previous.checksum(),
                         snapshotRequired,
+                        continued,
                         entries));
     }
 }

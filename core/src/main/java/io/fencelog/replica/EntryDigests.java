@@ -7,6 +7,7 @@ import io.fencelog.protocol.Request;
 import io.fencelog.protocol.TrafficClass;
 import io.fencelog.raft.RaftLog;
 import io.fencelog.storage.ShardStore;
+import io.fencelog.storage.segment.HistoryGap;
 import java.util.function.Consumer;
 
 /** Reads the digests of one replica's entries, from memory or storage, for itself and for its peers. */
@@ -39,6 +40,7 @@ final class EntryDigests {
         RaftLog log = replica.getRaft().getLog();
         boolean complete = replica.isLeading() && replica.getTerm() >= fetch.term();
         long lastTerm = log.getLastTerm();
+        long commitIndex = log.getCommitIndex();
         Consumer<EntryDigest> reply = digest -> context.network()
                 .send(
                         senderId,
@@ -49,12 +51,22 @@ final class EntryDigests {
                                 lastTerm,
                                 complete && confirmed,
                                 replica.hasAllKeys(),
-                                digest));
+                                digest,
+                                describeExtent(fetch.index(), commitIndex)));
         if (!complete && fetch.index() > log.getCommitIndex()) {
             reply.accept(EntryDigest.UNKNOWN);
         } else {
             readDigest(fetch.index(), reply);
         }
+    }
+
+    private CatchUpMessage.LogExtent describeExtent(long index, long commitIndex) {
+        HistoryGap gap = store.getGaps().stream()
+                .filter(candidate -> candidate.fromIndex() <= index && index <= candidate.toIndex())
+                .findFirst()
+                .orElse(new HistoryGap(0, 0, 0, 0));
+        return new CatchUpMessage.LogExtent(
+                replica.getRaft().getLog().getLastIndex(), commitIndex, gap.toIndex(), gap.endOffset());
     }
 
     /** Does not call {@code callback} if too many reads are pending. */

@@ -156,7 +156,7 @@ final class SnapshotReceiver extends ChunkReceiver {
             enterStep(Step.FINISHED);
             return;
         }
-        tail = new TailResolver(replica, context, loadedState.state.getTerms(), donorId);
+        tail = new TailResolver(replica, context, loadedState.state.getTerms(), loadedBase.membership(), donorId);
         enterStep(Step.APPLYING_TAIL);
         prepareInstall();
     }

@@ -5,8 +5,10 @@ import io.fencelog.protocol.CommandCursor;
 import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.EntryDigest;
 import io.fencelog.protocol.LogEntry;
+import io.fencelog.protocol.Membership;
 import io.fencelog.raft.RaftLog;
 import io.fencelog.replica.state.CommittedTerms;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -14,23 +16,33 @@ import org.jspecify.annotations.Nullable;
  * Commits the entries after a replica's commit index that a received snapshot covers. The replica may be one of the
  * majority that acknowledged them, and the snapshot holds neither their records nor their keys.
  *
- * <p>The snapshot's {@link CommittedTerms} decide. Entries that precede that table are compared with the donor's, and
- * saved to a file if the donor does not store them.
+ * <p>The snapshot's {@link CommittedTerms} decide. Entries that precede that table are compared with the donor's, or
+ * else with those of any other member. If all members lack a retained entry, this replica is the rest of the majority that
+ * stored it, and commits its entries if their records fill that gap exactly. Entries that remain undecided are saved to a file.
  */
 final class TailResolver {
+    /** An incomplete survey is then repeated, because its answers may have changed. */
+    private static final long SURVEY_EXPIRY_MILLIS = 2000;
+
     private final Replica replica;
     private final ReplicaContext context;
     private final TailSaver saver;
     private final RaftLog log;
     private final CommittedTerms terms;
+    private final Membership membership;
     private final int donorId;
 
     /** While the log holds this entry, it and its successors are known to be uncommitted, or are saved. */
     private @Nullable LogEntry firstDiscardable;
 
     private @Nullable PendingDigest pending;
+    private @Nullable DigestSurvey survey;
 
-    TailResolver(Replica replica, ReplicaContext context, CommittedTerms terms, int donorId) {
+    /** Set from the end of a survey that decided nothing until the entries are saved. */
+    private boolean saveDue;
+
+    TailResolver(Replica replica, ReplicaContext context, CommittedTerms terms, Membership membership, int donorId) {
+        this.membership = membership;
         this.replica = replica;
         this.terms = terms;
         this.context = context;
@@ -45,6 +57,10 @@ final class TailResolver {
             pending.sendIfDue();
             return false;
         }
+        if (survey != null && !tryFinishSurvey(survey)) {
+            return false;
+        }
+        survey = null;
         commitThrough(findLastIndex(terms::isCommitted));
         long commitIndex = log.getCommitIndex();
         if (findLastIndex(entry -> terms.hasTermAfter(commitIndex, entry.term())) > commitIndex) {
@@ -54,6 +70,11 @@ final class TailResolver {
         long undecidedIndex = findLastUndecidedIndex();
         if (undecidedIndex <= commitIndex) {
             return true;
+        }
+        if (saveDue) {
+            saveDue = !saver.trySaveEntries(commitIndex + 1, undecidedIndex, "no peer can tell whether they committed");
+            firstDiscardable = saveDue ? firstDiscardable : log.getEntry(commitIndex + 1);
+            return !saveDue;
         }
         // Most tails committed whole. Otherwise the search bisects.
         long index = firstDiscardable == null ? undecidedIndex : (commitIndex + undecidedIndex + 1) / 2;
@@ -67,27 +88,68 @@ final class TailResolver {
     }
 
     void onReply(CatchUpMessage.DigestReply reply) {
-        if (pending == null || !pending.isAnsweredBy(reply)) {
-            return;
+        PendingDigest answered = pending;
+        if (answered != null && answered.isAnsweredBy(reply)) {
+            pending = null;
+            if (reply.digest().isKnown()) {
+                compareDigest(answered.getIndex(), reply.digest());
+            } else if (replica.getRaft().getDiskTrust().isTrusted()) {
+                survey = new DigestSurvey(replica, context, membership, answered, reply);
+            } else {
+                saveDue = isUndecided(answered.getIndex());
+            }
+        } else if (survey != null && survey.tryAddReply(reply) && reply.digest().isKnown()) {
+            compareDigest(survey.index, reply.digest());
+            survey = null;
         }
-        long index = pending.getIndex();
-        pending = null;
-        long undecidedIndex = findLastUndecidedIndex();
-        if (index <= log.getCommitIndex() || index > undecidedIndex) {
+    }
+
+    private void compareDigest(long index, EntryDigest committed) {
+        if (!isUndecided(index)) {
             return;
         }
         LogEntry entry = log.getEntry(index);
-        if (!reply.digest().isKnown()) {
-            long fromIndex = log.getCommitIndex() + 1;
-            if (saver.trySaveEntries(
-                    fromIndex, undecidedIndex, "donor=" + donorId + " cannot tell whether they committed")) {
-                firstDiscardable = log.getEntry(fromIndex);
-            }
-        } else if (reply.digest().matches(EntryDigest.of(entry))) {
-            commitThrough(entry.index());
+        if (committed.matches(EntryDigest.of(entry))) {
+            commitThrough(index);
         } else {
             firstDiscardable = entry;
         }
+    }
+
+    private boolean tryFinishSurvey(DigestSurvey current) {
+        if (!isUndecided(current.index) || !replica.getRaft().getDiskTrust().isTrusted()) {
+            return true;
+        }
+        if (!current.isComplete()) {
+            current.sendIfDue();
+            return current.getAgeMillis() >= SURVEY_EXPIRY_MILLIS;
+        }
+        CatchUpMessage.LogExtent gap = current.findCommonGap().orElse(null);
+        if (gap != null && current.hasLaterTail()) {
+            // That member decides first, and can then answer with a digest.
+            return current.getAgeMillis() >= PendingDigest.RESEND_MILLIS;
+        }
+        if (gap != null && replica.getSnapshots().isSaving()) {
+            // A machine need not support two open snapshots.
+            return false;
+        }
+        saveDue = gap == null || !tryFillGap(gap);
+        return true;
+    }
+
+    /** The offsets guard against a committed entry that is lost on every voter, as an install of release 0.4.0 could cause. */
+    private boolean tryFillGap(CatchUpMessage.LogExtent gap) {
+        long lastIndex = Math.min(gap.gapToIndex(), findLastUndecidedIndex());
+        boolean fillsGap = TrialApplier.computeEndOffset(replica, context.host(), lastIndex)
+                .equals(OptionalLong.of(gap.gapEndOffset()));
+        if (fillsGap) {
+            commitThrough(lastIndex);
+        }
+        return fillsGap;
+    }
+
+    private boolean isUndecided(long index) {
+        return log.getCommitIndex() < index && index <= findLastUndecidedIndex();
     }
 
     private void commitThrough(long index) {

@@ -208,6 +208,11 @@ final class RaftGroup {
         public void onRecovered(boolean rejoined) {}
 
         @Override
+        public boolean isBulkCongested(int peerId) {
+            return false;
+        }
+
+        @Override
         public boolean isCongested(int peerId) {
             return false;
         }

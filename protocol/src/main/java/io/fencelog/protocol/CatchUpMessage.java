@@ -24,6 +24,20 @@ public sealed interface CatchUpMessage extends PeerMessage {
      * @param authoritative whether a majority has confirmed, as the fetch required, that the sender leads its term or a later one
      */
     record DigestReply(
-            int shard, long nonce, long lastTerm, boolean authoritative, boolean hasAllKeys, EntryDigest digest)
+            int shard,
+            long nonce,
+            long lastTerm,
+            boolean authoritative,
+            boolean hasAllKeys,
+            EntryDigest digest,
+            LogExtent extent)
             implements CatchUpMessage {}
+
+    /**
+     * Explains why a {@link DigestReply} has no digest.
+     *
+     * @param gapToIndex the last index of the sender's gap that contains the fetched index, or 0 without such a gap
+     * @param gapEndOffset the offset after that gap
+     */
+    record LogExtent(long lastIndex, long commitIndex, long gapToIndex, long gapEndOffset) {}
 }

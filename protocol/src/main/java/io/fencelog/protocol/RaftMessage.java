@@ -105,14 +105,21 @@ public sealed interface RaftMessage extends PeerMessage {
         RECOVERED
     }
 
-    /** Requests the entries after {@code previousIndex} of the log that ends at {@code lastIndex} and {@code lastTerm}. */
-    record LogFetch(int shard, long term, long nonce, long previousIndex, long lastIndex, long lastTerm)
+    /**
+     * Requests the entries after {@code previousIndex} of the log that ends at {@code lastIndex} and {@code lastTerm}, in
+     * up to {@code chunkCount} consecutive answers.
+     */
+    record LogFetch(int shard, long term, long nonce, long previousIndex, long lastIndex, long lastTerm, int chunkCount)
             implements RaftMessage {
         /** The {@code previousIndex} of a probe for a late chunk. Its empty answer follows the chunk on their connection, and so reveals a loss. */
         public static final long PROBE = -1;
     }
 
-    /** Answers a {@link LogFetch}. No entries and no {@code snapshotRequired} mean that the donor's log changed. */
+    /**
+     * Answers a {@link LogFetch}. No entries and no {@code snapshotRequired} mean that the donor's log changed.
+     *
+     * @param continued whether another chunk follows for the same fetch
+     */
     record LogChunk(
             int shard,
             long term,
@@ -121,6 +128,7 @@ public sealed interface RaftMessage extends PeerMessage {
             long previousTerm,
             int previousChecksum,
             boolean snapshotRequired,
+            boolean continued,
             List<LogEntry> entries)
             implements RaftMessage {}
 }

@@ -33,4 +33,24 @@ class RecoveryDelayScenarioTest extends Scenario {
         assertThat(getReplica(3).isRecovering()).isTrue();
         assertThat(getReplica(1).getTerm()).isEqualTo(term);
     }
+
+    @Test
+    void longTailOfADelayedNodeIsCopiedInFewRoundTrips() {
+        ActiveFault loss = network.dropPackets(packet -> packet.message() instanceof RaftMessage.AppendEntries);
+        for (int sequence = 1; sequence <= 75; sequence++) {
+            var unused = sendAppend(1, sequence);
+            events.runFor(2);
+        }
+        events.runFor(50);
+        assertThat(getLog(1)
+                        .getBytesBetween(getLog(1).getCommitIndex(), getLog(1).getDurableIndex()))
+                .isGreaterThan(25L * simulation.context.profile().tuning().chunkBytes());
+        crashNodes(ALL_NODE_IDS);
+        loss.heal();
+        new LinkDelays(events, cluster).addDelay(packet -> packet.hasEndpoint(1), 200);
+
+        startNodes(ALL_NODE_IDS);
+
+        simulation.checkWritesResume();
+    }
 }

@@ -157,9 +157,8 @@ public final class SeedRunner {
             faults.healMinority();
         }
         simulation.checkWritesResume();
-        if (foundingRelease != Release.CURRENT && !upgrade.tryFinishUpgrade()) {
-            simulation.cluster.permitHistoryLoss();
-            return simulation;
+        if (foundingRelease != Release.CURRENT) {
+            upgrade.finishUpgrade();
         }
         simulation.checkPaymentsSettle(workload);
         if (backups != null) {

@@ -2,6 +2,7 @@ package io.fencelog.replica.state;
 
 import io.fencelog.api.StateMachine;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.EntryDigest;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.StateDigest;
 import java.io.DataInput;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The state hash at the latest {@link Command.CheckHash}, which nodes compare outside the log. */
 public final class HashCheck {
-    private StateDigest digest = new StateDigest(0, 0, 0);
+    private StateDigest digest = new StateDigest(0, 0, EntryDigest.NO_CHECKSUM, 0);
     private boolean differsFromLoggedHash;
 
     HashCheck() {}
@@ -32,7 +33,8 @@ public final class HashCheck {
 
     void apply(Command.CheckHash command, LogEntry entry, long stateHash) {
         differsFromLoggedHash = command.index() == digest.index() && command.stateHash() != digest.stateHash();
-        digest = new StateDigest(entry.index(), entry.term(), stateHash);
+        digest = new StateDigest(
+                entry.index(), entry.term(), EntryDigest.of(entry).checksum(), stateHash);
     }
 
     StateMachine.Snapshot snapshot() {
@@ -40,6 +42,6 @@ public final class HashCheck {
     }
 
     void restore(DataInput input) throws IOException {
-        digest = new StateDigest(input.readLong(), 0, input.readLong());
+        digest = new StateDigest(input.readLong(), 0, EntryDigest.NO_CHECKSUM, input.readLong());
     }
 }

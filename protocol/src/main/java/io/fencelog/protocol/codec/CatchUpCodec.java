@@ -62,7 +62,11 @@ final class CatchUpCodec {
                     .authoritative(toFlag(digestReply.authoritative()))
                     .hasAllKeys(toFlag(digestReply.hasAllKeys()))
                     .entryTerm(digestReply.digest().term())
-                    .entryChecksum(digestReply.digest().checksum());
+                    .entryChecksum(digestReply.digest().checksum())
+                    .lastIndex(digestReply.extent().lastIndex())
+                    .commitIndex(digestReply.extent().commitIndex())
+                    .gapToIndex(digestReply.extent().gapToIndex())
+                    .gapEndOffset(digestReply.extent().gapEndOffset());
         } else {
             throw new IllegalArgumentException("no wire format for " + message.getClass());
         }
@@ -104,7 +108,9 @@ final class CatchUpCodec {
                         fields.lastTerm(),
                         fields.authoritative() != 0,
                         fields.hasAllKeys() != 0,
-                        new EntryDigest(fields.entryTerm(), fields.entryChecksum()));
+                        new EntryDigest(fields.entryTerm(), fields.entryChecksum()),
+                        new CatchUpMessage.LogExtent(
+                                fields.lastIndex(), fields.commitIndex(), fields.gapToIndex(), fields.gapEndOffset()));
             }
             default -> throw input.createUnknownTemplateError("CatchUpMessage");
         };

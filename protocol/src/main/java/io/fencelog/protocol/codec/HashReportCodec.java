@@ -20,6 +20,7 @@ final class HashReportCodec {
                         .shard(shard)
                         .entryIndex(vote.digest().index())
                         .term(vote.digest().term())
+                        .entryChecksum(vote.digest().entryChecksum())
                         .stateHash(vote.digest().stateHash())
                         .copied(MessageOutput.toFlag(vote.copied()))
                         .soleVoter(MessageOutput.toFlag(vote.soleVoter())));
@@ -32,7 +33,8 @@ final class HashReportCodec {
         SortedMap<Integer, HashVote> votesByShard = new TreeMap<>();
         while (group.hasNext()) {
             group.next();
-            StateDigest digest = new StateDigest(group.entryIndex(), group.term(), group.stateHash());
+            StateDigest digest =
+                    new StateDigest(group.entryIndex(), group.term(), group.entryChecksum(), group.stateHash());
             votesByShard.put(group.shard(), new HashVote(digest, group.copied() != 0, group.soleVoter() != 0));
         }
         return new PeerMessage.HashReport(votesByShard);

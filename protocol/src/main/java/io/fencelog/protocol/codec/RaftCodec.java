@@ -114,7 +114,8 @@ final class RaftCodec {
                     .nonce(logFetch.nonce())
                     .previousIndex(logFetch.previousIndex())
                     .lastIndex(logFetch.lastIndex())
-                    .lastTerm(logFetch.lastTerm());
+                    .lastTerm(logFetch.lastTerm())
+                    .chunkCount(logFetch.chunkCount());
         } else if (message instanceof RaftMessage.LogChunk logChunk) {
             output.begin(logChunkEncoder)
                     .shard(logChunk.shard())
@@ -123,7 +124,8 @@ final class RaftCodec {
                     .previousIndex(logChunk.previousIndex())
                     .previousTerm(logChunk.previousTerm())
                     .previousChecksum(logChunk.previousChecksum())
-                    .snapshotRequired(toFlag(logChunk.snapshotRequired()));
+                    .snapshotRequired(toFlag(logChunk.snapshotRequired()))
+                    .continued(toFlag(logChunk.continued()));
             encodeEntries(logChunk.entries(), output);
         } else {
             throw new IllegalArgumentException("no wire format for " + message.getClass());
@@ -186,7 +188,8 @@ final class RaftCodec {
                         fields.nonce(),
                         fields.previousIndex(),
                         fields.lastIndex(),
-                        fields.lastTerm());
+                        fields.lastTerm(),
+                        fields.chunkCount());
             }
             case LogChunkDecoder.TEMPLATE_ID -> {
                 LogChunkDecoder fields = input.begin(logChunkDecoder);
@@ -198,6 +201,7 @@ final class RaftCodec {
                         fields.previousTerm(),
                         fields.previousChecksum(),
                         fields.snapshotRequired() != 0,
+                        fields.continued() != 0,
                         decodeEntries(input));
             }
             default -> throw input.createUnknownTemplateError("RaftMessage");

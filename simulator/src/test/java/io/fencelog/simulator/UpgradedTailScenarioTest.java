@@ -1,0 +1,85 @@
+package io.fencelog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencelog.protocol.ChunkRequest.FetchHistory;
+import io.fencelog.protocol.RecordVerdict;
+import io.fencelog.protocol.Reply;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Nodes 2 and 3 hold an acknowledged record in a tail that no snapshot of format 2 decides. Nodes 4 and 5 have a gap there. */
+class UpgradedTailScenarioTest extends Scenario {
+    private static final int OVERFLOW_PAYMENT_COUNT = 300;
+
+    @Test
+    void recordSurvivesTheLossOfTheOnlyDiskThatAppliedIt() {
+        upgradeWithLaggingFollowers();
+
+        wipeNode1();
+        startNodes(ALL_NODE_IDS);
+
+        assertRecordSurvives();
+    }
+
+    @Test
+    void tailIsKeptWhileTheOnlyNodeThatAppliedItIsDown() {
+        upgradeWithLaggingFollowers();
+
+        startNodes(List.of(2, 3, 4, 5));
+        events.runFor(20_000);
+        wipeNode1();
+        startNodes(List.of(1));
+
+        assertRecordSurvives();
+    }
+
+    @Test
+    void tailIsComparedWithAVoterOtherThanTheDonor() {
+        upgradeWithLaggingFollowers();
+        ActiveFault droppedFetches = dropHistoryFetches();
+        restrictCandidates(List.of(4, 5));
+        startNodes(List.of(1, 4, 5));
+        commitPayments(1);
+
+        startNodes(List.of(2, 3));
+        events.runFor(10_000);
+        wipeNode1();
+        droppedFetches.heal();
+        startNodes(List.of(1));
+
+        assertRecordSurvives();
+    }
+
+    private void upgradeWithLaggingFollowers() {
+        startCluster(Profile.createFixed(1), Release.FORMAT_2);
+        crashNodes(List.of(4, 5));
+        commitPayments(OVERFLOW_PAYMENT_COUNT);
+        assertThat(awaitReply(sendAppend(1, 1))).isInstanceOf(Reply.Applied.class);
+        crashNodes(List.of(2, 3));
+        getReplica(1).saveSnapshot();
+        getReplica(1).evictLog(Long.MAX_VALUE, true);
+        events.runFor(3000);
+        ActiveFault droppedFetches = dropHistoryFetches();
+        startNodes(List.of(4, 5));
+        commitPayments(OVERFLOW_PAYMENT_COUNT);
+        crashNodes(List.of(1, 4, 5));
+        droppedFetches.heal();
+        cluster.installedRelease = Release.CURRENT;
+    }
+
+    private ActiveFault dropHistoryFetches() {
+        return network.dropPackets(packet -> ChunkMessages.isFetch(packet.message(), FetchHistory.class));
+    }
+
+    private void wipeNode1() {
+        SimulatedNode node = cluster.getNode(1);
+        node.replaceDirectory(node.disk.getFiles().createEmptyDirectory());
+    }
+
+    private void assertRecordSurvives() {
+        simulation.pollUntil("gaps-filled", () -> cluster.getNodes().stream().allMatch(cluster::isCaughtUp));
+        assertThat(resolveSequences(1)).containsExactly(RecordVerdict.Status.DUPLICATE);
+        assertThat(cluster.getNodes()).noneMatch(ForkedHistory::reportsLoss);
+    }
+}
