@@ -80,15 +80,16 @@ final class BackupCommand {
                     ProgressPrinter.runWithProgress(() -> describeProgress(progress), backup::awaitManifest));
             tools.jackson.databind.node.ObjectNode fields = JsonIntegers.MAPPER.valueToTree(summary);
             BackupInventory inventory = new BackupInventory(BackupDirectory.open(new LocalDisk(directory)));
-            fields.putPOJO("problems", inventory.getProblems()).putPOJO("notes", inventory.getNotes());
+            List<String> problems = addMissedRecords(inventory.getProblems(), inventory);
+            fields.putPOJO("problems", problems).putPOJO("notes", inventory.getNotes());
             output.printResult(
                     fields.put("copiedRecordCount", progress.getCopiedRecordCount())
                             .put("copiedBytes", progress.getCopiedBytes()),
                     joinLines(
                             List.of("Created " + summary + "; " + describeProgress(progress) + "."),
                             inventory.getNotes(),
-                            inventory.getProblems()));
-            return ExitCodes.of(inventory.getProblems().isEmpty());
+                            problems));
+            return ExitCodes.of(problems.isEmpty());
         }
     }
 
@@ -138,7 +139,7 @@ final class BackupCommand {
         BackupInventory inventory = new BackupInventory(directory);
         long totalBytes = directory.getTotalBytes();
         AtomicLong verifiedBytes = new AtomicLong();
-        List<String> problems = ProgressPrinter.runWithProgress(
+        List<String> damage = ProgressPrinter.runWithProgress(
                 () -> "verified %,d of %,d MB"
                         .formatted(verifiedBytes.get() / BYTES_PER_MEGABYTE, totalBytes / BYTES_PER_MEGABYTE),
                 () -> inventory.getBackups().isEmpty()
@@ -154,6 +155,7 @@ final class BackupCommand {
                                                 .stateMachine(),
                                         stateMachineJar),
                                 verifiedBytes::addAndGet));
+        List<String> problems = addMissedRecords(damage, inventory);
         int backupCount = directory.getBackupNumbers().size();
         output.printResult(
                 Map.of(
@@ -212,6 +214,11 @@ final class BackupCommand {
                 ? Caller.UNAUTHENTICATED
                 : Caller.parseSubject(TlsContexts.load(tls).getSubject());
         return caller.role() == CallerRole.CONSUMER ? caller.identity() : BackupCheckpoints.NO_OWNER;
+    }
+
+    private static List<String> addMissedRecords(List<String> problems, BackupInventory inventory) {
+        return Stream.concat(problems.stream(), inventory.getMissedRecords().stream())
+                .toList();
     }
 
     private static String joinLines(List<String> summary, List<String> notes, List<String> problems) {

@@ -2,13 +2,18 @@ package io.fencelog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.backup.BackupOptions;
+import io.fencelog.client.FencelogClient;
+import io.fencelog.client.FencelogTransport;
 import io.fencelog.harness.cluster.ClusterSpec;
 import io.fencelog.ledger.LedgerStateMachine;
+import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.LittleEndian;
 import io.fencelog.server.config.ClusterConfig;
 import io.fencelog.server.config.ConfigFile;
 import io.fencelog.server.config.Endpoints;
 import io.fencelog.server.config.NodeConfig;
+import io.fencelog.server.recovery.OnlineBackup;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.file.FileBytes;
 import io.fencelog.testkit.EmbeddedCluster;
@@ -147,8 +152,19 @@ class BackupCommandsTest {
     @Test
     void reportsRecordsThatNoManifestCovers() throws IOException {
         Files.delete(findFile("manifest_2_"));
+        Files.delete(findFile("completion_2_"));
 
         assertThat(runCommand(0, "backup verify " + backups)).contains("the manifest of backup=2 is missing");
+    }
+
+    @Test
+    void refusesDirectoryWithoutItsNewestManifest() throws IOException {
+        Files.delete(findFile("manifest_2_"));
+
+        assertRefused("lacks the manifest of its latest backup=2");
+        restoreNode(0, " --backup 1");
+        assertThat(createBackup(1, cluster, backups))
+                .contains("Created backup 3", "lacks the manifests of backups 2 through 2");
     }
 
     @ParameterizedTest
@@ -156,7 +172,6 @@ class BackupCommandsTest {
     void reportsRecordsThatWereTrimmedAfterBackupIntoCopiedDirectory(boolean keepCheckpoint, @TempDir Path copy)
             throws IOException {
         String option = keepCheckpoint ? " --keep-checkpoint" : "";
-        int expectedExitCode = keepCheckpoint ? 1 : 0;
         String expectedRange = "lacks 2 records of shard=1, at offsets 1 through 2";
         FileUtils.cleanDirectory(backups.toFile());
         try (EmbeddedCluster source = startCluster()) {
@@ -169,11 +184,38 @@ class BackupCommandsTest {
             runOnline(0, source, "backup create --to " + copy + option);
             runOnline(0, source, "trim --shard 1 --before 4 --yes");
 
-            assertThat(runOnline(expectedExitCode, source, "backup create --to " + backups + option))
+            assertThat(runOnline(1, source, "backup create --to " + backups + option))
                     .contains("Created backup 2", expectedRange);
         }
-        assertThat(runCommand(expectedExitCode, "backup verify " + backups)).contains(expectedRange);
+        assertThat(runCommand(1, "backup verify " + backups)).contains(expectedRange);
         restoreNode(0, "");
+    }
+
+    @Test
+    void acceptsRecordsThatWereTrimmedBeforeTheFirstBackup(@TempDir Path directory) throws IOException {
+        try (EmbeddedCluster source = startCluster()) {
+            runOnline(0, source, "ledger deposit 1 100 --client-id engine");
+            runOnline(0, source, "ledger deposit 1 20 --client-id engine");
+            runOnline(0, source, "trim --shard 1 --before 2 --yes");
+
+            assertThat(createBackup(0, source, directory)).contains("lacks 1 records of shard=1");
+            createBackup(0, source, directory);
+        }
+    }
+
+    @Test
+    void storesCurrentSettingsDespiteStaleMetadataOfItsConnection(@TempDir Path directory) throws IOException {
+        try (EmbeddedCluster source = startCluster();
+                FencelogTransport transport =
+                        FencelogClient.builder().servers(source.getServers()).connectTransport()) {
+            ClusterMetadata staleMetadata = transport.getMetadata();
+            runOnline(0, source, "config set retentionBytes 123456789");
+
+            try (OnlineBackup backup =
+                    new OnlineBackup(staleMetadata, transport::call, directory, BackupOptions.DEFAULT)) {
+                assertThat(backup.awaitManifest().metadata().settings()).containsEntry("retentionBytes", 123456789L);
+            }
+        }
     }
 
     @Test

@@ -24,6 +24,9 @@ public final class BackupDirectory {
 
     private String owner = BackupCheckpoints.NO_OWNER;
 
+    /** The highest number of a backup that was completed, whether or not its manifest is present; 0 if none. */
+    private long latestNumber;
+
     /** Receives the parts of a file in order. A {@link DamagedFileException} is reported as damage to that file. */
     @FunctionalInterface
     interface Visitor<T> {
@@ -39,6 +42,9 @@ public final class BackupDirectory {
                 instanceFiles.add(file);
             } else if (file.kind() == BackupFile.Kind.MANIFEST) {
                 manifests.put(file.fields().get(0), file);
+                latestNumber = Math.max(latestNumber, file.fields().get(0));
+            } else if (file.kind() == BackupFile.Kind.COMPLETION) {
+                latestNumber = Math.max(latestNumber, file.fields().get(0));
             } else {
                 getShardFiles((int) file.getShard(), file.getGeneration()).addFile(file);
             }
@@ -103,7 +109,12 @@ public final class BackupDirectory {
             throw createFailure(
                     "is incomplete: it has no manifest; run `backup create` again to finish its first backup");
         }
-        return readBackup(manifests.lastKey());
+        if (manifests.lastKey() < latestNumber) {
+            throw createFailure(
+                    "lacks the manifest of its latest backup=%d; put the file back, or select an earlier backup with --backup"
+                            .formatted(latestNumber));
+        }
+        return readBackup(latestNumber);
     }
 
     public Backup readBackup(long number) throws IOException {
@@ -157,11 +168,12 @@ public final class BackupDirectory {
 
     BackupManifest writeManifest(
             long timeMillis, ClusterMetadata metadata, List<BackupManifest.ShardCut> cuts, boolean keepsCheckpoint) {
-        BackupManifest manifest = new BackupManifest(
-                manifests.isEmpty() ? 1 : manifests.lastKey() + 1, timeMillis, metadata, cuts, keepsCheckpoint);
+        BackupManifest manifest = new BackupManifest(latestNumber + 1, timeMillis, metadata, cuts, keepsCheckpoint);
         BackupFileWriter writer = startFile(BackupFile.Kind.MANIFEST, 0);
         writer.appendFrame(manifest.encode());
         manifests.put(manifest.number(), writer.finishFile(manifest.number()));
+        latestNumber = manifest.number();
+        startFile(BackupFile.Kind.COMPLETION, 0).finishFile(latestNumber);
         return manifest;
     }
 

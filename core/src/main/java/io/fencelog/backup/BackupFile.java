@@ -29,6 +29,8 @@ record BackupFile(Kind kind, List<Long> fields, long fileBytes, long checksum) {
         INSTANCE(2),
         /** Backup number; one frame with a {@link BackupManifest}. */
         MANIFEST(1),
+        /** Backup number; no frame. Follows the manifest, and tells its loss from an unfinished backup. */
+        COMPLETION(1),
         /** Shard, generation and index; the frames hold the pages of a snapshot. */
         STATE(3),
         /** Shard, generation, first and end ordinal; each frame is a chunk of the index of idempotency keys. */

@@ -6,6 +6,7 @@ import io.fencelog.storage.file.TaskRunner;
 import io.fencelog.storage.segment.HistoryGap;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,10 +23,12 @@ public final class BackupInventory {
 
     private final List<Backup> backups = new ArrayList<>();
     private final Set<String> problems = new LinkedHashSet<>();
+    private final List<String> missedRecords = new ArrayList<>();
     private final List<String> notes = new ArrayList<>();
 
     private enum Cause {
-        TRIMMED("they were trimmed before a backup copied them, which --keep-checkpoint prevents"),
+        TRIMMED("they were trimmed before the first backup"),
+        MISSED("they were trimmed between two backups, which --keep-checkpoint prevents; continue in a new directory"),
         ABANDONED("the shard has lost and abandoned them"),
         CHECKPOINT_MOVED(
                 "they were trimmed despite --keep-checkpoint, because the checkpoint was deleted, or moved by a backup into a copy of this directory; continue in a new directory"),
@@ -59,7 +62,12 @@ public final class BackupInventory {
         return List.copyOf(problems);
     }
 
-    /** Returns one sentence for each omission that regular use can cause. */
+    /** Returns one sentence for each shard that trimmed records between two backups. Every backup still restores. */
+    public List<String> getMissedRecords() {
+        return List.copyOf(missedRecords);
+    }
+
+    /** Returns one sentence for each omission that no backup could have avoided. */
     public List<String> getNotes() {
         return List.copyOf(notes);
     }
@@ -122,7 +130,7 @@ public final class BackupInventory {
             }
             fromOffset = cut.endOffset();
             previousIndex = cut.index();
-            trimCause = backup.getManifest().keepsCheckpoint() ? Cause.CHECKPOINT_MOVED : Cause.TRIMMED;
+            trimCause = backup.getManifest().keepsCheckpoint() ? Cause.CHECKPOINT_MOVED : Cause.MISSED;
         }
         for (HistoryGap gap : abandoned.gaps()) {
             addGaps(
@@ -132,8 +140,15 @@ public final class BackupInventory {
                     gap.fromOffset(),
                     gap.endOffset());
         }
-        gapsByCause.forEach((cause, ranges) -> (cause == Cause.TRIMMED || cause == Cause.ABANDONED ? notes : problems)
-                .add(describeGaps(shard, cause, ranges)));
+        gapsByCause.forEach((cause, ranges) -> selectFindings(cause).add(describeGaps(shard, cause, ranges)));
+    }
+
+    private Collection<String> selectFindings(Cause cause) {
+        return switch (cause) {
+            case TRIMMED, ABANDONED -> notes;
+            case MISSED -> missedRecords;
+            case CHECKPOINT_MOVED, FILE_MISSING -> problems;
+        };
     }
 
     private static void addGaps(

@@ -6,10 +6,12 @@ import io.fencelog.api.HistoryLostException;
 import io.fencelog.api.OffsetTrimmedException;
 import io.fencelog.api.internal.Futures;
 import io.fencelog.protocol.ClusterIdentity;
+import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.storage.disk.Disk;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -48,9 +50,10 @@ public final class BackupJob {
         }
         BackupDirectory directory =
                 BackupDirectory.prepare(disk, instanceId, source.random().nextLong(Long.MAX_VALUE), options.owner());
-        previous = directory.getBackupNumbers().isEmpty()
+        List<Long> numbers = directory.getBackupNumbers();
+        previous = numbers.isEmpty()
                 ? null
-                : directory.readLatestBackup().getManifest();
+                : directory.readBackup(Collections.max(numbers)).getManifest();
         context = new BackupContext(source, directory, options, new BackupProgress(), new AtomicReference<>());
     }
 
@@ -65,7 +68,8 @@ public final class BackupJob {
                 .thenAccept(prepared -> shards = prepared)
                 .thenCompose(unused -> runOnAllShards(ShardBackup::saveCheckpoint))
                 .thenCompose(unused -> context.repeatStep(this::copyThroughNewCut))
-                .thenApply(unused -> writeManifest())
+                .thenCompose(unused -> source.readMetadata())
+                .thenApply(this::writeManifest)
                 .whenComplete((manifest, failure) -> context.directory().discardPartialFiles());
         return keepCheckpoint
                 ? written.thenCompose(manifest -> runOnAllShards(ShardBackup::saveCheckpoint))
@@ -129,11 +133,11 @@ public final class BackupJob {
                         .allMatch(shard -> shards.get(shard).canReplayThrough(cut.get(shard))));
     }
 
-    private BackupManifest writeManifest() {
+    private BackupManifest writeManifest(ClusterMetadata metadata) {
         return context.directory()
                 .writeManifest(
                         cutMillis,
-                        source.metadata(),
+                        metadata,
                         IntStream.range(0, shardCount)
                                 .mapToObj(shard -> shards.get(shard).createCut(cut.get(shard)))
                                 .toList(),

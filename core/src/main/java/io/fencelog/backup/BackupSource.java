@@ -9,6 +9,7 @@ import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.TimeSource;
+import io.fencelog.protocol.admin.MetadataCalls;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -18,6 +19,7 @@ import java.util.random.RandomGenerator;
 /**
  * A running cluster, as a backup reaches it.
  *
+ * @param metadata a copy that may be stale; only its immutable parts are used
  * @param calls retries a request until a deadline, and completes exceptionally instead of with a failure
  * @param executor runs all work of the backup, which includes blocking writes
  */
@@ -40,6 +42,13 @@ public record BackupSource(
                 .exceptionallyCompose(failure -> maxCalls > 1 && Futures.isRetriable(failure)
                         ? call(shard, request, maxCalls - 1)
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    /** Reads the metadata linearizably. */
+    CompletableFuture<ClusterMetadata> readMetadata() {
+        return new MetadataCalls(
+                        request -> call(ClusterMetadata.METADATA_SHARD, request).thenApply(Reply.Value.class::cast))
+                .readMetadata();
     }
 
     CompletableFuture<byte[]> fetchBytes(int shard, BackupRequest request) {

@@ -2,6 +2,7 @@ package io.fencelog.simulator;
 
 import io.fencelog.api.RequestId;
 import io.fencelog.ledger.LedgerQuery;
+import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.KeyedBatch;
@@ -12,6 +13,7 @@ import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.SessionId;
+import io.fencelog.protocol.codec.MetadataCodec;
 import java.nio.ByteBuffer;
 
 /** Checks a node's reply to one call against what was committed between the call's arrival and the reply. */
@@ -21,6 +23,7 @@ final class ReplyChecker {
     private final Message.Call call;
     private final Coverage coverage;
     private final long arrivalEndOffset;
+    private final long arrivalMetadataVersion;
     private final boolean wasKeySettled;
 
     ReplyChecker(CommittedLog log, Message.Call call, Coverage coverage) {
@@ -29,6 +32,9 @@ final class ReplyChecker {
         this.coverage = coverage;
         history = log.getHistory();
         arrivalEndOffset = history.getEndOffset();
+        arrivalMetadataVersion = isMetadataRead()
+                ? MetadataCodec.decode(log.getState().query(new byte[0])).version()
+                : 0;
         wasKeySettled = call.request() instanceof Request.LookUpKey lookup
                 && history.isSettled(createId(lookup.session(), lookup.sequence()));
     }
@@ -49,6 +55,9 @@ final class ReplyChecker {
             }
         } else if (request instanceof Request.Read read) {
             checkRead(read, (Reply.Entries) reply);
+        } else if (isMetadataRead()) {
+            long version = MetadataCodec.decode(((Reply.Value) reply).bytes()).version();
+            checkProperty("linearizable-read", version >= arrivalMetadataVersion, reply);
         } else if (request instanceof Request.Query) {
             byte[] result = ((Reply.Value) reply).bytes();
             if (!history.isDivergedQueryResult(result)) {
@@ -57,6 +66,10 @@ final class ReplyChecker {
         } else if (reply instanceof Reply.ShardInfo info) {
             checkProperty("linearizable-read", info.endOffset() >= arrivalEndOffset, reply);
         }
+    }
+
+    private boolean isMetadataRead() {
+        return call.shard() == ClusterMetadata.METADATA_SHARD && call.request() instanceof Request.Query;
     }
 
     private void checkFailure(Reply.Failure failure) {
