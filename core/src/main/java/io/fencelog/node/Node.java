@@ -34,6 +34,7 @@ import io.fencelog.replica.StateGrowth;
 import io.fencelog.replica.StateVerifier;
 import io.fencelog.replica.TimestampSource;
 import io.fencelog.replica.Tuning;
+import io.fencelog.storage.LostHistory;
 import io.fencelog.storage.Storage;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -638,6 +639,11 @@ public final class Node {
                             fromIndex,
                             toIndex,
                             callback);
+        }
+
+        @Override
+        public LostHistory getLostHistory() {
+            return environment.storage().getLostHistory();
         }
 
         @Override

@@ -88,6 +88,8 @@ final class ShardMaintenance {
                         && metadata.getSetting(Setting.RETENTION_BYTES) == retentionBytes
                         && retentionHold.checkShardsOpen(metadata)
                         && replica.getTerm() == term
+                        && replica.isServing()
+                        && !replica.needsRecordsForKeys()
                         && replica.canEnforceRetention()) {
                     replica.propose(new Command.Trim(offset));
                 }

@@ -1,9 +1,12 @@
 package io.fencelog.replica;
 
 import io.fencelog.protocol.CatchUpMessage;
+import io.fencelog.protocol.ChunkRequest;
+import io.fencelog.protocol.KeyCursor;
 import io.fencelog.replica.state.CommittedTerms;
 import io.fencelog.storage.ShardStore;
 import io.fencelog.storage.segment.HistoryGap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The snapshot and history transfers of one replica, in both directions. */
@@ -15,6 +18,7 @@ final class CatchUp {
     private final HistoryReceiver history;
     private final LostRecords lostRecords;
     private final KeyReceiver keys;
+    private final LostKeyDonor lostKeyDonor;
     private final EntryDigests digests;
     private final TailSaver tailSaver;
     private final ConflictResolver conflicts;
@@ -30,13 +34,17 @@ final class CatchUp {
         lostRecords = new LostRecords(replica, context);
         history = new HistoryReceiver(replica, context, store, lostRecords);
         keys = new KeyReceiver(replica, context);
+        lostKeyDonor = new LostKeyDonor(replica, context);
         digests = new EntryDigests(replica, context, store);
         tailSaver = new TailSaver(replica, context);
         conflicts = new ConflictResolver(replica, context, digests, tailSaver);
     }
 
     void onMessage(int senderId, CatchUpMessage message) {
-        if (message instanceof CatchUpMessage.ChunkFetch fetch) {
+        if (message instanceof CatchUpMessage.ChunkFetch fetch
+                && fetch.request() instanceof ChunkRequest.FetchLostKeys request) {
+            lostKeyDonor.onFetch(senderId, fetch.nonce(), request);
+        } else if (message instanceof CatchUpMessage.ChunkFetch fetch) {
             donor.onFetch(senderId, fetch);
         } else if (message instanceof CatchUpMessage.ChunkReply reply) {
             history.onReply(reply);
@@ -112,6 +120,15 @@ final class CatchUp {
     /** Returns the index after which the log should stay in memory. */
     long getPinnedIndex() {
         return donor.getPinnedIndex();
+    }
+
+    LostKeyDonor getLostKeyDonor() {
+        return lostKeyDonor;
+    }
+
+    /** Returns the nodes that have yet to deny having any key of {@code gap}. */
+    Set<Integer> findPossibleKeyHolders(KeyCursor gap) {
+        return lostRecords.findPossibleHoldersExcept(keys.getLackingIds(gap));
     }
 
     LostRecords getLostRecords() {

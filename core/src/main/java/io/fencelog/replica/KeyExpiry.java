@@ -75,7 +75,6 @@ final class KeyExpiry {
         long generation = state.getLostGeneration();
         if (canExpireKeys()
                 || reconciliation.generation() != generation
-                || reconciliation.abandonedCount() != 0
                 || state.getRecoveryStage() == RecoveryStage.ORPHANS) {
             opening.run();
             return;

@@ -85,8 +85,9 @@ final class KeyRequests {
     void lookUpKey(Request.LookUpKey request, Consumer<Reply> callback) {
         KeySearch search =
                 KeySearch.of(KeyId.of(request.session(), request.sequence()), request.key(), state.getKeySpellings());
-        search.findVerdict(
-                this::searchIndex,
+        findVerdict(
+                search,
+                true,
                 lookup -> callback.accept(
                         stopFailure != null
                                 ? stopFailure
@@ -96,25 +97,31 @@ final class KeyRequests {
                                                 findRecordKeyRefusal(request.key()), Reply.Done::new))));
     }
 
-    /** Gives up only the keys that this leader lacks, so that every other key is still repaired and backed up. */
-    void reconcileKeys(Command.ReconcileKeys command, Consumer<Reply> callback) {
-        proposals.add(command, reply -> {
-            if (reply instanceof Reply.Failure) {
-                callback.accept(reply);
-                return;
-            }
-            Reply failure = new Reply.Failure(
-                    ErrorCode.UNAVAILABLE,
-                    "the leader has yet to give up its missing keys before abandonedCount=" + command.abandonedCount());
-            index.getTransfer()
-                    .abandonGaps(command.abandonedCount(), isComplete -> callback.accept(isComplete ? reply : failure));
-        });
-    }
-
     /** Discards the answers of the lookups in progress, because another leader may settle their keys. */
     void failAll(Reply.Failure failure) {
         stopFailure = failure;
         List.copyOf(reservations.values()).forEach(attempt -> attempt.finish(failure));
+    }
+
+    private void findVerdict(KeySearch search, boolean checksMarkers, Consumer<KeyLookup> callback) {
+        // Taken before the search, which misses a spelling that is stored meanwhile.
+        boolean lacksSpellings = search.spellingIds().size() > 1 && state.needsSpellingScan();
+        boolean mayHaveMarker = checksMarkers && state.getLostGeneration() != 0;
+        search.findVerdict(this::searchIndex, lookup -> {
+            if (lookup == KeyLookup.Missing.ABSENT && lacksSpellings) {
+                callback.accept(KeyLookup.Missing.UNKNOWN);
+            } else if (lookup == KeyLookup.Missing.ABSENT && mayHaveMarker) {
+                search.toMarkerSearch()
+                        .findVerdict(
+                                this::searchIndex,
+                                marker -> callback.accept(
+                                        marker instanceof KeyLookup.Settled
+                                                ? KeyLookup.Missing.AWAITING_REPLAY
+                                                : marker));
+            } else {
+                callback.accept(lookup);
+            }
+        });
     }
 
     /** The store may be closed once the term has ended. */
@@ -148,7 +155,9 @@ final class KeyRequests {
             return new Reply.Failure(
                     ErrorCode.UNAVAILABLE,
                     "the leader of shard=" + replica.getShard()
-                            + " lacks idempotency keys, which it fetches from its peers");
+                            + (state.needsSpellingScan() && replica.isHistoryComplete()
+                                    ? " is reading the idempotency keys of release 0.4.0 from its records"
+                                    : " lacks idempotency keys, which it fetches from its peers"));
         }
         if (!search.provesAbsence()) {
             return new Reply.Failure(
@@ -160,6 +169,12 @@ final class KeyRequests {
         RecoveryStage stage = state.getRecoveryStage();
         if (stage != RecoveryStage.OPEN) {
             return isReplay && stage == RecoveryStage.REPLAYS ? null : stage.findRefusal(replica.getShard());
+        }
+        if (lookup == KeyLookup.Missing.AWAITING_REPLAY && state.getKeys().isReconciled(state.getLostGeneration())) {
+            return new Reply.Failure(
+                    ErrorCode.HISTORY_LOST,
+                    "requestId=%s is in a lost-history file, so it may have been answered; it has no verdict until an administrator replays it"
+                            .formatted(id.toRequestId(replica.getShard())));
         }
         return state.getKeys().findUnreconciledLoss(state.getLostGeneration());
     }
@@ -212,7 +227,7 @@ final class KeyRequests {
             }
             Attempt holder = reservations.putIfAbsent(search.id(), this);
             if (holder == null) {
-                search.findVerdict(KeyRequests.this::searchIndex, this::addMissingDigest);
+                findVerdict(search, !isReplay && command.settlesKey(), this::addMissingDigest);
             } else {
                 holder.waiters.add(this);
             }

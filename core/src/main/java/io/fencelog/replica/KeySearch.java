@@ -32,6 +32,11 @@ record KeySearch(KeyId id, List<KeyId> spellingIds, boolean provesAbsence) {
         return of(KeyId.of(batch), KeyedBatch.decodeKey(batch), spellings);
     }
 
+    /** Returns the search for the {@linkplain KeyId#toReplayMarker replay markers} of this key. */
+    KeySearch toMarkerSearch() {
+        return new KeySearch(id, spellingIds.stream().map(KeyId::toReplayMarker).toList(), provesAbsence);
+    }
+
     /**
      * The spelling as sent keeps its own verdict, which was final. Of the other two, a record outranks a fence, because after
      * never the caller would pay again.

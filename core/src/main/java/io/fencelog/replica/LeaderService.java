@@ -22,6 +22,9 @@ final class LeaderService {
     final ReadQueue reads;
     final DeliveryWaits deliveryWaits;
     final KeyExpiry keyExpiry;
+    final KeyAbandonment keyAbandonment;
+    final SpellingScan spellingScan;
+    final LostKeyImport lostKeys;
     final OrphanSearch orphans;
     final BackupCuts backupCuts;
     private final BackupDonor backupDonor;
@@ -55,6 +58,9 @@ final class LeaderService {
         orphanFilter = new OrphanFilter(state, keys);
         orphans = new OrphanSearch(replica, context, proposals, keys);
         keyExpiry = new KeyExpiry(replica, context, proposals);
+        keyAbandonment = new KeyAbandonment(replica, context, proposals);
+        spellingScan = new SpellingScan(replica, context, proposals);
+        lostKeys = new LostKeyImport(replica, context, proposals);
         destinations = new DestinationChecks(replica, context.host());
         deliveryWaits = new DeliveryWaits(replica, context, applied);
         backupCuts = new BackupCuts(replica, context, proposals, reads);
@@ -106,7 +112,11 @@ final class LeaderService {
                 && resolve.session().isKeyed()) {
             keys.resolve(resolve, isReplay, callback);
         } else if (request instanceof Command.ReconcileKeys reconciliation) {
-            keyExpiry.restoreHorizon(reconciliation, callback, () -> keys.reconcileKeys(reconciliation, callback));
+            reconcileKeys(reconciliation, callback);
+        } else if (request instanceof Command.AbandonKeys abandonment) {
+            keyAbandonment.abandonKeys(abandonment, callback);
+        } else if (request instanceof Command.Trim && spellingScan.blocksTrims()) {
+            callback.accept(spellingScan.createTrimRefusal());
         } else if (request instanceof Command.FinishOrphans finish) {
             orphans.skipOrphans(finish, callback);
         } else if (request instanceof Command.RestartStream && backupCuts.isHoldingMessages()) {
@@ -150,6 +160,15 @@ final class LeaderService {
         keys.failAll(failure);
         proposals.failAll(failure);
         reads.failAll(failure);
+    }
+
+    private void reconcileKeys(Command.ReconcileKeys command, Consumer<Reply> callback) {
+        Reply.Failure refusal = lostKeys.findOpeningRefusal();
+        if (refusal == null) {
+            keyExpiry.restoreHorizon(command, callback, () -> proposals.add(command, callback));
+        } else {
+            callback.accept(refusal);
+        }
     }
 
     private void abandonRecords(Command.AbandonRecords command, Consumer<Reply> callback) {

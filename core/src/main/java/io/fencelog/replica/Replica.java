@@ -113,6 +113,9 @@ public final class Replica {
     public void onMessage(int senderId, CatchUpMessage message) {
         requestTick();
         catchUp.onMessage(senderId, message);
+        if (service != null && message instanceof CatchUpMessage.ChunkReply reply) {
+            service.lostKeys.onReply(senderId, reply);
+        }
     }
 
     /** Continues with the probes that this process sent while it loaded the replica. Precedes every other input. */
@@ -184,6 +187,9 @@ public final class Replica {
             service.reads.servePolls();
             service.deliveryWaits.serveWaits();
             service.keyExpiry.tick();
+            service.keyAbandonment.tick();
+            service.spellingScan.tick();
+            service.lostKeys.tick();
             service.orphans.tick();
             service.backupCuts.tick();
         }
@@ -529,6 +535,11 @@ public final class Replica {
     /** Returns whether this replica needs chunks of a snapshot, of history or of keys. */
     public boolean isFetching() {
         return !isHistoryComplete() || catchUp.isReceivingSnapshot();
+    }
+
+    /** Returns whether the records may be the only source of some idempotency keys. */
+    public boolean needsRecordsForKeys() {
+        return !hasAllKeys() || getState().needsSpellingScan();
     }
 
     public boolean hasAllKeys() {

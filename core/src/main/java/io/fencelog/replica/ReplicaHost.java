@@ -5,6 +5,7 @@ import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
+import io.fencelog.storage.LostHistory;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,8 @@ public interface ReplicaHost {
 
     /** See {@link io.fencelog.storage.LostHistory#saveUnappliedEntries}. */
     void saveUnappliedEntries(int shard, List<LogEntry> entries, Consumer<Boolean> callback);
+
+    LostHistory getLostHistory();
 
     StateVerifier getStateVerifier();
 

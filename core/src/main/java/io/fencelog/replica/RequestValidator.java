@@ -52,6 +52,8 @@ final class RequestValidator {
             if (lookup.key() != null) {
                 lookup.key().checkId(lookup.session(), lookup.sequence());
             }
+        } else if (request instanceof Command.ReconcileKeys reconciliation) {
+            Limits.checkRange("abandonedCount", reconciliation.abandonedCount(), 0, 0);
         } else if (request instanceof Command.Open open) {
             checkClientEpoch(open.session().epoch());
         } else if (request instanceof Command.Close close) {

@@ -15,17 +15,26 @@ import io.fencelog.storage.segment.ChunkEncoder;
 import io.fencelog.storage.segment.HistoryChunk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Writes the {@link LostHistoryFile}s of a data directory, and tracks which of them are still there. Event loop only. */
 public final class LostHistory {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LostHistory.class);
     private static final int LIST_INTERVAL_MILLIS = 1000;
     private static final String TEMPORARY_PREFIX = "lost-history-incomplete_";
 
     private final StorageContext context;
     private List<LostHistoryFile> files;
     private long nextListMillis;
+
+    /** Those whose read error was logged. Reader only. */
+    private final Set<LostHistoryFile> unreadableFiles = new HashSet<>();
 
     LostHistory(StorageContext context) throws IOException {
         this.context = context;
@@ -83,6 +92,25 @@ public final class LostHistory {
             throw new DiskFullException(name, null);
         }
         context.preservedFiles.syncChanges();
+    }
+
+    /** Reads the chunk of {@code file} at {@code position}. {@code callback} receives nothing if the file is unreadable or gone. */
+    public void readChunk(LostHistoryFile file, long position, Consumer<Optional<LostHistoryFile.Entries>> callback) {
+        context.reader.submit(
+                () -> {
+                    try {
+                        return Optional.of(file.readChunk(context.disk, position));
+                    } catch (IOException e) {
+                        if (unreadableFiles.add(file)) {
+                            LOGGER.error(
+                                    "cannot read the idempotency keys in {}, which keeps a closed shard closed; replay its requests, and move it out of the data directory: {}",
+                                    file.getName(),
+                                    e.getMessage());
+                        }
+                        return Optional.<LostHistoryFile.Entries>empty();
+                    }
+                },
+                callback);
     }
 
     void tick(long nowMillis) {

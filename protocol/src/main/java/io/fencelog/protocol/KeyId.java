@@ -25,6 +25,7 @@ public record KeyId(long timeMillis, long highBits, long lowBits) implements Com
     private static final long FIRST_EPOCH = 800_000_000_000_000_000L;
     private static final int HIGH_BIT_COUNT = 56;
     private static final int LOW_BIT_COUNT = 59;
+    private static final long REPLAY_MARKER_BIT = 1L << 62;
     private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(KeyId::createDigest);
     private static final Comparator<KeyId> ORDER = Comparator.comparingLong(KeyId::timeMillis)
             .thenComparingLong(KeyId::highBits)
@@ -91,6 +92,11 @@ public record KeyId(long timeMillis, long highBits, long lowBits) implements Com
 
     public boolean isExpired(long horizonMillis) {
         return KeyTimes.isExpired(timeMillis, horizonMillis);
+    }
+
+    /** Returns the ID of the index entry which says that only a replay may settle this key. No request has such an ID. */
+    public KeyId toReplayMarker() {
+        return new KeyId(timeMillis, highBits | REPLAY_MARKER_BIT, lowBits);
     }
 
     public SessionId getSession() {

@@ -249,7 +249,8 @@ class GenerationScenarioTest {
         assertThat(checker.awaitReply(SHARD, new Request.TransferLeader(1))).isInstanceOf(Reply.Done.class);
 
         assertThat(checker.awaitReply(SHARD, later.get(0).createAppend())).isInstanceOf(Reply.Verdicts.class);
-        assertThat(checker.awaitReply(SHARD, lost.createLookup())).isInstanceOf(Reply.Done.class);
+        assertThat(checker.awaitReply(SHARD, new Request.Replay(lost.createAppend())))
+                .isInstanceOf(Reply.Applied.class);
     }
 
     @Test

@@ -145,9 +145,10 @@ final class GenerationSchedule {
             if (!leader.hasAllKeys()) {
                 checker.awaitReply(
                         shard,
-                        new Command.ReconcileKeys(
+                        new Command.AbandonKeys(
                                 leader.getState().getLostGeneration(),
-                                leader.getState().getKeys().getCount()));
+                                leader.getState().getKeys().getCount(),
+                                leader.getAppliedIndex()));
                 hasAbandonedData = true;
             }
             for (HistoryGap gap : leader.getStatus().lostRecords()) {

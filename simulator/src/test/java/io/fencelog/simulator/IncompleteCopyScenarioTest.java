@@ -59,7 +59,7 @@ class IncompleteCopyScenarioTest {
         simulation.waitUntil("generation-starts", operator::areAllShardsOpen);
         events.runFor(1000);
         assertThat(operator.startGeneration(recoveryAccess, recovery).chosen()).isEmpty();
-        checker.awaitReply(SHARD, new Command.ReconcileKeys(plan.generation(), KEY_COUNT));
+        checker.awaitReply(SHARD, new Command.AbandonKeys(plan.generation(), KEY_COUNT, Long.MAX_VALUE));
         operator.awaitConvergence();
     }
 }

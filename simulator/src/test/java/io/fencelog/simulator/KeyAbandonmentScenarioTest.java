@@ -3,7 +3,6 @@ package io.fencelog.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.ErrorCode;
-import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import java.util.List;
@@ -19,14 +18,15 @@ class KeyAbandonmentScenarioTest extends KeyScenario {
         ALL_NODE_IDS.forEach(this::saveSnapshot);
         crashNodes(ALL_NODE_IDS);
         ALL_NODE_IDS.forEach(nodeId -> deleteFiles(nodeId, lostRuns.get(nodeId - 1)));
-        deleteFiles(5, listRuns(5));
-        startNodes(List.of(1, 2, 3, 4));
+        startNodes(ALL_NODE_IDS);
         commitPayments(1);
         assertThat(awaitAnswer(sendCall(1, createKeyed().createLookup()))).isEqualTo(ErrorCode.UNAVAILABLE);
 
-        assertThat(callWithRetries(new Command.ReconcileKeys(0, 6), SHARD)).isInstanceOf(Reply.Done.class);
+        assertThat(callWithRetries(createAbandonment(6), SHARD)).isInstanceOf(Reply.Done.class);
 
         commitKeys(1, this::createKeyed);
+        crashNodes(List.of(5));
+        deleteFiles(5, listRuns(5));
         startNodes(List.of(5));
         callWithRetries(new Request.TransferLeader(5), SHARD);
         assertDuplicates(intactPayments);

@@ -116,10 +116,18 @@ public final class ClusterAdmin {
     /**
      * Makes a shard treat absent idempotency keys as new again, after its loss of history at {@code generation}.
      *
-     * @param abandonedCount normally 0; those of the shard's first keys that its leader lacks count as absent too
+     * @param abandonedCount normally 0. Otherwise the call opens no shard, but gives up those of the shard's first keys that
+     *     neither a replica's index nor a retained record has
      */
     public CompletableFuture<@Nullable Void> reconcileKeys(int shard, long generation, long abandonedCount) {
-        return log.call(shard, new Command.ReconcileKeys(generation, abandonedCount))
+        if (abandonedCount == 0) {
+            return log.call(shard, new Command.ReconcileKeys(generation, 0)).thenAccept(done -> {});
+        }
+        // A delayed attempt must not give up keys that are lost later.
+        return log.call(shard, new Request.Describe())
+                .thenCompose(reply -> log.call(
+                        shard,
+                        new Command.AbandonKeys(generation, abandonedCount, ((Reply.ShardInfo) reply).readIndex())))
                 .thenAccept(done -> {});
     }
 

@@ -357,6 +357,17 @@ public final class ShardState {
         return keys;
     }
 
+    /** Returns whether a mixed-case key of format 2 may still be absent in lower case; see {@link Command.AdvanceSpellingScan}. */
+    public boolean needsSpellingScan() {
+        return caseSensitiveKeyCount > 0
+                && supports(CommandType.ADVANCE_SPELLING_SCAN)
+                && keys.getSpellingScanIndex() != Command.AdvanceSpellingScan.FINISHED;
+    }
+
+    public long getCaseSensitiveKeyCount() {
+        return caseSensitiveKeyCount;
+    }
+
     public KeySpellings getKeySpellings() {
         return KeySpellings.of(caseSensitiveKeyCount);
     }

@@ -10,6 +10,8 @@ public sealed interface KeyLookup {
         ABSENT,
         /** The entry may have been dropped, because the key is below a committed horizon. */
         EXPIRED,
+        /** The key is absent, and has a {@linkplain io.fencelog.protocol.KeyId#toReplayMarker replay marker}. */
+        AWAITING_REPLAY,
         /** The index is incomplete or damaged. */
         UNKNOWN
     }

@@ -15,7 +15,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class RetentionRoutes {
     static final List<Route> ROUTES = List.of(
             Route.of(
-                    "POST /v1/shards/{shard}/keys/reconcile",
+                    "POST /v1/shards/{shard}/keys/reconcile?readIndex",
                     RetentionRoutes::reconcileKeys,
                     "generation",
                     "abandonedCount",
@@ -94,17 +94,30 @@ final class RetentionRoutes {
 
     private static CompletableFuture<Response> reconcileKeys(Exchange exchange) {
         JsonBody body = exchange.body();
-        Command.ReconcileKeys command = new Command.ReconcileKeys(
-                body.getLong("generation", 0), body.hasField("abandonedCount") ? body.getLong("abandonedCount", 0) : 0);
+        long generation = body.getLong("generation", 0);
+        long abandonedCount = body.hasField("abandonedCount") ? body.getLong("abandonedCount", 0) : 0;
         boolean skipsOrphans = body.isTrue("skipOrphans");
-        if (skipsOrphans && command.abandonedCount() != 0) {
+        if (skipsOrphans && abandonedCount != 0) {
             throw new IllegalArgumentException("skipOrphans and abandonedCount exclude each other");
         }
-        return exchange.gateway()
-                .call(
-                        exchange.getShard(),
-                        skipsOrphans ? new Command.FinishOrphans(command.generation()) : command,
-                        Reply.Done.class)
-                .thenApply(done -> Response.ofJson(Map.of("generation", command.generation())));
+        CompletableFuture<Command> command = abandonedCount != 0
+                ? createAbandonment(exchange, generation, abandonedCount)
+                : CompletableFuture.completedFuture(
+                        skipsOrphans
+                                ? new Command.FinishOrphans(generation)
+                                : new Command.ReconcileKeys(generation, 0));
+        return command.thenCompose(request -> exchange.gateway().call(exchange.getShard(), request, Reply.Done.class))
+                .thenApply(done -> Response.ofJson(Map.of("generation", generation)));
+    }
+
+    private static CompletableFuture<Command> createAbandonment(
+            Exchange exchange, long generation, long abandonedCount) {
+        long readIndex = exchange.getOptionalLong("readIndex", 0, Long.MAX_VALUE, 0);
+        return callShard(exchange, new Request.Describe()).thenApply(info -> {
+            if (readIndex == 0) {
+                throw ApiException.ofMissingCondition("readIndex", info.readIndex());
+            }
+            return new Command.AbandonKeys(generation, abandonedCount, Math.min(readIndex, info.readIndex()));
+        });
     }
 }

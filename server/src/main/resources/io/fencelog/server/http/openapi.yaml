@@ -289,6 +289,7 @@ paths:
       summary: Opens a shard that has lost history, so that absent idempotency keys count as new. With abandonedCount, a closed shard stays closed
       parameters:
         - $ref: '#/components/parameters/shard'
+        - {name: readIndex, in: query, schema: {type: integer, format: int64, minimum: 0}, description: 'Required with abandonedCount. A 428 names the value, which every attempt must keep'}
       requestBody:
         required: true
         content:
@@ -299,7 +300,7 @@ paths:
               required: [generation]
               properties:
                 generation: {$ref: '#/components/schemas/Generation'}
-                abandonedCount: {type: integer, format: int64, minimum: 0, default: 0, description: Gives up those of the shard's first keys that its leader lacks}
+                abandonedCount: {type: integer, format: int64, minimum: 0, default: 0, description: Gives up those of the shard's first keys that neither a replica's index nor a retained record has}
                 skipOrphans: {type: boolean, default: false, description: 'Allows replays without the orphaned credits that cannot be identified, and leaves the shard closed'}
       responses:
         '200':

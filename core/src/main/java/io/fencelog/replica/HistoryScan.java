@@ -1,0 +1,82 @@
+package io.fencelog.replica;
+
+import io.fencelog.protocol.AppliedEntry;
+import io.fencelog.protocol.LittleEndian;
+import io.fencelog.storage.file.DamagedFileException;
+import io.fencelog.storage.file.FileHeader;
+import io.fencelog.storage.segment.ExportedHistory;
+import io.fencelog.storage.segment.HistoryChunk;
+import java.io.UncheckedIOException;
+import java.util.function.Consumer;
+
+/** Reads the stored entries that a leader has applied so far, in log order. It waits for every gap that a peer may fill. */
+final class HistoryScan {
+    private final Replica replica;
+    private final ReplicaContext context;
+    private final Consumer<AppliedEntry> visitor;
+    private final long toIndex;
+    private long nextIndex;
+    private boolean isReading;
+
+    HistoryScan(Replica replica, ReplicaContext context, long fromIndex, Consumer<AppliedEntry> visitor) {
+        this.replica = replica;
+        this.context = context;
+        this.visitor = visitor;
+        toIndex = replica.getAppliedIndex();
+        nextIndex = fromIndex;
+    }
+
+    boolean isFinished() {
+        return nextIndex > toIndex;
+    }
+
+    /** Returns the index below which every stored entry was visited. */
+    long getNextIndex() {
+        return nextIndex;
+    }
+
+    String describeProgress() {
+        return hasFillableGap()
+                ? "it waits for missing records"
+                : "it has reached index=" + nextIndex + " of " + toIndex;
+    }
+
+    /** Starts to read one chunk, unless a read is in progress. */
+    void readNextChunk() {
+        if (isReading || isFinished() || hasFillableGap()) {
+            return;
+        }
+        isReading = true;
+        replica.getStore().exportHistory(nextIndex, toIndex, 0, context.tuning().chunkBytes(), exported -> {
+            isReading = false;
+            // An export passes over a segment that it found damaged.
+            if (replica.isServing() && !hasFillableGap()) {
+                visitChunk(exported);
+            }
+        });
+    }
+
+    private boolean hasFillableGap() {
+        return !replica.getCatchUp()
+                .getLostRecords()
+                .findLostGaps()
+                .containsAll(replica.getStore().getGaps());
+    }
+
+    private void visitChunk(ExportedHistory exported) {
+        byte[] chunk = exported.chunk();
+        if (chunk.length == 0) {
+            nextIndex = toIndex + 1;
+            return;
+        }
+        try {
+            HistoryChunk.decode(FileHeader.readCluster(LittleEndian.wrap(chunk)), replica.getShard(), chunk).stream()
+                    .filter(applied -> applied.entry().index() >= nextIndex)
+                    .forEach(visitor);
+        } catch (DamagedFileException e) {
+            throw new UncheckedIOException(
+                    "shard=" + replica.getShard() + " exported a malformed chunk at index=" + nextIndex, e);
+        }
+        nextIndex = exported.nextIndex();
+    }
+}

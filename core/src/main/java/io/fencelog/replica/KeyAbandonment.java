@@ -1,0 +1,157 @@
+package io.fencelog.replica;
+
+import io.fencelog.api.ErrorCode;
+import io.fencelog.protocol.Command;
+import io.fencelog.protocol.KeyCursor;
+import io.fencelog.protocol.Reply;
+import io.fencelog.replica.state.ShardState;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves {@link Command.AbandonKeys} for one term. Once every possible holder has denied having the missing keys, it restores
+ * those that stored entries show, and only then fills the gaps with empty runs.
+ */
+final class KeyAbandonment {
+    /** Below the timeout of a forwarded call. The work continues, and a repetition gets its result. */
+    private static final long REPLY_TIMEOUT_MILLIS = 500;
+
+    private final Replica replica;
+    private final ReplicaContext context;
+    private final ShardState state;
+    private final ProposalQueue proposals;
+    private final KeyRepairs repairs;
+    private final Queue<WaitingCall> waitingCalls = new ArrayDeque<>();
+    private List<KeyCursor> knownGaps = List.of();
+
+    /** The applied index at which this leader last found further keys missing. */
+    private long lossIndex;
+
+    private @Nullable Job job;
+
+    private record WaitingCall(Command.AbandonKeys command, long deadlineMillis, Consumer<Reply> callback) {}
+
+    private final class Job {
+        final Command.AbandonKeys command;
+        final HistoryScan scan = new HistoryScan(
+                replica, context, 0, applied -> LoggedKeys.visitVerdicts(applied, repairs::restoreVerdict));
+        boolean isStepRunning;
+        boolean isLogged;
+
+        Job(Command.AbandonKeys command) {
+            this.command = command;
+        }
+    }
+
+    KeyAbandonment(Replica replica, ReplicaContext context, ProposalQueue proposals) {
+        this.replica = replica;
+        this.context = context;
+        this.proposals = proposals;
+        state = replica.getState();
+        repairs = new KeyRepairs(replica, context, proposals);
+        observeGaps();
+    }
+
+    void abandonKeys(Command.AbandonKeys command, Consumer<Reply> callback) {
+        observeGaps();
+        Reply.Failure refusal = findRefusal(command);
+        if (refusal != null) {
+            callback.accept(refusal);
+        } else if (findGaps(command).isEmpty()) {
+            proposals.add(command, callback);
+        } else {
+            job = job == null ? new Job(command) : job;
+            waitingCalls.add(new WaitingCall(command, context.getNowMillis() + REPLY_TIMEOUT_MILLIS, callback));
+        }
+    }
+
+    void tick() {
+        observeGaps();
+        repairs.tick();
+        if (job != null && !job.isStepRunning && repairs.isIdle()) {
+            advanceJob(job);
+        }
+        while (!waitingCalls.isEmpty()
+                && (job == null
+                        || context.getNowMillis() >= waitingCalls.element().deadlineMillis())) {
+            WaitingCall call = waitingCalls.remove();
+            if (findGaps(call.command()).isEmpty()) {
+                proposals.add(call.command(), call.callback());
+            } else {
+                call.callback()
+                        .accept(new Reply.Failure(
+                                ErrorCode.UNAVAILABLE,
+                                "the leader is restoring missing keys from its records"
+                                        + (job == null ? "" : "; " + job.scan.describeProgress())));
+            }
+        }
+    }
+
+    private void advanceJob(Job current) {
+        List<KeyCursor> gaps = findGaps(current.command);
+        if (gaps.isEmpty()) {
+            job = null;
+        } else if (!current.scan.isFinished()) {
+            current.scan.readNextChunk();
+        } else if (findRefusal(current.command) == null) {
+            current.isStepRunning = true;
+            if (current.isLogged) {
+                long endOrdinal = Math.min(gaps.get(0).endOrdinal(), current.command.abandonedCount());
+                replica.getKeyIndex()
+                        .getTransfer()
+                        .abandonGaps(endOrdinal, isComplete -> current.isStepRunning = false);
+            } else {
+                // The entry confirms the leader, and gives every later loss a higher index than the command's
+                // readIndex.
+                proposals.add(current.command, reply -> {
+                    current.isStepRunning = false;
+                    current.isLogged = reply instanceof Reply.Done;
+                });
+            }
+        }
+    }
+
+    /** A further loss ends the job: its scan has passed over those keys, and its sender did not know of them. */
+    private void observeGaps() {
+        List<KeyCursor> gaps = replica.getKeyIndex().getGaps();
+        if (!gaps.equals(knownGaps) && !gaps.stream().allMatch(gap -> gap.isCoveredBy(knownGaps))) {
+            lossIndex = replica.getAppliedIndex();
+            job = null;
+        }
+        knownGaps = gaps;
+    }
+
+    private List<KeyCursor> findGaps(Command.AbandonKeys command) {
+        return knownGaps.stream()
+                .filter(gap -> gap.fromOrdinal() < command.abandonedCount())
+                .toList();
+    }
+
+    private Reply.@Nullable Failure findRefusal(Command.AbandonKeys command) {
+        Reply.Failure mismatch =
+                state.getKeys().findMismatch(command.generation(), command.abandonedCount(), state.getLostGeneration());
+        List<KeyCursor> gaps = findGaps(command);
+        if (mismatch != null || gaps.isEmpty()) {
+            return mismatch;
+        }
+        if (command.readIndex() < lossIndex) {
+            return new Reply.Failure(
+                    ErrorCode.FENCED,
+                    "the leader of shard=%d found keys missing at index=%d, after readIndex=%d; check its status, and run the command again"
+                            .formatted(replica.getShard(), lossIndex, command.readIndex()));
+        }
+        Set<Integer> holderIds = new TreeSet<>();
+        gaps.forEach(gap -> holderIds.addAll(replica.getCatchUp().findPossibleKeyHolders(gap)));
+        return holderIds.isEmpty()
+                ? null
+                : new Reply.Failure(
+                        ErrorCode.UNAVAILABLE,
+                        "nodes %s may have the missing keys of shard=%d; start them, on empty directories if their data is gone"
+                                .formatted(holderIds, replica.getShard()));
+    }
+}

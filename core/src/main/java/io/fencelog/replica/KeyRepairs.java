@@ -1,0 +1,106 @@
+package io.fencelog.replica;
+
+import io.fencelog.protocol.Command;
+import io.fencelog.protocol.IdempotencyKey;
+import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.Reply;
+import io.fencelog.storage.keys.KeyLookup;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Proposes a leader's {@link Command.StoreKey}s for the IDs that its index lacks, and repeats those that fail.
+ *
+ * <p>It needs no reservation, because no caller can settle such an ID meanwhile: {@link KeyRequests} refuses absent keys while
+ * the index has a gap or lacks spellings, and no request has the ID of a replay marker.
+ */
+final class KeyRepairs {
+    private static final int MAX_RUNNING_REPAIRS = 512;
+    private static final long RETRY_MILLIS = 100;
+
+    private final Replica replica;
+    private final ReplicaContext context;
+    private final ProposalQueue proposals;
+    private final long term;
+    private final Map<KeyId, Repair> waitingRepairs = new LinkedHashMap<>();
+    private int runningCount;
+    private long resumeMillis = Long.MIN_VALUE;
+
+    /** @param needsAbsence whether {@code command} could hide another verdict in a gap of the index */
+    private record Repair(Command.StoreKey command, List<KeyId> searchedIds, boolean needsAbsence) {}
+
+    KeyRepairs(Replica replica, ReplicaContext context, ProposalQueue proposals) {
+        this.replica = replica;
+        this.context = context;
+        this.proposals = proposals;
+        term = replica.getTerm();
+    }
+
+    /** Stores the verdict that a retained entry gave to {@code id}. */
+    void restoreVerdict(KeyId id, KeyLookup.Settled verdict) {
+        addRepair(id, verdict, List.of(id), false);
+    }
+
+    /** Stores the verdict of a mixed-case key under the lower case, unless that or the upper case has its own. */
+    void storeLowerCase(IdempotencyKey key, KeyLookup.Settled verdict) {
+        List<KeyId> spellingIds = key.listSpellingIds();
+        addRepair(key.getId(), verdict, spellingIds.subList(1, spellingIds.size()), true);
+    }
+
+    /** Stores that only a replay may settle {@code id}. */
+    void storeReplayMarker(KeyId id) {
+        addRepair(id.toReplayMarker(), KeyLookup.Settled.LOST, List.of(id, id.toReplayMarker()), false);
+    }
+
+    /** Returns whether every repair so far is applied, or was not needed. */
+    boolean isIdle() {
+        return runningCount == 0 && waitingRepairs.isEmpty();
+    }
+
+    void tick() {
+        if (runningCount > 0 || waitingRepairs.isEmpty() || context.getNowMillis() < resumeMillis) {
+            return;
+        }
+        List<Repair> repairs =
+                waitingRepairs.values().stream().limit(MAX_RUNNING_REPAIRS).toList();
+        runningCount = repairs.size();
+        for (Repair repair : repairs) {
+            new KeySearch(repair.command().id(), repair.searchedIds(), true)
+                    .findVerdict(this::searchIndex, lookup -> onLookup(repair, lookup));
+        }
+    }
+
+    private void addRepair(KeyId id, KeyLookup.Settled verdict, List<KeyId> searchedIds, boolean needsAbsence) {
+        Command.StoreKey command = new Command.StoreKey(id, verdict.offset(), verdict.payloadHash(), verdict.result());
+        waitingRepairs.putIfAbsent(id, new Repair(command, searchedIds, needsAbsence));
+    }
+
+    /** Drops {@code callback} once the term has ended, because the store may then be closed. */
+    private void searchIndex(KeyId id, Consumer<KeyLookup> callback) {
+        replica.getKeyIndex().lookUpKey(id, lookup -> {
+            if (replica.isServing() && replica.getTerm() == term) {
+                callback.accept(lookup);
+            }
+        });
+    }
+
+    private void onLookup(Repair repair, KeyLookup lookup) {
+        if (lookup == KeyLookup.Missing.ABSENT || (lookup == KeyLookup.Missing.UNKNOWN && !repair.needsAbsence())) {
+            proposals.add(repair.command(), reply -> finishRepair(repair, reply instanceof Reply.Done));
+            replica.requestFlush();
+        } else {
+            finishRepair(repair, lookup != KeyLookup.Missing.UNKNOWN);
+        }
+    }
+
+    private void finishRepair(Repair repair, boolean hasSucceeded) {
+        runningCount--;
+        if (hasSucceeded) {
+            waitingRepairs.remove(repair.command().id());
+        } else {
+            resumeMillis = context.getNowMillis() + RETRY_MILLIS;
+        }
+    }
+}

@@ -1,0 +1,107 @@
+package io.fencelog.replica;
+
+import io.fencelog.api.table.Hashing;
+import io.fencelog.protocol.AppliedEntry;
+import io.fencelog.protocol.BackupLayouts;
+import io.fencelog.protocol.CatchUpMessage;
+import io.fencelog.protocol.Chunk;
+import io.fencelog.protocol.ChunkRequest;
+import io.fencelog.protocol.Generation;
+import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.LittleEndian;
+import io.fencelog.protocol.TrafficClass;
+import io.fencelog.storage.LostHistory;
+import io.fencelog.storage.LostHistoryFile;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+
+/** Reads the idempotency keys of one shard's {@code lost-history} files on this node, for a {@link LostKeyImport}. */
+final class LostKeyDonor {
+    private static final int ID_BYTES = 3 * Long.BYTES;
+
+    private final Replica replica;
+    private final ReplicaContext context;
+    private boolean isReading;
+
+    LostKeyDonor(Replica replica, ReplicaContext context) {
+        this.replica = replica;
+        this.context = context;
+    }
+
+    /** Returns the IDs in a chunk from {@link #readKeys}. */
+    static List<KeyId> decodeIds(Chunk chunk) {
+        List<KeyId> ids = new ArrayList<>();
+        for (ByteBuffer input = LittleEndian.wrap(chunk.bytes()); input.remaining() >= ID_BYTES; ) {
+            ids.add(new KeyId(input.getLong(), input.getLong(), input.getLong()));
+        }
+        return ids;
+    }
+
+    void onFetch(int receiverId, long nonce, ChunkRequest.FetchLostKeys request) {
+        readKeys(
+                request,
+                chunk -> context.network()
+                        .send(
+                                receiverId,
+                                TrafficClass.BULK,
+                                new CatchUpMessage.ChunkReply(replica.getShard(), nonce, true, request, chunk)));
+    }
+
+    /** The chunk's next request equals {@code request} after the last file, and is null if this node cannot answer yet. */
+    void readKeys(ChunkRequest.FetchLostKeys request, Consumer<Chunk> callback) {
+        if (isReading || holdsUnsavedHistory(request.generation())) {
+            callback.accept(Chunk.UNAVAILABLE);
+            return;
+        }
+        LostHistory lostHistory = context.host().getLostHistory();
+        List<LostHistoryFile> files = lostHistory.getFiles().stream()
+                .filter(file -> file.shard() == replica.getShard())
+                .sorted(Comparator.comparing(LostHistoryFile::getName))
+                .toList();
+        long listingHash = files.stream()
+                .flatMapToLong(file -> LongStream.of(file.fromIndex(), file.toIndex(), file.savedMillis()))
+                .reduce(0, Hashing::combine);
+        if (request.listingHash() != listingHash) {
+            callback.accept(
+                    createChunk(new ChunkRequest.FetchLostKeys(request.generation(), listingHash, 0, 0), List.of()));
+        } else if (request.fileIndex() >= files.size()) {
+            callback.accept(createChunk(request, List.of()));
+        } else {
+            isReading = true;
+            lostHistory.readChunk(files.get(request.fileIndex()), request.position(), result -> {
+                isReading = false;
+                callback.accept(result.map(chunk -> createChunk(
+                                new ChunkRequest.FetchLostKeys(
+                                        request.generation(),
+                                        listingHash,
+                                        request.fileIndex() + (chunk.isLast() ? 1 : 0),
+                                        chunk.nextPosition()),
+                                chunk.entries()))
+                        .orElse(Chunk.UNAVAILABLE));
+            });
+        }
+    }
+
+    /** A replica saves the entries of a lost history before it applies the generation that replaces them. */
+    private boolean holdsUnsavedHistory(long generation) {
+        return replica.getHaltReason() == null
+                && !replica.isLogEmpty()
+                && replica.getState().getLostGeneration() < generation;
+    }
+
+    private static Chunk createChunk(ChunkRequest.FetchLostKeys next, List<AppliedEntry> entries) {
+        List<KeyId> ids = new ArrayList<>();
+        entries.stream()
+                .map(AppliedEntry::entry)
+                .filter(entry -> Generation.of(entry.term()) < next.generation())
+                .forEach(entry -> LoggedKeys.visitIds(entry, ids::add));
+        byte[] bytes = new byte[ids.size() * ID_BYTES];
+        ByteBuffer output = LittleEndian.wrap(bytes);
+        ids.forEach(id -> output.putLong(id.timeMillis()).putLong(id.highBits()).putLong(id.lowBits()));
+        return new Chunk(0, 0, BackupLayouts.encode(next), bytes);
+    }
+}

@@ -1,0 +1,140 @@
+package io.fencelog.replica;
+
+import io.fencelog.api.ErrorCode;
+import io.fencelog.protocol.CatchUpMessage;
+import io.fencelog.protocol.Chunk;
+import io.fencelog.protocol.ChunkRequest;
+import io.fencelog.protocol.ClusterMetadata;
+import io.fencelog.protocol.CommandType;
+import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.TrafficClass;
+import io.fencelog.replica.state.RecoveryStage;
+import io.fencelog.replica.state.ShardState;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores a replay marker for each absent key in the {@code lost-history} files of a shard's running nodes. Such a request may have
+ * been answered, so its retry must not count as new. Every step is idempotent, so each leader starts from the beginning.
+ */
+final class LostKeyImport {
+    private static final long RETRY_MILLIS = 100;
+    private static final long POLL_INTERVAL_MILLIS = 10_000;
+
+    private final Replica replica;
+    private final ReplicaContext context;
+    private final ShardState state;
+    private final KeyRepairs repairs;
+    private final SortedMap<Integer, Source> sourcesByNode = new TreeMap<>();
+    private long nextUpdateMillis = Long.MIN_VALUE;
+
+    /** The progress through the files of one node. */
+    private final class Source {
+        final long nonce = context.raft().random().nextLong();
+        ChunkRequest.FetchLostKeys request = new ChunkRequest.FetchLostKeys(state.getLostGeneration(), 0, 0, 0);
+        long dueMillis = Long.MIN_VALUE;
+        boolean isComplete;
+    }
+
+    LostKeyImport(Replica replica, ReplicaContext context, ProposalQueue proposals) {
+        this.replica = replica;
+        this.context = context;
+        state = replica.getState();
+        repairs = new KeyRepairs(replica, context, proposals);
+    }
+
+    void tick() {
+        if (state.getLostGeneration() == 0
+                || replica.isAwaitingGeneration()
+                || replica.getShard() == ClusterMetadata.METADATA_SHARD
+                || !state.supports(CommandType.STORE_KEY)) {
+            return;
+        }
+        if (context.getNowMillis() >= nextUpdateMillis) {
+            nextUpdateMillis = context.getNowMillis() + RETRY_MILLIS;
+            updateSources();
+        }
+        repairs.tick();
+        if (repairs.isIdle()) {
+            sourcesByNode.forEach(this::fetchIfDue);
+        }
+    }
+
+    void onReply(int senderId, CatchUpMessage.ChunkReply reply) {
+        Source source = sourcesByNode.get(senderId);
+        if (source != null && reply.nonce() == source.nonce) {
+            storeChunk(source, reply.request(), reply.chunk());
+        }
+    }
+
+    /** Returns why the shard must not open yet, or null. */
+    Reply.@Nullable Failure findOpeningRefusal() {
+        if (!state.supports(CommandType.STORE_KEY)
+                || (state.getRecoveryStage() != RecoveryStage.REPLAYS
+                        && (state.getRecoveryStage() != RecoveryStage.OPEN
+                                || state.getKeys().isReconciled(state.getLostGeneration())))) {
+            return null;
+        }
+        updateSources();
+        List<Integer> pendingIds = sourcesByNode.entrySet().stream()
+                .filter(source -> !source.getValue().isComplete)
+                .map(Map.Entry::getKey)
+                .toList();
+        return pendingIds.isEmpty() && repairs.isIdle()
+                ? null
+                : new Reply.Failure(
+                        ErrorCode.UNAVAILABLE,
+                        "shard=%d has yet to store the keys in the lost-history files of nodes %s; if this lasts, see their status and logs"
+                                .formatted(replica.getShard(), pendingIds));
+    }
+
+    private void updateSources() {
+        Set<Integer> nodeIds = new TreeSet<>(context.host().getMetadata().getPlacement(replica.getShard()));
+        nodeIds.addAll(replica.getMembership().getMembers());
+        nodeIds.removeIf(nodeId ->
+                nodeId != context.raft().nodeId() && !context.raft().peers().isAlive(nodeId));
+        sourcesByNode.keySet().retainAll(nodeIds);
+        nodeIds.forEach(nodeId -> sourcesByNode.computeIfAbsent(nodeId, unused -> new Source()));
+    }
+
+    private void fetchIfDue(int nodeId, Source source) {
+        if (context.getNowMillis() < source.dueMillis) {
+            return;
+        }
+        source.dueMillis = context.getNowMillis() + 2L * context.tuning().quorumTimeoutMillis();
+        ChunkRequest.FetchLostKeys request = source.request;
+        if (nodeId == context.raft().nodeId()) {
+            replica.getCatchUp().getLostKeyDonor().readKeys(request, chunk -> storeChunk(source, request, chunk));
+        } else {
+            context.network()
+                    .send(
+                            nodeId,
+                            TrafficClass.BULK,
+                            new CatchUpMessage.ChunkFetch(
+                                    replica.getShard(),
+                                    source.nonce,
+                                    context.tuning().chunkBytes(),
+                                    request));
+        }
+    }
+
+    private void storeChunk(Source source, ChunkRequest request, Chunk chunk) {
+        if (!request.equals(source.request)) {
+            return;
+        }
+        if (chunk.findNextRequest() instanceof ChunkRequest.FetchLostKeys next) {
+            LostKeyDonor.decodeIds(chunk).forEach(repairs::storeReplayMarker);
+            source.isComplete = next.equals(request);
+            source.request = next;
+            source.dueMillis = context.getNowMillis() + (source.isComplete ? POLL_INTERVAL_MILLIS : 0);
+        } else {
+            source.isComplete = false;
+            source.dueMillis = context.getNowMillis() + RETRY_MILLIS;
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package io.fencelog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencelog.api.ErrorCode;
+import io.fencelog.protocol.RecordVerdict;
+import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.Request;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** An operator abandons keys whose runs are gone. */
+class KeyRestorationScenarioTest extends KeyScenario {
+    @Test
+    void retainedEntriesKeepTheirVerdicts() {
+        List<KeyedPayment> payments = commitKeys(50, this::createKeyed);
+        KeyedPayment cancelled = createKeyed();
+        settle(cancelled.createResolve());
+        loseRuns(ALL_NODE_IDS);
+
+        callWithRetries(createAbandonment(51), SHARD);
+
+        for (int leaderId : ALL_NODE_IDS) {
+            callWithRetries(new Request.TransferLeader(leaderId), SHARD);
+            assertDuplicates(payments);
+            assertThat(settle(payments.get(0).createConflictingAppend()))
+                    .isEqualTo(RecordVerdict.Status.PAYLOAD_MISMATCH);
+            assertThat(settle(cancelled.createAppend())).isEqualTo(RecordVerdict.Status.NEVER);
+        }
+    }
+
+    @Test
+    void stoppedVoterPreventsTheAbandonment() {
+        List<KeyedPayment> payments = commitKeys(5, this::createKeyed);
+        loseRuns(List.of(1, 2, 3, 4));
+
+        assertThat(awaitReply(sendCall(1, createAbandonment(5))))
+                .isInstanceOfSatisfying(
+                        Reply.Failure.class,
+                        failure -> assertThat(failure.message()).contains("nodes [5] may have"));
+
+        startNodes(List.of(5));
+        assertDuplicates(payments);
+    }
+
+    @Test
+    void peerDonatesThePartOfAGapThatItHas() {
+        commitKeys(5, this::createKeyed);
+        saveSnapshot(5);
+        List<String> firstRuns = listRuns(5);
+        commitKeys(3, this::createKeyed);
+        loseRuns(List.of(1, 2, 3, 4));
+        deleteFiles(5, firstRuns);
+
+        startNodes(List.of(5));
+
+        simulation.pollUntil(
+                "keys-fetched", () -> getReplica(1).getStatus().keys().missingCount() == 5);
+        events.runFor(3000);
+        callWithRetries(createAbandonment(8), SHARD);
+    }
+
+    @Test
+    void delayedCopyAbandonsNoLaterLoss() {
+        commitKeys(5, this::createKeyed);
+        loseRuns(ALL_NODE_IDS);
+        Request delayed = createAbandonment(5);
+        callWithRetries(delayed, SHARD);
+        callWithRetries(delayed, SHARD);
+        events.runFor(3000);
+        loseRuns(ALL_NODE_IDS);
+
+        assertThat(awaitReply(sendCall(1, delayed)))
+                .isInstanceOfSatisfying(
+                        Reply.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.FENCED));
+
+        callWithRetries(createAbandonment(getReplica(1).getState().getKeys().getCount()), SHARD);
+    }
+
+    /** Stops all nodes, and starts {@code nodeIds} without their runs. */
+    private void loseRuns(List<Integer> nodeIds) {
+        ALL_NODE_IDS.forEach(this::saveSnapshot);
+        crashNodes(ALL_NODE_IDS);
+        nodeIds.forEach(nodeId -> deleteFiles(nodeId, listRuns(nodeId)));
+        startNodes(nodeIds);
+        commitPayments(1);
+        events.runFor(3000);
+    }
+}
