@@ -55,15 +55,26 @@ final class SessionRoutes {
     private static CompletableFuture<Response> fenceClient(Exchange exchange) {
         String clientId = exchange.getName("clientId");
         return callHomeShard(exchange.gateway(), clientId, new Request.GetEpoch(clientId))
-                .thenCompose(current -> {
-                    if (current.epoch() == 0) {
+                .thenCompose(current -> current.epoch() == 0
+                        ? checkGrantMayBeLost(exchange.gateway(), clientId).thenApply(unused -> current)
+                        : CompletableFuture.completedFuture(current))
+                .thenCompose(current -> openNextEpoch(
+                        exchange.gateway(),
+                        new Command.GrantEpoch(
+                                clientId, exchange.getCondition("expectedEpoch", 0, current.epoch()), FENCE_NONCE)));
+    }
+
+    /** Fails for a client without an epoch, unless its home shard has lost history: its session may then continue on other shards. */
+    private static CompletableFuture<Void> checkGrantMayBeLost(Gateway gateway, String clientId) {
+        return gateway.call(
+                        Sharding.getHomeShard(clientId, gateway.getShardCount()),
+                        new Request.Describe(),
+                        Reply.ShardInfo.class)
+                .thenAccept(homeShard -> {
+                    if (homeShard.generation() == 0) {
                         throw new ApiException(
                                 ErrorCode.UNKNOWN_EPOCH, "clientId=" + clientId + " has never had a session");
                     }
-                    return openNextEpoch(
-                            exchange.gateway(),
-                            new Command.GrantEpoch(
-                                    clientId, exchange.getCondition("expectedEpoch", 1, current.epoch()), FENCE_NONCE));
                 });
     }
 

@@ -1060,7 +1060,7 @@ components:
       name: expectedEpoch
       in: query
       description: The epoch to end. If a process has opened a later one, 409. Without it, 428
-      schema: {type: integer, format: int64, minimum: 1}
+      schema: {type: integer, format: int64, minimum: 0}
     expectedVersion:
       name: expectedVersion
       in: query

@@ -1,0 +1,39 @@
+package io.fencelog.testkit.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencelog.protocol.Generation;
+import io.fencelog.testkit.EmbeddedCluster;
+import java.io.File;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class LostGrantFenceTest {
+    @Test
+    void fencesClientWhoseGrantItsHomeShardHasLost(@TempDir File copy) throws Exception {
+        try (EmbeddedCluster cluster =
+                EmbeddedCluster.builder().nodes(1).shards(1).start()) {
+            File directory = cluster.getConfig().getNode(1).dataDirectory().toFile();
+            JsonClient node = JsonClient.of(cluster, 1);
+            cluster.stopNode(1);
+            FileUtils.copyDirectory(directory, copy);
+            cluster.startNode(1);
+            node.openFirstSession("engine");
+            cluster.crashNode(1);
+            cluster.wipeNode(1);
+            FileUtils.copyDirectory(copy, directory);
+            cluster.startNode(1);
+            long generation = cluster.confirmCopy();
+
+            long epoch = node.callWithCondition("POST /v1/clients/engine/fence")
+                    .assertSuccess()
+                    .required("epoch")
+                    .asLong();
+
+            assertThat(Generation.of(epoch)).isEqualTo(generation);
+        }
+    }
+}
