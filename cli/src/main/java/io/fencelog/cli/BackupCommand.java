@@ -202,8 +202,9 @@ final class BackupCommand {
             long expectedOffset =
                     nextOffset.getAndSet(records.get(records.size() - 1).offset() + 1);
             if (records.get(0).offset() > expectedOffset) {
-                Output.printProgress("offsets %d through %d were trimmed before a backup copied them"
-                        .formatted(expectedOffset, records.get(0).offset() - 1));
+                Output.printProgress(
+                        "offsets %d through %d are not archived for this backup; see `backup verify`, and --backup for an earlier generation"
+                                .formatted(expectedOffset, records.get(0).offset() - 1));
             }
             format.printRecords(output, records);
         });

@@ -7,6 +7,8 @@ import io.fencelog.protocol.RecordPages;
 import io.fencelog.storage.file.FileHeader;
 import io.fencelog.storage.segment.HistoryChunk;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -52,24 +54,23 @@ public final class Backup {
 
     /**
      * Passes up to {@code maxRecords} records from {@code fromOffset} up to the cut to {@code consumer}, in pages. They include
-     * those that the cluster has trimmed since an earlier backup of the same generation copied them.
+     * those that the cluster has trimmed since an earlier backup copied them, but none that it has lost.
      */
     public void readRecords(int shard, long fromOffset, long maxRecords, Consumer<List<LogRecord>> consumer)
             throws IOException {
         Limits.checkRange("shard", shard, 0, manifest.cuts().size() - 1L);
         Limits.checkRange("fromOffset", fromOffset, 0, Long.MAX_VALUE);
         Limits.checkRange("maxRecords", maxRecords, 1, Long.MAX_VALUE);
-        checkArchive(shard);
+        long nextOffset = fromOffset;
         long remainingCount = maxRecords;
-        for (BackupFile file : getShardFiles(shard).records.values()) {
-            long firstOffset = Math.max(fromOffset, file.getExtent().firstOffset());
-            long count = Math.min(
-                    remainingCount,
-                    Math.min(getCut(shard).endOffset(), file.getExtent().endOffset()) - firstOffset);
+        for (ArchivedFile archived : findArchivedFiles(shard)) {
+            long firstOffset = Math.max(nextOffset, archived.file().getExtent().firstOffset());
+            long count = Math.min(remainingCount, archived.endOffset() - firstOffset);
             if (count > 0) {
+                nextOffset = firstOffset + count;
                 remainingCount -= count;
                 readEntries(
-                        file,
+                        archived.file(),
                         entries -> consumer.accept(entries.stream()
                                 .filter(entry ->
                                         entry.getEndOffset() > firstOffset && entry.firstOffset() < firstOffset + count)
@@ -78,6 +79,40 @@ public final class Backup {
                                         record.offset() >= firstOffset && record.offset() < firstOffset + count)
                                 .toList()));
             }
+        }
+    }
+
+    /** A file whose records below {@code endOffset} belong to this backup's history. */
+    private record ArchivedFile(BackupFile file, long endOffset) {}
+
+    /** Returns the files of this and earlier generations by their first offset. Those of different generations may overlap. */
+    private List<ArchivedFile> findArchivedFiles(int shard) throws IOException {
+        List<ArchivedFile> files = new ArrayList<>();
+        long endOffset = getCut(shard).endOffset();
+        addArchivedFiles(shard, endOffset, files);
+        Backup backup = this;
+        while (backup.getCut(shard).generation() != 0 && directory.hasManifest(backup.manifest.number() - 1)) {
+            Backup previous = directory.readBackup(backup.manifest.number() - 1);
+            if (previous.getCut(shard).generation() != backup.getCut(shard).generation()) {
+                List<Long> survivingOffsets = backup.manifest.survivingOffsets();
+                endOffset = survivingOffsets.isEmpty() ? 0 : Math.min(endOffset, survivingOffsets.get(shard));
+                if (endOffset == 0) {
+                    break;
+                }
+                previous.addArchivedFiles(shard, endOffset, files);
+            }
+            backup = previous;
+        }
+        files.sort(
+                Comparator.comparingLong(archived -> archived.file().getExtent().firstOffset()));
+        return files;
+    }
+
+    private void addArchivedFiles(int shard, long endOffset, List<ArchivedFile> files) {
+        checkArchive(shard);
+        for (BackupFile file : getShardFiles(shard).records.values()) {
+            files.add(
+                    new ArchivedFile(file, Math.min(endOffset, file.getExtent().endOffset())));
         }
     }
 

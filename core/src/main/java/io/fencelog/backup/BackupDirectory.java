@@ -104,6 +104,10 @@ public final class BackupDirectory {
         return List.copyOf(manifests.keySet());
     }
 
+    boolean hasManifest(long number) {
+        return manifests.containsKey(number);
+    }
+
     public Backup readLatestBackup() throws IOException {
         if (manifests.isEmpty()) {
             throw createFailure(
@@ -167,8 +171,13 @@ public final class BackupDirectory {
     }
 
     BackupManifest writeManifest(
-            long timeMillis, ClusterMetadata metadata, List<BackupManifest.ShardCut> cuts, boolean keepsCheckpoint) {
-        BackupManifest manifest = new BackupManifest(latestNumber + 1, timeMillis, metadata, cuts, keepsCheckpoint);
+            long timeMillis,
+            ClusterMetadata metadata,
+            List<BackupManifest.ShardCut> cuts,
+            boolean keepsCheckpoint,
+            List<Long> survivingOffsets) {
+        BackupManifest manifest =
+                new BackupManifest(latestNumber + 1, timeMillis, metadata, cuts, keepsCheckpoint, survivingOffsets);
         BackupFileWriter writer = startFile(BackupFile.Kind.MANIFEST, 0);
         writer.appendFrame(manifest.encode());
         manifests.put(manifest.number(), writer.finishFile(manifest.number()));

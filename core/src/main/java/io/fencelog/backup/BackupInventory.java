@@ -111,6 +111,11 @@ public final class BackupInventory {
                 generation = cut.generation();
                 previousIndex = 0;
                 fromOffset = Math.min(fromOffset, cut.trimOffset());
+                List<Long> survivingOffsets = backup.getManifest().survivingOffsets();
+                if (!survivingOffsets.isEmpty()) {
+                    // The previous backup holds other, lost records at these offsets.
+                    addGaps(gapsByCause, Cause.MISSED, gaps, survivingOffsets.get(shard), fromOffset);
+                }
             }
             long retainedOffset = Math.max(fromOffset, cut.trimOffset());
             addGaps(gapsByCause, trimCause, gaps, fromOffset, retainedOffset);

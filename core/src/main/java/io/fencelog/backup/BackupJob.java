@@ -86,22 +86,33 @@ public final class BackupJob {
 
     private CompletableFuture<ShardBackup> prepareShard(int shard) {
         return source.describeShard(shard)
-                .thenCompose(info -> checkHistory(shard, info.generation())
-                        .thenApply(unused -> new ShardBackup(context, shard, info.generation())));
+                .thenCompose(info -> findSurvivingOffset(shard, info.generation())
+                        .thenApply(survivingOffset ->
+                                new ShardBackup(context, shard, info.generation(), survivingOffset)));
     }
 
-    /** Fails as a subscriber does if the previous backup holds records that the shard has lost since. */
-    private CompletableFuture<?> checkHistory(int shard, long generation) {
-        BackupManifest.ShardCut last = previous == null ? null : previous.cuts().get(shard);
-        if (last == null
-                || last.generation() == generation
-                || generation <= context.options().acceptedGeneration()) {
-            return CompletableFuture.completedFuture(null);
+    /** Fails as a subscriber does if the previous backup holds records that the shard has lost since, unless that loss is accepted. */
+    private CompletableFuture<Long> findSurvivingOffset(int shard, long generation) {
+        if (previous == null) {
+            return CompletableFuture.completedFuture(0L);
+        }
+        BackupManifest.ShardCut last = previous.cuts().get(shard);
+        if (last.generation() == generation) {
+            return CompletableFuture.completedFuture(last.endOffset());
+        }
+        boolean isLossAccepted = generation <= context.options().acceptedGeneration();
+        // A shard that was rolled back to an earlier generation knows nothing about the later one.
+        if (isLossAccepted && generation < last.generation()) {
+            return CompletableFuture.completedFuture(0L);
         }
         return source.call(shard, new Request.Read(last.endOffset(), 1, 1, 0, last.generation()))
+                .thenApply(page -> last.endOffset())
                 .exceptionally(failure -> {
                     Throwable cause = Futures.unwrapFailure(failure);
                     if (cause instanceof HistoryLostException loss) {
+                        if (isLossAccepted) {
+                            return Math.min(last.endOffset(), loss.getSurvivingOffset());
+                        }
                         throw new HistoryLostException(
                                 "the last backup holds records of shard=%d from survivingOffset=%d on that the cluster has lost; reconcile them, then continue with generation=%d"
                                         .formatted(shard, loss.getSurvivingOffset(), loss.getGeneration()),
@@ -109,7 +120,7 @@ public final class BackupJob {
                                 loss.getSurvivingOffset());
                     }
                     if (cause instanceof OffsetTrimmedException) {
-                        return new Reply.Done();
+                        return last.endOffset();
                     }
                     throw new CompletionException(cause);
                 });
@@ -141,7 +152,8 @@ public final class BackupJob {
                         IntStream.range(0, shardCount)
                                 .mapToObj(shard -> shards.get(shard).createCut(cut.get(shard)))
                                 .toList(),
-                        context.options().keepCheckpoint());
+                        context.options().keepCheckpoint(),
+                        shards.stream().map(shard -> shard.survivingOffset).toList());
     }
 
     private CompletableFuture<List<Void>> runOnAllShards(Function<ShardBackup, CompletableFuture<Void>> step) {

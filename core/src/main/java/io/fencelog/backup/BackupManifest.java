@@ -7,7 +7,6 @@ import io.fencelog.protocol.codec.MetadataCodec;
 import io.fencelog.replica.state.AbandonedRecords;
 import io.fencelog.storage.file.DamagedFileException;
 import java.io.ByteArrayInputStream;
-import java.io.DataInput;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.BufferUnderflowException;
@@ -15,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Completes one backup of a directory.
@@ -22,14 +22,21 @@ import java.util.stream.LongStream;
  * <pre>
  * int64 number, int64 timeMillis, int32 metadata length, metadata, then per shard the int64 fields of its cut,
  * and from format version 2 on int8 keepsCheckpoint     (little-endian),
- * then per shard its {@link AbandonedRecords}
+ * then per shard its {@link AbandonedRecords},
+ * and from format version 3 on per shard int64 survivingOffset     (little-endian)
  * </pre>
  *
  * @param timeMillis a time on the clock of the backup's machine; every record that was acknowledged before it is included
  * @param keepsCheckpoint whether the cluster was to keep the later records for the next backup; false in format version 1
+ * @param survivingOffsets per shard, the end of the previous backup's records that its history has not lost; empty before format version 3
  */
 public record BackupManifest(
-        long number, long timeMillis, ClusterMetadata metadata, List<ShardCut> cuts, boolean keepsCheckpoint) {
+        long number,
+        long timeMillis,
+        ClusterMetadata metadata,
+        List<ShardCut> cuts,
+        boolean keepsCheckpoint,
+        List<Long> survivingOffsets) {
     private static final int CUT_BYTES = 8 * Long.BYTES;
 
     /**
@@ -79,7 +86,7 @@ public record BackupManifest(
             Limits.checkRange("length of the cuts", input.remaining(), cutBytes, bytes.length);
             int trailerIndex = input.position() + (int) cutBytes;
             boolean hasTrailer = trailerIndex < bytes.length;
-            DataInput trailer =
+            DataInputStream trailer =
                     new DataInputStream(new ByteArrayInputStream(bytes, trailerIndex, bytes.length - trailerIndex));
             boolean keepsCheckpoint = hasTrailer && trailer.readBoolean();
             List<ShardCut> cuts = new ArrayList<>();
@@ -95,7 +102,12 @@ public record BackupManifest(
                         input.getLong(),
                         hasTrailer ? AbandonedRecords.decode(trailer) : AbandonedRecords.NONE));
             }
-            return new BackupManifest(number, timeMillis, metadata, List.copyOf(cuts), keepsCheckpoint);
+            ByteBuffer offsets = LittleEndian.wrap(trailer.readAllBytes());
+            List<Long> survivingOffsets = Stream.generate(offsets::getLong)
+                    .limit(offsets.hasRemaining() ? cuts.size() : 0)
+                    .toList();
+            return new BackupManifest(
+                    number, timeMillis, metadata, List.copyOf(cuts), keepsCheckpoint, survivingOffsets);
         } catch (BufferUnderflowException | IOException | IllegalArgumentException e) {
             throw new DamagedFileException("the manifest is malformed: " + e, e);
         }
@@ -106,7 +118,7 @@ public record BackupManifest(
         List<byte[]> abandoned =
                 cuts.stream().map(cut -> cut.abandoned().encode()).toList();
         int trailerBytes =
-                1 + abandoned.stream().mapToInt(encoded -> encoded.length).sum();
+                1 + abandoned.stream().mapToInt(encoded -> encoded.length).sum() + survivingOffsets.size() * Long.BYTES;
         byte[] bytes = new byte
                 [2 * Long.BYTES + Integer.BYTES + encodedMetadata.length + cuts.size() * CUT_BYTES + trailerBytes];
         ByteBuffer output = LittleEndian.wrap(bytes).putLong(number).putLong(timeMillis);
@@ -125,6 +137,7 @@ public record BackupManifest(
         }
         output.put((byte) (keepsCheckpoint ? 1 : 0));
         abandoned.forEach(output::put);
+        survivingOffsets.forEach(output::putLong);
         return bytes;
     }
 }

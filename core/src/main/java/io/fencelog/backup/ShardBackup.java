@@ -18,13 +18,17 @@ import java.util.function.ToLongFunction;
 
 /** The steps of a {@link BackupJob} on one shard. They run one at a time. */
 final class ShardBackup {
+    /** See {@link BackupManifest#survivingOffsets}. */
+    final long survivingOffset;
+
     private final BackupContext context;
     private final ShardFiles files;
     private final RecordCopier records;
     private final KeyCopier keys;
     private AbandonedRecords abandoned = AbandonedRecords.NONE;
 
-    ShardBackup(BackupContext context, int shard, long generation) {
+    ShardBackup(BackupContext context, int shard, long generation, long survivingOffset) {
+        this.survivingOffset = survivingOffset;
         this.context = context;
         files = context.directory().getShardFiles(shard, generation);
         records = new RecordCopier(context, files);

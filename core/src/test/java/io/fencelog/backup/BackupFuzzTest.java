@@ -40,7 +40,8 @@ class BackupFuzzTest {
                         2,
                         metadata,
                         List.of(new BackupManifest.ShardCut(0, 9, 0, 5, 3, 2, 4, 5, AbandonedRecords.NONE)),
-                        true)
+                        true,
+                        List.of(0L))
                 .encode();
         try {
             BackupManifest manifest = BackupManifest.decode(changeBytes(valid, input));
