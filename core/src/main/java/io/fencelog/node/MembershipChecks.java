@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Decides from the status of the reachable nodes whether one node can be stopped or removed. */
@@ -42,7 +43,7 @@ public final class MembershipChecks {
     }
 
     /**
-     * Like {@link #findDrainBlockers}, for the shards in which the node is a healthy voter. Any other shard loses nothing
+     * Like {@link #findDrainBlockers}, for the shards in which the node is a healthy voter. Any other data shard loses nothing
      * by a change of the node's address, and may need it.
      */
     public List<String> findMoveBlockers(int nodeId) {
@@ -50,7 +51,7 @@ public final class MembershipChecks {
                 leader -> findDrainBlocker(nodeId, leader)
                         .filter(reason ->
                                 findHealthyVoters(leader).stream().anyMatch(voter -> voter.nodeId() == nodeId)),
-                Optional.empty());
+                shard -> shard == ClusterMetadata.METADATA_SHARD);
     }
 
     private Optional<String> findDrainBlocker(int nodeId, ReplicaStatus leader) {
@@ -119,11 +120,10 @@ public final class MembershipChecks {
     }
 
     private List<String> findBlockers(Function<ReplicaStatus, Optional<String>> leaderCheck) {
-        return findBlockers(leaderCheck, Optional.of("has no reachable leader"));
+        return findBlockers(leaderCheck, shard -> true);
     }
 
-    private List<String> findBlockers(
-            Function<ReplicaStatus, Optional<String>> leaderCheck, Optional<String> leaderlessReason) {
+    private List<String> findBlockers(Function<ReplicaStatus, Optional<String>> leaderCheck, IntPredicate needsLeader) {
         List<String> blockers = new ArrayList<>();
         for (int shard = ClusterMetadata.METADATA_SHARD; shard < shardCount; shard++) {
             String prefix = "shard " + shard + " ";
@@ -131,7 +131,7 @@ public final class MembershipChecks {
                     .filter(replica -> replica.role() == ReplicaRole.LEADER)
                     .max(Comparator.comparingLong(ReplicaStatus::term))
                     .map(leaderCheck)
-                    .orElse(leaderlessReason)
+                    .orElse(needsLeader.test(shard) ? Optional.of("has no reachable leader") : Optional.empty())
                     .ifPresent(reason -> blockers.add(prefix + reason));
         }
         return blockers;

@@ -145,7 +145,7 @@ final class LeaderService {
         } else if (request instanceof BackupRequest backup) {
             serveBackup(backup, callback);
         } else if (request instanceof Request.TransferLeader transfer) {
-            callback.accept(transferTo(transfer.nodeId()));
+            serveTransfer(transfer.nodeId(), callback);
         } else {
             reads.add(request, callback);
         }
@@ -216,10 +216,18 @@ final class LeaderService {
         });
     }
 
-    private Reply transferTo(int nodeId) {
+    /** A deposed leader must not report that it leads. */
+    private void serveTransfer(int nodeId, Consumer<Reply> callback) {
         if (nodeId == leader.getLeaderId()) {
-            return new Reply.Done();
+            reads.add(
+                    new Request.Describe(),
+                    reply -> callback.accept(reply instanceof Reply.Failure ? reply : new Reply.Done()));
+        } else {
+            callback.accept(transferTo(nodeId));
         }
+    }
+
+    private Reply transferTo(int nodeId) {
         List<Integer> voters = log.getMembership().voters();
         if (!voters.contains(nodeId)) {
             return new Reply.Failure(

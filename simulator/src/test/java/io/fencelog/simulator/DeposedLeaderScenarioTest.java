@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -15,6 +16,13 @@ class DeposedLeaderScenarioTest extends Scenario {
         commitPayments(unreadRecordCount);
 
         assertRefusedAfterIsolation(new Request.Read(getEndOffset() - unreadRecordCount, 1000, 1 << 20, 50, 0));
+    }
+
+    @Test
+    void transferToItselfIsRefused() {
+        assertThat(awaitReply(sendCall(1, new Request.TransferLeader(1)))).isInstanceOf(Reply.Done.class);
+
+        assertRefusedAfterIsolation(new Request.TransferLeader(1));
     }
 
     private void assertRefusedAfterIsolation(Request request) {

@@ -20,6 +20,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -44,7 +45,7 @@ final class AdminRoutes {
                 Route.of("POST /v1/nodes/{node}/replace?expectedVersion", AdminRoutes::replaceNode, nodeFields),
                 Route.of(
                         "POST /v1/nodes/{node}/move?expectedVersion",
-                        AdminRoutes::moveNode,
+                        this::moveNode,
                         "host",
                         "clientPort",
                         "httpPort",
@@ -83,9 +84,12 @@ final class AdminRoutes {
         return changeMetadata(exchange, version -> new MetadataChange.ReplaceNode(version, oldNodeId, node));
     }
 
-    private static CompletableFuture<Response> moveNode(Exchange exchange) {
+    private CompletableFuture<Response> moveNode(Exchange exchange) {
         NodeInfo node = parseNode(getNodeId(exchange), exchange.body());
-        return changeMetadata(exchange, version -> new MetadataChange.MoveNode(version, node));
+        return checkNoBlockers(exchange, checks -> checks.findMoveBlockers(node.id()))
+                .thenComposeAsync(
+                        unused -> changeMetadata(exchange, version -> new MetadataChange.MoveNode(version, node)),
+                        exchange.gateway().getEventLoop());
     }
 
     private static CompletableFuture<Response> drainNode(Exchange exchange) {
@@ -115,17 +119,21 @@ final class AdminRoutes {
         if (exchange.gateway().getLocalMetadata().findNode(nodeId).isEmpty()) {
             throw new IllegalArgumentException("node=" + nodeId + " is not in the cluster");
         }
-        return probedStatuses.get().thenApply(nodes -> {
+        return checkNoBlockers(exchange, checks -> checks.findStopBlockers(nodeId))
+                .thenApply(unused -> Response.ofJson(Map.of("safe", true)));
+    }
+
+    private CompletableFuture<Void> checkNoBlockers(Exchange exchange, Function<MembershipChecks, List<String>> check) {
+        return probedStatuses.get().thenAccept(nodes -> {
             List<NodeObservation> observations = nodes.stream()
                     .flatMap(node -> Stream.ofNullable(node.status()))
                     .map(StatusReport::toObservation)
                     .toList();
             List<String> blockers =
-                    new MembershipChecks(exchange.gateway().getShardCount(), observations).findStopBlockers(nodeId);
+                    check.apply(new MembershipChecks(exchange.gateway().getShardCount(), observations));
             if (!blockers.isEmpty()) {
                 throw createRefusal(String.join("; ", blockers));
             }
-            return Response.ofJson(Map.of("safe", true));
         });
     }
 

@@ -62,6 +62,11 @@ final class Gateway {
         return service.getStatus().node().metadata();
     }
 
+    /** Returns the connection's thread, on which calls must start. */
+    EventLoop getEventLoop() {
+        return eventLoop;
+    }
+
     int getShardCount() {
         return getLocalMetadata().shardCount();
     }

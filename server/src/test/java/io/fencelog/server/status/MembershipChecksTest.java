@@ -35,7 +35,8 @@ class MembershipChecksTest {
                         .findMoveBlockers(2))
                 .isEmpty();
         assertThat(createChecks(ReplicaRole.LEADER).findMoveBlockers(2)).isEmpty();
-        assertThat(createChecks(ReplicaRole.CANDIDATE).findMoveBlockers(2)).isEmpty();
+        assertThat(createChecks(ReplicaRole.CANDIDATE).findMoveBlockers(2))
+                .containsExactly("shard -1 has no reachable leader");
     }
 
     @Test

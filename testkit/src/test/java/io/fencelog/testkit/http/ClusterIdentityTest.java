@@ -224,6 +224,22 @@ class ClusterIdentityTest {
     }
 
     @Test
+    void moveOfANodeThatTheMajorityNeedsIsRefused() throws Exception {
+        cluster.crashNode(3);
+
+        // A move without the check would get CONFLICT for this version.
+        String error = JsonClient.of(cluster, 1)
+                .call(
+                        "POST /v1/nodes/2/move?expectedVersion=1",
+                        "{'host':'127.0.0.1','clientPort':1,'httpPort':2,'peerPort':3}")
+                .body()
+                .get("error")
+                .asString();
+
+        assertThat(error).isEqualTo("REFUSED");
+    }
+
+    @Test
     void onlyNodeOfAClusterRegistersItsNewAddress() throws Exception {
         try (EmbeddedCluster single = startWithSharedClusterId(1);
                 PortReservation ports = PortReservation.reserveBlocks(1)) {
