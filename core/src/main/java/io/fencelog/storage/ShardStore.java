@@ -10,6 +10,7 @@ import io.fencelog.raft.RaftStore;
 import io.fencelog.storage.keys.KeyIndex;
 import io.fencelog.storage.segment.ExportedHistory;
 import io.fencelog.storage.segment.HistoryGap;
+import io.fencelog.storage.segment.HistoryReader;
 import io.fencelog.storage.snapshot.SnapshotInfo;
 import io.fencelog.storage.snapshot.SnapshotLoader;
 import io.fencelog.storage.snapshot.SnapshotPin;
@@ -68,7 +69,10 @@ public interface ShardStore extends RaftStore {
      */
     void readByOffset(long fromOffset, int maxRecords, int maxBytes, Consumer<List<AppliedEntry>> callback);
 
-    /** Reads the stored entries that applied any of the given sequences of {@code session}, in log order. */
+    /**
+     * Reads the stored entries that applied any of the given sequences of {@code session}, in log order. If {@link
+     * HistoryReader#isFullSequencePage} holds for them, later ones may have been left out.
+     */
     void readBySequence(SessionId session, long firstSequence, int count, Consumer<List<AppliedEntry>> callback);
 
     /**

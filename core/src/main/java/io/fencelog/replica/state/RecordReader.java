@@ -9,6 +9,8 @@ import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.SessionId;
 import io.fencelog.storage.ShardStore;
+import io.fencelog.storage.segment.HistoryReader;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -40,14 +42,17 @@ public final class RecordReader {
      * The attempts that wait for each read. A retry joins the read of the attempt that timed out: with its own read it
      * would lengthen the queue, and once that exceeds the clients' timeout, every answer would arrive too late.
      */
-    private final Map<SequenceRange, List<Attempt>> attemptsByRead = new HashMap<>();
+    private final Map<Lookup, List<Consumer<Reply>>> attemptsByRead = new HashMap<>();
 
     private final Queue<Runnable> waitingPageReads = new ArrayDeque<>();
     private int activePageReadCount;
 
-    private record SequenceRange(SessionId session, long firstSequence, int count) {}
-
-    private record Attempt(VerdictCollector collector, Consumer<Reply> callback) {}
+    private record Lookup(
+            SessionId session,
+            long firstSequence,
+            int count,
+            @Nullable ByteBuffer attempt,
+            BitSet appliedRecords) {}
 
     /** {@code log} returns the entry at an index, from {@link #add} until {@link #evictThrough}. */
     public RecordReader(ShardState state, ShardStore store, LongFunction<LogEntry> log) {
@@ -116,7 +121,15 @@ public final class RecordReader {
         while (!collector.isComplete()) {
             RecordRun run = recent.findRun(session, collector.getFirstMissingSequence());
             if (run == null || !collector.collectRun(run)) {
-                collectFromStore(session, collector, callback);
+                collectFromStore(
+                        new Lookup(
+                                session,
+                                firstSequence,
+                                count,
+                                attempt == null ? null : ByteBuffer.wrap(attempt),
+                                (BitSet) appliedRecords.clone()),
+                        collector,
+                        callback);
                 return;
             }
         }
@@ -130,47 +143,60 @@ public final class RecordReader {
         }
     }
 
-    private void collectFromStore(SessionId session, VerdictCollector collector, Consumer<Reply> callback) {
-        SequenceRange range =
-                new SequenceRange(session, collector.getFirstMissingSequence(), collector.getMissingSpan());
-        if (attemptsByRead.size() >= MAX_PENDING_SEQUENCE_READS && !attemptsByRead.containsKey(range)) {
+    private void collectFromStore(Lookup lookup, VerdictCollector collector, Consumer<Reply> callback) {
+        if (attemptsByRead.size() >= MAX_PENDING_SEQUENCE_READS && !attemptsByRead.containsKey(lookup)) {
             callback.accept(new Reply.Failure(
                     ErrorCode.OVERLOADED,
                     "the shard has reached its limit of " + MAX_PENDING_SEQUENCE_READS + " verdict lookups on disk"));
             return;
         }
-        List<Attempt> attempts = attemptsByRead.computeIfAbsent(range, unused -> new ArrayList<>());
-        attempts.add(new Attempt(collector, callback));
-        if (attempts.size() > 1) {
-            return;
+        List<Consumer<Reply>> attempts = attemptsByRead.computeIfAbsent(lookup, unused -> new ArrayList<>());
+        attempts.add(callback);
+        if (attempts.size() == 1) {
+            readNextPage(lookup.session(), collector, reply -> {
+                attemptsByRead.remove(lookup);
+                attempts.forEach(attempt -> attempt.accept(reply));
+            });
         }
+    }
 
-        store.readBySequence(session, range.firstSequence(), range.count(), entries -> {
-            attemptsByRead.remove(range);
-            // A message that the machine received by its own means, before an upgrade, has no record under its request
-            // ID.
-            boolean mayLackRecord = state.getTrimOffset() > 0
-                    || !state.getAbandonedRecords().gaps().isEmpty()
-                    || session.isMessageStream();
-
-            boolean absenceProvesTrim = mayLackRecord && store.getGaps().isEmpty();
-            attempts.forEach(attempt -> attempt.callback()
-                    .accept(createVerdicts(session, attempt.collector(), entries, absenceProvesTrim)));
+    /** The records of one call can exceed the heap, so only one page of them is in memory at a time. */
+    private void readNextPage(SessionId session, VerdictCollector collector, Consumer<Reply> callback) {
+        store.readBySequence(session, collector.getFirstMissingSequence(), collector.getMissingSpan(), entries -> {
+            long lastStoredSequence = collectEntries(session, collector, entries);
+            long lastSearchedSequence = HistoryReader.isFullSequencePage(entries) ? lastStoredSequence : Long.MAX_VALUE;
+            if (doesAbsenceProveTrim(session)) {
+                collector.skipThrough(lastSearchedSequence);
+            }
+            if (collector.isComplete()) {
+                callback.accept(collector.createReply());
+            } else if (collector.getFirstMissingSequence() <= lastSearchedSequence) {
+                callback.accept(createGapFailure("sequence=" + collector.getFirstMissingSequence()));
+            } else {
+                readNextPage(session, collector, callback);
+            }
         });
     }
 
-    private static Reply createVerdicts(
-            SessionId session, VerdictCollector collector, List<AppliedEntry> entries, boolean absenceProvesTrim) {
+    private boolean doesAbsenceProveTrim(SessionId session) {
+        // A message that the machine received by its own means, before an upgrade, has no record under its request ID.
+        boolean mayLackRecord =
+                state.getTrimOffset() > 0 || !state.getAbandonedRecords().gaps().isEmpty() || session.isMessageStream();
+        return mayLackRecord && store.getGaps().isEmpty();
+    }
+
+    /** Returns the last sequence of {@code session} in {@code entries}, or 0. */
+    private static long collectEntries(SessionId session, VerdictCollector collector, List<AppliedEntry> entries) {
+        MutableLong lastSequence = new MutableLong();
         for (AppliedEntry entry : entries) {
             RecordRun.splitEntry(entry, new CommandCursor(entry.entry()), (run, batch) -> {
                 if (batch.hasSession(session)) {
                     collector.collectRun(run);
+                    lastSequence.set(run.firstSequence() + run.recordCount() - 1);
                 }
             });
         }
-        return collector.isComplete() || absenceProvesTrim
-                ? collector.createReply()
-                : createGapFailure("sequence=" + collector.getFirstMissingSequence());
+        return lastSequence.get();
     }
 
     private Reply createReadReply(long fromOffset, List<AppliedEntry> entries) {

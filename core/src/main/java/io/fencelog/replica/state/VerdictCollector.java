@@ -81,6 +81,11 @@ final class VerdictCollector {
         return missing.length() - missing.nextSetBit(0);
     }
 
+    /** Lets the missing records through {@code sequence} count as trimmed. */
+    void skipThrough(long sequence) {
+        missing.clear(0, (int) Math.min(verdicts.length - 1, sequence - firstSequence) + 1);
+    }
+
     /** Takes the details of the missing records in {@code run}, which must be of this session; returns whether it has any. */
     boolean collectRun(RecordRun run) {
         long startIndex = run.firstSequence() - firstSequence;

@@ -55,6 +55,10 @@ public final class HistoryReader {
                 }));
     }
 
+    public static boolean isFullSequencePage(List<AppliedEntry> entries) {
+        return entries.stream().mapToLong(EntryBlocks::getEncodedBytes).sum() >= SequenceSearch.PAGE_BYTES;
+    }
+
     public void readBySequence(
             SessionId session, long firstSequence, int count, Consumer<List<AppliedEntry>> callback) {
         read(view -> new SequenceSearch(view, session, firstSequence, count).findEntries(), callback);

@@ -15,21 +15,26 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the entries that applied a range of one session's sequences. It bisects the segments by their session tables;
- * a segment without the session excludes neither half.
+ * a segment without the session excludes neither half. Once the matches fill a page, the range ends with the last of them.
  */
 final class SequenceSearch {
+    static final int PAGE_BYTES = 1 << 20;
+
     private final HistoryView view;
     private final byte[] clientId;
     private final long epoch;
     private final long sessionHash;
-    private final SequenceTable.Range target;
-    private final NavigableMap<Long, AppliedEntry> entriesByIndex = new TreeMap<>();
+    private final NavigableMap<Long, Match> matchesByIndex = new TreeMap<>();
 
     /** Only the segments from {@code firstCandidate} through {@code lastCandidate} can hold a match. */
     private int firstCandidate;
 
     private int lastCandidate;
     private int missingCount;
+    private SequenceTable.Range target;
+    private long matchedBytes;
+
+    private record Match(AppliedEntry entry, long lastSequence) {}
 
     SequenceSearch(HistoryView view, SessionId session, long firstSequence, int count) {
         this.view = view;
@@ -50,7 +55,7 @@ final class SequenceSearch {
             }
         }
         searchSegments(0, lastCandidate);
-        return List.copyOf(entriesByIndex.values());
+        return matchesByIndex.values().stream().map(Match::entry).toList();
     }
 
     private void searchSegments(int fromPosition, int toPosition) throws IOException {
@@ -123,6 +128,20 @@ final class SequenceSearch {
         }
     }
 
+    /** Keeps the shortest prefix of the matches that fills a page. */
+    private void limitMatches() {
+        while (matchedBytes >= PAGE_BYTES) {
+            Match last = matchesByIndex.lastEntry().getValue();
+            int lastBytes = EntryBlocks.getEncodedBytes(last.entry());
+            if (matchedBytes - lastBytes < PAGE_BYTES) {
+                target = new SequenceTable.Range(target.first(), Math.min(target.last(), last.lastSequence()));
+                return;
+            }
+            matchesByIndex.pollLastEntry();
+            matchedBytes -= lastBytes;
+        }
+    }
+
     /** Returns the session's sequences that {@code applied} holds, or null. */
     private SequenceTable.@Nullable Range addIfMatching(AppliedEntry applied) {
         int matchCount = 0;
@@ -142,7 +161,9 @@ final class SequenceSearch {
                 }
             }
         }
-        if (matchCount > 0 && entriesByIndex.put(applied.entry().index(), applied) == null) {
+        if (matchCount > 0 && matchesByIndex.put(applied.entry().index(), new Match(applied, lastSequence)) == null) {
+            matchedBytes += EntryBlocks.getEncodedBytes(applied);
+            limitMatches();
             missingCount -= matchCount;
         }
         return lastSequence == 0 ? null : new SequenceTable.Range(firstSequence, lastSequence);
