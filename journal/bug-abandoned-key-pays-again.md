@@ -1,0 +1,18 @@
+# An abandoned key paid again although its record was retained
+
+A model found it, by independent tests of cases that the manual and a review of the code suggested. After `keys reconcile --abandon-before`, the replay that the
+manual ordered paid a retained deposit again. If a node with the keys was down during the command, the verdict afterwards depended on which node led.
+
+The leader gave up whatever its own index lacked. It now waits until every voter and every running node of the placement has denied having the range. It then reads all
+stored entries, and logs each verdict that its index lacks under a new ordinal. Rebuilding the old ordinals would need the horizon at each entry, which a trim removes.
+Only then does it store empty runs. Retention pauses while the leader lacks keys.
+
+Three related faults were fixed with it. A peer donated nothing unless it had the first key of the first gap. A merge chose either of two entries with one ID. And a repeated or
+delayed command abandoned keys that were lost after it was sent, so `AbandonKeys` now carries a `readIndex`.
+
+What remains: a key whose runs are all damaged and whose entry is trimmed counts as new. The intact pages of a damaged run are kept in its file, but are not read.
+
+The cost: the command needs every voter and reads the shard's whole log. A change of leader ends it with `FENCED`, and it must be run again.
+
+`KeyRestorationScenarioTest` and `KeyIndexTest.mergeKeepsTheLaterVerdictOfARepeatedKey` fail without the fix. `KeyAbandonmentScenarioTest` abandoned keys while a voter was down, and now
+takes that node's keys afterwards. On processes: `tools/reproductions/run abandoned-key-replay abandoned-keys-verdict-depends-on-leader`.
