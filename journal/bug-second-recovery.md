@@ -7,8 +7,8 @@ Pair numbers and offsets were taken to identify a transfer, but each history ass
 delivery. The source first examines the orphans there, also while it is open, and then logs `RestartStream` at exactly the examined position. That disputes the messages that another history
 displaced or may have applied. The ledger matches them by request ID. A reader of an unknown generation gets `survivingOffset` 0.
 
-Refusing such a recovery was rejected, because its copy may be the only one. If a destination regains an orphan that may have been replayed, all later messages of the pair are disputed,
+Refusing such a recovery was rejected, because its copy may be the only one. If a destination returns with an orphan that is unidentified or was repeated, all later messages of the pair are disputed,
 and each unpaid one needs `post-missing`. Once the source has trimmed a disputed session transfer, the audit can list its twin as an orphan. Format 4 has the new command.
 
-`RepeatedRecoveryTest` and `GenerationRulesTest` show it, as does `tools/reproductions/run` with the three scripts `second-recovery-*`,
+`RepeatedRecoveryTest`, `OrphanScenarioTest` and `GenerationRulesTest` show it, as does `tools/reproductions/run` with the three scripts `second-recovery-*`,
 `second-restore-of-payee-shard-pays-again` and `discarded-generation-overstates-surviving-offset`.

@@ -52,36 +52,47 @@ final class OrphanFilter {
             keys.append(append, refusal, false, callback);
         } else if (isReplay && mayRepeatSkippedOrphan(append, idempotencyKey)) {
             storeLostKey(append, callback, appender);
-        } else if (sessionRequestId == null) {
+        } else if (sessionRequestId == null || (!isReplay && state.getRecoveryStage() != RecoveryStage.OPEN)) {
             appender.run();
         } else {
-            keys.searchIndex(KeyId.ofSessionRequest(sessionRequestId), lookup -> {
-                if (lookup == KeyLookup.Missing.UNKNOWN) {
-                    callback.accept(new Reply.Failure(
-                            ErrorCode.UNAVAILABLE,
-                            "the leader cannot look up whether requestId=" + sessionRequestId + " has an orphan"));
-                } else if (lookup instanceof KeyLookup.Settled) {
-                    storeLostKey(append, callback, appender);
-                } else {
-                    appender.run();
-                }
-            });
+            // A concurrent PairRecovery stores the other marker before it reads this one, so at least one sees the
+            // other's.
+            keys.storeLostKey(
+                    KeyId.ofSessionReplay(sessionRequestId),
+                    continueOnSuccess(callback, () -> lookUpOrphan(sessionRequestId, append, callback, appender)));
         }
     }
 
-    private void storeLostKey(Command.Append append, Consumer<Reply> callback, Runnable appender) {
-        keys.storeLostKey(append, reply -> {
-            if (reply instanceof Reply.Failure) {
-                callback.accept(reply);
+    private void lookUpOrphan(RequestId id, Command.Append append, Consumer<Reply> callback, Runnable appender) {
+        keys.searchIndex(KeyId.ofSessionRequest(id), lookup -> {
+            if (lookup == KeyLookup.Missing.UNKNOWN) {
+                callback.accept(new Reply.Failure(
+                        ErrorCode.UNAVAILABLE, "the leader cannot look up whether requestId=" + id + " has an orphan"));
+            } else if (lookup instanceof KeyLookup.Settled) {
+                storeLostKey(append, callback, appender);
             } else {
                 appender.run();
             }
         });
     }
 
+    private void storeLostKey(Command.Append append, Consumer<Reply> callback, Runnable appender) {
+        keys.storeLostKey(append, continueOnSuccess(callback, appender));
+    }
+
+    private static Consumer<Reply> continueOnSuccess(Consumer<Reply> failureCallback, Runnable action) {
+        return reply -> {
+            if (reply instanceof Reply.Failure) {
+                failureCallback.accept(reply);
+            } else {
+                action.run();
+            }
+        };
+    }
+
     private boolean mayRepeatSkippedOrphan(Command.Append append, String idempotencyKey) {
         Set<Integer> skippedShards = state.getOrphans().getSkippedShards();
-        if (skippedShards.isEmpty() || CORRECTION_KEY_PREFIXES.stream().anyMatch(idempotencyKey::startsWith)) {
+        if (skippedShards.isEmpty() || isCorrection(idempotencyKey)) {
             return false;
         }
         Set<Integer> destinations = new HashSet<>();
@@ -95,10 +106,19 @@ final class OrphanFilter {
         return !Collections.disjoint(destinations, skippedShards);
     }
 
+    private static boolean isCorrection(String idempotencyKey) {
+        return CORRECTION_KEY_PREFIXES.stream().anyMatch(idempotencyKey::startsWith);
+    }
+
     /** A session's request is replayed with its request ID as the idempotency key. */
     private static @Nullable RequestId parseRequestId(String idempotencyKey) {
         try {
-            return idempotencyKey.chars().filter(character -> character == ':').count() == 3
+            return !isCorrection(idempotencyKey)
+                            && idempotencyKey
+                                            .chars()
+                                            .filter(character -> character == ':')
+                                            .count()
+                                    == 3
                     ? RequestId.parse(idempotencyKey)
                     : null;
         } catch (IllegalArgumentException otherSyntax) {

@@ -262,7 +262,7 @@ final class PairRecovery {
                 });
     }
 
-    /** Completes with whether this shard's history is known to lack {@code cause}. Only an idempotency key can show that. */
+    /** Completes with whether this shard's history is known to lack {@code cause} and its replay. */
     private CompletableFuture<Boolean> storeCause(RequestId cause) {
         if (MessageStream.isStreamEpoch(cause.epoch())) {
             return CompletableFuture.completedFuture(false);
@@ -270,12 +270,11 @@ final class PairRecovery {
         boolean isKeyed = KeyId.isKeyEpoch(cause.epoch());
         KeyId id = isKeyed ? KeyId.of(SessionId.of(cause), cause.sequence()) : KeyId.ofSessionRequest(cause);
         return toFuture(callback -> keys.storeLostKey(id, callback)).thenCompose(done -> {
-            CompletableFuture<Boolean> isLost = new CompletableFuture<>();
-            keys.searchIndex(
-                    id,
-                    lookup -> isLost.complete(
-                            isKeyed && lookup instanceof KeyLookup.Settled settled && settled.isLost()));
-            return isLost;
+            CompletableFuture<KeyLookup> result = new CompletableFuture<>();
+            keys.searchIndex(isKeyed ? id : KeyId.ofSessionReplay(cause), result::complete);
+            return result.thenApply(lookup -> isKeyed
+                    ? lookup instanceof KeyLookup.Settled settled && settled.isLost()
+                    : lookup == KeyLookup.Missing.ABSENT);
         });
     }
 

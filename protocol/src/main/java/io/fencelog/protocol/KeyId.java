@@ -46,11 +46,21 @@ public record KeyId(long timeMillis, long highBits, long lowBits) implements Com
         return ofDigest(KeyTimes.parseTimeMillis(idempotencyKey), digest.digest(recordKey));
     }
 
-    /** Returns the ID under which a shard stores that a session's request is lost. No idempotency key has it, since none is empty. */
+    /** Returns the ID under which a shard stores that a session's lost request has an orphan. */
     public static KeyId ofSessionRequest(RequestId id) {
+        return ofSessionMarker(id.toString());
+    }
+
+    /** Returns the ID under which a shard stores that it may have a replay of a session's request, under any record key. */
+    public static KeyId ofSessionReplay(RequestId id) {
+        return ofSessionMarker(id + ":replay");
+    }
+
+    /** No idempotency key has such an ID, since none is empty. */
+    private static KeyId ofSessionMarker(String text) {
         MessageDigest digest = SHA_256.get();
         digest.update((byte) 0);
-        return ofDigest(KeyTimes.NO_TIME, digest.digest(id.toString().getBytes(StandardCharsets.US_ASCII)));
+        return ofDigest(KeyTimes.NO_TIME, digest.digest(text.getBytes(StandardCharsets.US_ASCII)));
     }
 
     private static KeyId ofDigest(long timeMillis, byte[] bits) {

@@ -10,8 +10,11 @@ import io.fencelog.node.GenerationPlanner;
 import io.fencelog.node.metadata.MetadataMachine;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.KeyedBatch;
+import io.fencelog.protocol.Message;
+import io.fencelog.protocol.MessageRange;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.RecordBatch;
@@ -26,6 +29,7 @@ import io.fencelog.replica.state.RecoveryStage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -198,10 +202,7 @@ class OrphanScenarioTest {
     @Test
     void replayUnderTheRequestIdOfAnOrphanedSessionTransferIsRefused() {
         stopSurvivor(SOURCE);
-        callShard(Sharding.getHomeShard("engine", 2), new Command.GrantEpoch("engine", 0, "nonce"));
-        Payment transfer = createTransfer(20);
-        callShard(SOURCE, new Command.Append(RecordBatch.encode(new SessionId("engine", 1), 1, List.of(transfer))));
-        awaitBalance(DESTINATION, 20);
+        Payment transfer = commitSessionTransfer();
         recoverFromSurvivors(SOURCE);
         awaitReplays(SOURCE);
 
@@ -276,6 +277,86 @@ class OrphanScenarioTest {
         openSource();
         simulation.waitUntil(
                 "retention-resumes", () -> getLeader(DESTINATION).getState().getTrimOffset() > 0);
+    }
+
+    @Test
+    void laterCreditsReachASkippedDestinationOnceItsOrphansAreStored() {
+        stopSurvivor(SOURCE);
+        Payment orphan = commitSessionTransfer();
+        ActiveFault outage = recoverWithoutDestination();
+        commitTransfer(SOURCE, 300);
+
+        outage.heal();
+
+        awaitBalance(DESTINATION, 320);
+        assertLost(createAppend(orphan, "engine:1:1:1"));
+    }
+
+    @Test
+    void repetitionOfAnOrphanIsDisputedWhenASkippedDestinationReturns() {
+        stopSurvivor(SOURCE);
+        Payment orphan = commitSessionTransfer();
+        ActiveFault outage = recoverWithoutDestination();
+        callShard(SOURCE, createAppend(orphan, "engine:1:1:1"));
+
+        outage.heal();
+        callShard(SOURCE, new Request.AwaitDelivery(DESTINATION, 1, getSourceGeneration()));
+
+        assertThat(getBalanceChange(DESTINATION)).isEqualTo(20);
+        commitTransfer(SOURCE, 300);
+        awaitBalance(DESTINATION, 320);
+    }
+
+    @Test
+    void displacedMessageHasNoVerdictBeforeItIsDisputed() {
+        stopSurvivor(SOURCE);
+        ActiveFault fault = dropDeliveries(DESTINATION);
+        commitTransfer(SOURCE, 20);
+        simulation.context.events().runFor(2000);
+        recoverFromSurvivors(SOURCE);
+        fault.heal();
+        awaitReplays(SOURCE);
+        openSource();
+        commitTransfer(SOURCE, 3);
+        awaitBalance(DESTINATION, 3);
+        getSurvivor(SOURCE).crash(SimulatedNode.CrashMode.KILL);
+        cluster.network.dropPackets(packet -> packet.message() instanceof Message.Call call
+                && (call.request() instanceof Command.RestartStream || call.request() instanceof Request.Relay));
+        cluster.getNode(getPlacement(SOURCE).get(0)).start();
+        simulation.context.events().runFor(2000);
+        operator.startGeneration(
+                RecoveryOperator.Access.ONLINE,
+                new GenerationPlanner.Decision(
+                        Set.of(SOURCE), Set.copyOf(getPlacement(SOURCE).subList(1, 3)), false));
+        simulation.waitUntil(
+                "generation-starts", () -> operator.findOpenLeader(SOURCE).isPresent());
+        assertThat(getLeader(SOURCE).getState().describePair(DESTINATION).getLastSent())
+                .isEqualTo(new MessageRange(0, 1, 1));
+
+        CompletableFuture<Reply> reply =
+                checker.sendCall(SOURCE, new Request.AwaitDelivery(DESTINATION, 1, Generation.UNSPECIFIED));
+        simulation.context.events().runFor(3000);
+
+        assertThat(reply).isNotDone();
+    }
+
+    private Payment commitSessionTransfer() {
+        callShard(Sharding.getHomeShard("engine", 2), new Command.GrantEpoch("engine", 0, "nonce"));
+        Payment transfer = createTransfer(20);
+        callShard(SOURCE, new Command.Append(RecordBatch.encode(new SessionId("engine", 1), 1, List.of(transfer))));
+        awaitBalance(DESTINATION, 20);
+        return transfer;
+    }
+
+    /** Returns the outage of the destination. */
+    private ActiveFault recoverWithoutDestination() {
+        ActiveFault outage = cluster.network.dropPackets(
+                packet -> packet.message() instanceof RaftMessage message && message.shard() == DESTINATION);
+        recoverFromSurvivors(SOURCE);
+        assertSearchWaits(new OrphanStatus(0, 0, List.of(), List.of(DESTINATION)));
+        assertSkipAllowsOnlyReplays();
+        openSource();
+        return outage;
     }
 
     private Payment createTransfer(long amount) {

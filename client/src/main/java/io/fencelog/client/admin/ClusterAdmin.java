@@ -133,7 +133,7 @@ public final class ClusterAdmin {
 
     /**
      * Allows replays on a shard that lost history at {@code generation}, without the orphans that are unreachable or name no
-     * request. A replay of their transfers pays the payees again. The shard stays closed.
+     * request. A replay that could repeat one gets {@code HISTORY_LOST}. The shard stays closed.
      */
     public CompletableFuture<@Nullable Void> skipOrphans(int shard, long generation) {
         return log.call(shard, new Command.FinishOrphans(generation)).thenAccept(done -> {});
