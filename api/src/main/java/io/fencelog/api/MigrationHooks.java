@@ -1,5 +1,6 @@
 package io.fencelog.api;
 
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -37,5 +38,10 @@ public interface MigrationHooks {
     /** Returns how many of the {@link #getInitialSentCount} messages of {@code sourceShard} this machine has applied. */
     default long getInitialReceivedCount(int sourceShard) {
         return 0;
+    }
+
+    /** Returns the request ID, in generation 0, of the message that a client's {@code record} has applied, without using state. */
+    default Optional<RequestId> findRelayedMessage(LogRecord record) {
+        return Optional.empty();
     }
 }

@@ -25,6 +25,14 @@ public interface StateMachine {
     default void checkKeyedRecord(RecordView record) {}
 
     /**
+     * Checks an administrator's replay of a lost record, after {@link #checkKeyedRecord}. Its result is final, so a machine should
+     * refuse a replay that skipped messages would make fail.
+     *
+     * @throws IllegalArgumentException to refuse the replay, which leaves its idempotency key unsettled
+     */
+    default void checkReplay(RecordView record) {}
+
+    /**
      * Checks the record key of an append, a Resolve or a lookup whose idempotency key has no verdict. A machine should refuse
      * another spelling of a valid key, under which a Resolve would answer never for a committed request. It must not change state.
      *
@@ -103,6 +111,7 @@ public interface StateMachine {
     /**
      * Returns the messages that {@code record} sent when {@link #apply} returned {@code result}, without reading or changing
      * state. If a destination loses history, the source sends these again from its retained records, and skips the others.
+     * The record has the offset, timestamp and machine version with which it was applied.
      */
     default List<ShardMessage> recoverMessages(RecordView record, byte[] result) {
         return List.of();

@@ -29,6 +29,7 @@ final class DeliveryWaits {
     private final Replica replica;
     private final ReplicaContext context;
     private final AppliedState applied;
+    private final RelayedMessages relayedMessages;
     private final Queue<Wait> waits = new ArrayDeque<>();
     private long checkedOffset;
 
@@ -39,6 +40,7 @@ final class DeliveryWaits {
         this.replica = replica;
         this.context = context;
         this.applied = applied;
+        relayedMessages = new RelayedMessages(replica, applied);
     }
 
     void awaitAtSource(Request.AwaitDelivery request, Consumer<Reply> callback) {
@@ -91,6 +93,7 @@ final class DeliveryWaits {
     }
 
     void failAll(Reply.Failure failure) {
+        relayedMessages.failAll(failure);
         waits.forEach(wait -> wait.callback().accept(failure));
     }
 
@@ -103,13 +106,14 @@ final class DeliveryWaits {
             wait.callback()
                     .accept(new Reply.Failure(ErrorCode.HISTORY_LOST, MessageReplies.describeDispute(lastNumber)));
         } else if (receivedCount >= lastNumber) {
+            Consumer<Reply> callback = wait.needsPosition() ? createReceiptCallback(wait) : wait.callback();
             applied.reader.findVerdicts(
                     resolve.session(),
                     resolve.firstSequence(),
                     resolve.count(),
                     null,
                     new BitSet(),
-                    wait.needsPosition() ? createReceiptCallback(wait) : wait.callback());
+                    reply -> relayedMessages.addDetails(resolve, reply, callback));
         } else if (context.getNowMillis() < wait.deadlineMillis()) {
             waits.add(wait);
         } else {
@@ -174,6 +178,12 @@ final class DeliveryWaits {
         Outbox outbox = applied.state.getMessages().getOutbox();
         OutboundPair pair = outbox.getPair(request.destinationShard());
         long generation = pair.getStream(request.pairNumber()).generation();
+        if (position.getGeneration() != generation
+                && pair.needsReview(position.getGeneration(), position.getCount(), applied.state.getLostGeneration())) {
+            // Until its stream restarts, the destination's machine may know this number as that of a discarded
+            // generation's message.
+            return false;
+        }
         // A message is dropped, and its stream succeeded, only after a comparison or a dispute.
         if (request.pairNumber() <= previousDroppedCount
                 || (position.getGeneration() > generation && position.getGeneration() <= outbox.getGeneration())) {

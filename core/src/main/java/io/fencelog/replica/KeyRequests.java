@@ -290,7 +290,7 @@ final class KeyRequests {
             if (!(command instanceof Command.Append append)) {
                 return command instanceof Command.Resolve resolve ? findRecordKeyRefusal(resolve.key()) : null;
             }
-            Reply.Failure refusal = state.findKeyedRefusal(append.batch());
+            Reply.Failure refusal = state.findKeyedRefusal(append.batch(), isReplay);
             if (refusal != null) {
                 return refusal;
             }

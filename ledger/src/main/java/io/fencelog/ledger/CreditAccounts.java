@@ -142,6 +142,10 @@ final class CreditAccounts {
         addValues(credit.sourceShard(), HELD_COUNT, 1, credit.amount());
     }
 
+    boolean hasMissingCredits() {
+        return !missingRanges.isEmpty();
+    }
+
     boolean hasHeldCredits() {
         return !held.isEmpty();
     }

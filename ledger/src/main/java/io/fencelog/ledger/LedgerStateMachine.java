@@ -2,6 +2,7 @@ package io.fencelog.ledger;
 
 import io.fencelog.api.Limits;
 import io.fencelog.api.LogRecord;
+import io.fencelog.api.MessageStream;
 import io.fencelog.api.MigrationHooks;
 import io.fencelog.api.RecordView;
 import io.fencelog.api.RequestId;
@@ -138,6 +139,28 @@ public final class LedgerStateMachine implements StateMachine, MigrationHooks {
     @Override
     public void checkRecordKey(byte[] recordKey) {
         Accounts.checkSpelling(recordKey);
+    }
+
+    @Override
+    public void checkReplay(RecordView record) {
+        if (credits == null || !credits.hasMissingCredits() || !hasType(record, OperationLayout.TRANSFER)) {
+            return;
+        }
+        long account = OperationLayout.getAccount(record.getArray(), record.getPayloadIndex());
+        long amount = OperationLayout.getAmount(record.getArray(), record.getPayloadIndex());
+        if (account >= 0 && balances.get(account) < amount) {
+            throw new IllegalArgumentException(
+                    "account=%d lacks amount=%d, and shard=%d has missing credits; post those that `fencelog ledger audit` lists, then repeat this replay"
+                            .formatted(account, amount, shard));
+        }
+    }
+
+    @Override
+    public Optional<RequestId> findRelayedMessage(LogRecord record) {
+        return LedgerResult.decode(record.result()).isPosted()
+                        && LedgerOperation.decode(record.payload()) instanceof LedgerOperation.Credit credit
+                ? Optional.of(new MessageStream(credit.sourceShard(), 0).getRequestId(shard, credit.pairNumber()))
+                : Optional.empty();
     }
 
     /** Posts a missing credit. The shard sends it to itself, so that subscribers see it; the result has that message's number. */

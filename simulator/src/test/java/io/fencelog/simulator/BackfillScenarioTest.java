@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.Committed;
 import io.fencelog.api.Never;
+import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.protocol.Command;
 import io.fencelog.replica.Replica;
 import java.util.List;
@@ -29,8 +30,14 @@ class BackfillScenarioTest extends MessageScenario {
 
         awaitCredits(2, 3000, 5000);
         assertThat(countCredits(1)).isEqualTo(10);
-        assertThat(((Committed) awaitDelivery(1, 4)).detailsTrimmed()).isTrue();
+        Committed relayed = (Committed) awaitDelivery(1, 4);
+        assertThat(relayed.detailsTrimmed()).isFalse();
+        assertThat(LedgerOperation.decode(
+                        cluster.getHistory(1).getRecord(relayed.offset()).payload()))
+                .isEqualTo(new LedgerOperation.Credit(SHARD, 4, getAccount(1), 10));
         assertThat(((Committed) awaitDelivery(1, 5)).detailsTrimmed()).isFalse();
+        callWithRetries(new Command.Trim(relayed.offset()), 1);
+        assertThat(((Committed) awaitDelivery(1, 3)).detailsTrimmed()).isTrue();
     }
 
     @Test

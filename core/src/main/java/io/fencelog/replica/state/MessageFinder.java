@@ -8,6 +8,7 @@ import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.ReplicatedFormat;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 
@@ -17,9 +18,16 @@ public final class MessageFinder {
     private final long timestampMillis;
     private final int machineVersion;
     private final int formatVersion;
+    private final MachineVersionHistory machineVersions;
     private final MutableRecordView view = new MutableRecordView();
 
-    MessageFinder(StateMachine machine, long timestampMillis, int machineVersion, int formatVersion) {
+    MessageFinder(
+            StateMachine machine,
+            long timestampMillis,
+            int machineVersion,
+            int formatVersion,
+            MachineVersionHistory machineVersions) {
+        this.machineVersions = machineVersions;
         this.machine = machine;
         this.timestampMillis = timestampMillis;
         this.machineVersion = machineVersion;
@@ -44,9 +52,18 @@ public final class MessageFinder {
             // Format 2 omits the request ID. An orphan must not count as identified by an ID that a retry may not look
             // up.
             view.setFormatVersion(hasCaseSensitiveId(records.getBatch()) ? ReplicatedFormat.V2 : formatVersion);
-            view.setContext(records.getBatch().getArray(), records.getTimestampMillis(), machineVersion);
-            machine.recoverMessages(view.setRecord(records.getOffset(), records.getBatch()), records.copyResult())
-                    .forEach(consumer);
+            int recordVersion = machineVersions.findVersion(records.getOffset(), machineVersion);
+            boolean isVersionKnown = recordVersion != MachineVersionHistory.UNKNOWN_VERSION;
+            view.setContext(
+                    records.getBatch().getArray(),
+                    records.getTimestampMillis(),
+                    isVersionKnown ? recordVersion : machineVersion);
+            List<ShardMessage> messages = machine.recoverMessages(
+                    view.setRecord(records.getOffset(), records.getBatch()), records.copyResult());
+            // A skipped message is reported, whereas one that differs from the original would not be.
+            if (isVersionKnown || !view.wasMachineVersionRead()) {
+                messages.forEach(consumer);
+            }
         }
     }
 

@@ -14,6 +14,7 @@ final class MutableRecordView implements RecordView {
     private byte[] array = new byte[0];
     private long timestampMillis;
     private int machineVersion;
+    private boolean machineVersionRead;
     private long offset;
     private int keyLength;
     private int payloadIndex;
@@ -46,6 +47,12 @@ final class MutableRecordView implements RecordView {
         this.array = array;
         this.timestampMillis = timestampMillis;
         this.machineVersion = machineVersion;
+        machineVersionRead = false;
+    }
+
+    /** Returns whether {@link #getMachineVersion} was called since {@link #setContext}. */
+    boolean wasMachineVersionRead() {
+        return machineVersionRead;
     }
 
     /** Moves this view to the current record of {@code batch}. */
@@ -81,6 +88,7 @@ final class MutableRecordView implements RecordView {
 
     @Override
     public int getMachineVersion() {
+        machineVersionRead = true;
         return machineVersion;
     }
 

@@ -67,6 +67,7 @@ public final class ShardState {
     private final CommittedTerms terms = new CommittedTerms();
     private final RecoveryState recovery = new RecoveryState();
     private final OrphanState orphans = new OrphanState();
+    private final MachineVersionHistory machineVersions = new MachineVersionHistory();
     private final HashCheck hashCheck = new HashCheck();
 
     /** The number of keys that were settled in format 2, or -1 unless the shard has left that format. */
@@ -148,8 +149,9 @@ public final class ShardState {
         if (state.supports(CommandType.ABANDON_RECORDS)) {
             state.abandoned = AbandonedRecords.decode(input);
         }
-        if (state.supports(CommandType.SETTLE_ORPHANS)) {
+        if (state.getFormatVersion() >= ReplicatedFormat.V4) {
             state.orphans.restore(input);
+            state.machineVersions.restore(input);
         }
         freshMachine.restore(stream);
         state.machineBytes = freshMachine.getHeapBytes();
@@ -175,7 +177,9 @@ public final class ShardState {
                 hasRecoveryStage() ? recovery.snapshot() : StateMachine.Snapshot.ofLongs(),
                 getFormatVersion() >= ReplicatedFormat.V3 ? terms.snapshot() : StateMachine.Snapshot.ofLongs(),
                 output -> output.write(abandonedBytes),
-                supports(CommandType.SETTLE_ORPHANS) ? orphans.snapshot() : StateMachine.Snapshot.ofLongs(),
+                getFormatVersion() >= ReplicatedFormat.V4
+                        ? StateMachine.Snapshot.concat(orphans.snapshot(), machineVersions.snapshot())
+                        : StateMachine.Snapshot.ofLongs(),
                 machine.snapshot());
     }
 
@@ -252,6 +256,10 @@ public final class ShardState {
         return recovery.getStage();
     }
 
+    public MachineVersionHistory getMachineVersions() {
+        return machineVersions;
+    }
+
     public OrphanState getOrphans() {
         checkNotLent();
         return orphans;
@@ -303,12 +311,15 @@ public final class ShardState {
     }
 
     /** Returns why the machine refuses the record of a valid keyed batch, or null. */
-    public Reply.@Nullable Failure findKeyedRefusal(byte[] records) {
+    public Reply.@Nullable Failure findKeyedRefusal(byte[] records, boolean isReplay) {
         view.setContext(records, timestampMillis, versions.getMachineVersion());
         batch.wrap(records, 0).next();
         return runMachineCheck(() -> {
             machine.checkKeyedRecord(view.setRecord(-1, batch));
             machine.checkRecordKey(view.copyKey());
+            if (isReplay) {
+                machine.checkReplay(view);
+            }
         });
     }
 
@@ -389,7 +400,7 @@ public final class ShardState {
 
     /** Returns the calls of the machine that find messages without applying a record. */
     public MessageFinder createMessageFinder() {
-        return new MessageFinder(machine, timestampMillis, getMachineVersion(), getFormatVersion());
+        return new MessageFinder(machine, timestampMillis, getMachineVersion(), getFormatVersion(), machineVersions);
     }
 
     /** See {@link StateMachine#query}. */
@@ -460,7 +471,8 @@ public final class ShardState {
         if (!abandoned.gaps().isEmpty()) {
             hash = Hashing.combine(hash, Arrays.hashCode(abandoned.encode()));
         }
-        if (supports(CommandType.SETTLE_ORPHANS)) {
+        if (getFormatVersion() >= ReplicatedFormat.V4) {
+            hash = Hashing.combine(hash, machineVersions.getContentHash());
             hash = Hashing.combine(hash, orphans.getContentHash());
         }
         return Hashing.combine(hash, machine.getStateHash());
@@ -661,7 +673,11 @@ public final class ShardState {
 
     private Reply raiseVersions(Command.RaiseVersion raise) {
         int previousFormatVersion = getFormatVersion();
+        int previousMachineVersion = getMachineVersion();
         versions.raise(raise.formatVersion(), raise.machineVersion());
+        if (getFormatVersion() >= ReplicatedFormat.V4) {
+            machineVersions.recordRaise(endOffset, previousMachineVersion, getMachineVersion());
+        }
         retention.raiseFormat(getFormatVersion());
         messages.getInbox().setFormatVersion(getFormatVersion());
         keys.raiseFormat(getFormatVersion());

@@ -271,6 +271,25 @@ class RepeatedRecoveryTest {
         return result;
     }
 
+    @Test
+    void replayThatAMissingCreditFundedKeepsItsKeyUnsettled() throws Exception {
+        Copy payeeCopy = copyShard(PAYEE_SHARD);
+        payTransfer("rent", PAYEE, 1250);
+        ledger.transfer("onward", PAYEE, OTHER_PAYEE, 1250).join();
+        trimShard(PAYER_SHARD);
+        confirmCopies(payeeCopy);
+        KeyedLedgerClient replays = new KeyedLedgerClient(log.withReplays());
+
+        assertThat(replays.transfer("onward", PAYEE, OTHER_PAYEE, 1250)
+                        .handle((outcome, failure) -> outcome + " " + failure)
+                        .join())
+                .contains("has missing credits");
+        postMissing(1, PAYEE, 1250);
+
+        assertThat(replays.transfer("onward", PAYEE, OTHER_PAYEE, 1250).join())
+                .isInstanceOf(LedgerOutcome.Posted.class);
+    }
+
     private void createOrphan() throws Exception {
         Copy payerCopy = copyShard(PAYER_SHARD);
         payTransfer("rent", PAYEE, 1250);
