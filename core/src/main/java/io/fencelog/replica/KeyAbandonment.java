@@ -92,6 +92,12 @@ final class KeyAbandonment {
         }
     }
 
+    void failAll(Reply.Failure failure) {
+        while (!waitingCalls.isEmpty()) {
+            waitingCalls.remove().callback().accept(failure);
+        }
+    }
+
     private void advanceJob(Job current) {
         List<KeyCursor> gaps = findGaps(current.command);
         if (gaps.isEmpty()) {

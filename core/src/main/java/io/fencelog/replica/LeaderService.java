@@ -158,6 +158,7 @@ final class LeaderService {
         opener.failAll(failure);
         checkpoints.failAll(failure);
         keys.failAll(failure);
+        keyAbandonment.failAll(failure);
         proposals.failAll(failure);
         reads.failAll(failure);
     }

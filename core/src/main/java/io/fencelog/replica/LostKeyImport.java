@@ -74,10 +74,15 @@ final class LostKeyImport {
 
     /** Returns why the shard must not open yet, or null. */
     Reply.@Nullable Failure findOpeningRefusal() {
-        if (!state.supports(CommandType.STORE_KEY)
-                || (state.getRecoveryStage() != RecoveryStage.REPLAYS
-                        && (state.getRecoveryStage() != RecoveryStage.OPEN
-                                || state.getKeys().isReconciled(state.getLostGeneration())))) {
+        if (state.getRecoveryStage() == RecoveryStage.ORPHANS) {
+            // Apply refuses this too, but the search may end before the entry.
+            return new Reply.Failure(
+                    ErrorCode.UNAVAILABLE,
+                    "the shard has yet to identify the orphaned credits of generation=" + state.getLostGeneration());
+        }
+        boolean isOpen = state.getRecoveryStage() == RecoveryStage.OPEN
+                && state.getKeys().isReconciled(state.getLostGeneration());
+        if (isOpen || !state.supports(CommandType.STORE_KEY)) {
             return null;
         }
         updateSources();

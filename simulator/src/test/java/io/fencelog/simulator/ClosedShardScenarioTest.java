@@ -101,6 +101,9 @@ class ClosedShardScenarioTest {
         assertRefused(createPayment(0).createAppend());
         assertRefused(createPayment(-3_600_000).createAppend());
         long generation = ((Reply.ShardInfo) checker.awaitReply(SHARD, new Request.Describe())).generation();
+        assertThat(checker.awaitReply(SHARD, new Command.AbandonKeys(generation, 1, Long.MAX_VALUE)))
+                .isInstanceOf(Reply.Done.class);
+        assertRefused(lost.createAppend());
         checker.awaitReply(SHARD, new Command.ReconcileKeys(generation, 0));
         assertVerdict(createPayment(0).createAppend(), RecordVerdict.Status.APPLIED);
     }

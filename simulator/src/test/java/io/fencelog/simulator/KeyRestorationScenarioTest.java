@@ -6,7 +6,9 @@ import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
+import io.fencelog.protocol.Setting;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** An operator abandons keys whose runs are gone. */
@@ -27,6 +29,35 @@ class KeyRestorationScenarioTest extends KeyScenario {
                     .isEqualTo(RecordVerdict.Status.PAYLOAD_MISMATCH);
             assertThat(settle(cancelled.createAppend())).isEqualTo(RecordVerdict.Status.NEVER);
         }
+    }
+
+    @Test
+    void retentionKeepsTheRecordsOfMissingKeys() {
+        List<KeyedPayment> payments = commitKeys(300, this::createKeyed);
+        loseRuns(ALL_NODE_IDS);
+        simulation.operator.setSetting(Setting.RETENTION_BYTES, 1000);
+        events.runFor(5000);
+
+        callWithRetries(createAbandonment(300), SHARD);
+
+        simulation.pollUntil("retention-resumes", () -> getReplica(1).getState().getTrimOffset() > 0);
+        assertDuplicates(payments);
+    }
+
+    @Test
+    void waitingCommandIsAnsweredWhenItsLeaderStops() {
+        commitKeys(5, this::createKeyed);
+        loseRuns(ALL_NODE_IDS);
+        CompletableFuture<Reply> reply = new CompletableFuture<>();
+
+        getReplica(1).serve(createAbandonment(5), reply::complete);
+        assertThat(reply).isNotDone();
+        getReplica(1).halt("the test ends the term");
+        crashNodes(List.of(1));
+        startNodes(List.of(1));
+
+        callWithRetries(createAbandonment(5), SHARD);
+        assertThat(reply).isDone();
     }
 
     @Test

@@ -72,7 +72,7 @@ abstract class LostKeyScenario {
         operator.startGeneration(
                 RecoveryOperator.Access.ONLINE,
                 new GenerationPlanner.Decision(Set.of(SHARD), Set.copyOf(LOST_NODE_IDS), false));
-        simulation.pollUntil("generation-starts", operator::areAllShardsOpen);
+        simulation.waitUntil("generation-starts", operator::areAllShardsOpen);
     }
 
     final ShardState getState() {

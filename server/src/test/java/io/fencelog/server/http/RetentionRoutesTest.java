@@ -51,6 +51,18 @@ class RetentionRoutesTest {
         }
     }
 
+    @Test
+    void abandonmentWithoutAConditionIsNeverSent() throws Exception {
+        try (StubNodeService node = new StubNodeService(Map.of());
+                RawHttpConnection connection = node.openConnection()) {
+            connection.sendRequest("POST /v1/shards/0/keys/reconcile", "{\"generation\":0,\"abandonedCount\":5}");
+            answerDescribe(node.takeCall());
+
+            assertThat(connection.readResponse().body()).contains("CONDITION_REQUIRED", "readIndex=1");
+            assertThat(node.calls).isEmpty();
+        }
+    }
+
     private static void answerDescribe(Call call) {
         assertThat(call.request()).isEqualTo(new Request.Describe());
         call.callback().accept(new Reply.ShardInfo(0, 5, new TreeMap<>(), 1));
