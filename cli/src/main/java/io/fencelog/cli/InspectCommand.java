@@ -1,5 +1,6 @@
 package io.fencelog.cli;
 
+import io.fencelog.replica.state.SnapshotRequirements;
 import io.fencelog.storage.DirectoryInspector;
 import io.fencelog.storage.DirectoryReport;
 import io.fencelog.storage.LostHistoryFile;
@@ -42,7 +43,7 @@ final class InspectCommand implements Callable<Integer> {
             return ExitCodes.SUCCESS;
         }
         LocalDisk disk = new LocalDisk(path);
-        DirectoryReport report = DirectoryInspector.inspectDirectory(disk);
+        DirectoryReport report = DirectoryInspector.inspectDirectory(disk, SnapshotRequirements::new);
         List<String> lines = new ArrayList<>();
         lines.add("cluster %s, node %d, format version %d, %d WAL bytes"
                 .formatted(report.clusterId(), report.nodeId(), report.formatVersion(), report.walBytes()));
@@ -58,6 +59,7 @@ final class InspectCommand implements Callable<Integer> {
                 "OFFSETS IN SEGMENTS"));
         report.shards().forEach(shard -> lines.add(formatShard(shard)));
         report.damage().forEach(description -> lines.add("damage: " + description));
+        report.preservedFiles().forEach(name -> lines.add("may hold lost records or keys: " + name));
         if (report.damage().isEmpty()) {
             lines.add("No damage found.");
         }
@@ -68,7 +70,9 @@ final class InspectCommand implements Callable<Integer> {
                 printer.printFile(disk, file);
             }
         }
-        return ExitCodes.of(report.damage().isEmpty() && report.lostHistory().isEmpty());
+        return ExitCodes.of(report.damage().isEmpty()
+                && report.lostHistory().isEmpty()
+                && report.preservedFiles().isEmpty());
     }
 
     private static String formatShard(DirectoryReport.Shard shard) {

@@ -40,7 +40,7 @@ final class LeaderPolicy {
 
     void tick() {
         for (Replica replica : replicas.getAll()) {
-            if (replica.isServing() && !replica.hasAllKeys()) {
+            if (replica.isServing() && !replica.isHistoryComplete()) {
                 transferAway(replica, true);
             }
         }
@@ -69,7 +69,8 @@ final class LeaderPolicy {
                 rank += comparison > 0 || (comparison == 0 && preferredToThis) ? 1 : 0;
             }
         }
-        return (rank + (lacksKeys(shard) ? metadataStore.getMetadata().replicaCount() : 0)) * ELECTION_STAGGER_MILLIS;
+        return (rank + (lacksRecordsOrKeys(shard) ? metadataStore.getMetadata().replicaCount() : 0))
+                * ELECTION_STAGGER_MILLIS;
     }
 
     /** Moves at most one shard toward its preferred leader, so that a returning node takes on load gradually. */
@@ -145,8 +146,8 @@ final class LeaderPolicy {
         }
     }
 
-    private boolean lacksKeys(int shard) {
+    private boolean lacksRecordsOrKeys(int shard) {
         Replica replica = replicas.find(shard);
-        return replica != null && !replica.hasAllKeys();
+        return replica != null && !replica.isHistoryComplete();
     }
 }

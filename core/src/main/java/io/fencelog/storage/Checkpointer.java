@@ -23,6 +23,7 @@ final class Checkpointer {
     private final Collection<DiskShardStore> shards;
     private final LongConsumer releaseFilesBefore;
     private final long intervalBytes;
+    private final IncrementalCheckpointer incremental;
     private final Queue<DiskShardStore> unvisitedShards = new ArrayDeque<>();
 
     /** The WAL when the running checkpoint began. */
@@ -44,9 +45,20 @@ final class Checkpointer {
         this.releaseFilesBefore = releaseFilesBefore;
         intervalBytes = options.walRetainedBytes() / 2;
         nextStartBytes = intervalBytes;
+        incremental = new IncrementalCheckpointer(wal, options, shards, releaseFilesBefore);
     }
 
-    void tick(long nowMillis) {
+    void tick(long nowMillis, boolean canPoolGrow) {
+        if (canPoolGrow && !incremental.isReleasing()) {
+            advanceCheckpoint(nowMillis);
+        } else if (runningVisitCount == 0) {
+            start = null;
+            unvisitedShards.clear();
+            incremental.tick();
+        }
+    }
+
+    private void advanceCheckpoint(long nowMillis) {
         WalProgress progress = wal.getProgress();
         if (start == null) {
             if (progress.writtenBytes() < nextStartBytes || progress.liveFileCount() < 2) {

@@ -9,6 +9,7 @@ import java.util.List;
  *
  * @param bootCount the boot generation, which rises each time the directory is opened for writing
  * @param walBytes the part of the WAL that start-up reads
+ * @param preservedFiles the files out of service that may hold the only copy of records or keys
  * @param damage one description per fault; empty if every checksum is right and no needed file is missing
  */
 public record DirectoryReport(
@@ -19,6 +20,7 @@ public record DirectoryReport(
         long walBytes,
         List<Shard> shards,
         List<LostHistoryFile> lostHistory,
+        List<String> preservedFiles,
         List<String> damage) {
     /**
      * One replica.

@@ -208,11 +208,13 @@ final class DirectoryScan {
             }
         }
         long syncedIndex = manifest.syncPoint().index();
-        List<LogEntry> tail = replay.manifests.containsKey(shard) ? replay.getTail(shard, syncedIndex) : List.of();
+        List<ReplayedEntry> tail = replay.manifests.containsKey(shard) ? replay.getTail(shard, syncedIndex) : List.of();
         DiskTrust limit = replay.getEntries(shard).getEntryCount() > tail.size() ? DiskTrust.LOST : trust;
         long generation = Math.max(
                 manifest.getTrustedGeneration(),
-                tail.isEmpty() ? 0 : Generation.of(tail.get(tail.size() - 1).term()));
+                tail.isEmpty()
+                        ? 0
+                        : Generation.of(tail.get(tail.size() - 1).entry().term()));
         shards.add(new StoredShard(shard, manifest.withTrustAtMost(limit), tail, ownedFiles, generation));
     }
 

@@ -353,7 +353,7 @@ public final class DiskStorage implements Storage, AutoCloseable {
         for (DiskShardStore store : shards.values()) {
             store.tick(nowMillis);
         }
-        checkpointer.tick(nowMillis);
+        checkpointer.tick(nowMillis, space.getFreeBytes() >= context.options.walRetainedBytes());
         marker.tick(nowMillis);
         leftoverFiles.tick(nowMillis);
         context.writeBarrier.tick(nowMillis);

@@ -1,6 +1,5 @@
 package io.fencelog.storage;
 
-import io.fencelog.protocol.LogEntry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -11,12 +10,12 @@ import java.util.TreeMap;
 /** The entries of one shard that a WAL replay has seen and not discarded. They need not be consecutive. */
 final class ReplayedEntries {
     /** Invariant: all of these precede the first of {@link #appended}. */
-    private final NavigableMap<Long, LogEntry> rewritten = new TreeMap<>();
+    private final NavigableMap<Long, ReplayedEntry> rewritten = new TreeMap<>();
 
-    private final Deque<LogEntry> appended = new ArrayDeque<>();
+    private final Deque<ReplayedEntry> appended = new ArrayDeque<>();
 
     /** Discards the entries at and after the index of {@code entry}, then adds it. */
-    void appendEntry(LogEntry entry) {
+    void appendEntry(ReplayedEntry entry) {
         while (!appended.isEmpty() && appended.getLast().index() >= entry.index()) {
             appended.removeLast();
         }
@@ -27,7 +26,7 @@ final class ReplayedEntries {
     }
 
     /** A rewritten entry is new only if its original precedes the replayed part of the WAL. */
-    void addRewrittenEntry(LogEntry entry) {
+    void addRewrittenEntry(ReplayedEntry entry) {
         if (appended.isEmpty() || entry.index() < appended.getFirst().index()) {
             rewritten.put(entry.index(), entry);
         }
@@ -45,15 +44,15 @@ final class ReplayedEntries {
     }
 
     /** Returns the entries in order of their indexes. */
-    List<LogEntry> getAll() {
-        List<LogEntry> entries = new ArrayList<>(rewritten.values());
+    List<ReplayedEntry> getAll() {
+        List<ReplayedEntry> entries = new ArrayList<>(rewritten.values());
         entries.addAll(appended);
         return entries;
     }
 
     /** Returns the leading entries that follow {@code index} without a gap. */
-    List<LogEntry> getConsecutiveAfter(long index) {
-        List<LogEntry> entries = getAll();
+    List<ReplayedEntry> getConsecutiveAfter(long index) {
+        List<ReplayedEntry> entries = getAll();
         int count = 0;
         while (count < entries.size() && entries.get(count).index() == index + 1 + count) {
             count++;

@@ -30,7 +30,7 @@ final class ShardLog {
         long firstIndex;
         long lastIndex;
 
-        /** Each entry is in this write or a later one; 0 if they were written before this boot. */
+        /** Each entry is in this write or a later one.  A new WAL file starts a new range. */
         long writeId;
 
         TailRange(EntryChunk chunk, long writeId) {
@@ -46,7 +46,9 @@ final class ShardLog {
         manifest = stored.manifest();
         EntryList entries = new EntryList();
         entries.reset(manifest.syncPoint().index());
-        stored.tail().forEach(entry -> addLastEntry(entries.append(EntrySlice.of(entry)), 0));
+        stored.tail()
+                .forEach(replayed -> addLastEntry(
+                        entries.append(EntrySlice.of(replayed.entry())), replayed.writeId(), replayed.writeId()));
     }
 
     Manifest getManifest() {
@@ -76,11 +78,11 @@ final class ShardLog {
                             .formatted(shard, entry.index(), appliedIndex, lastIndex + 1));
         }
         long writeId = wal.append(new WalRecord(WalRecord.Type.ENTRY, shard, entry));
-        addLastEntry(chunk, writeId);
+        addLastEntry(chunk, writeId, wal.getProgress().headFirstWriteId());
         return writeId;
     }
 
-    private void addLastEntry(EntryChunk chunk, long writeId) {
+    private void addLastEntry(EntryChunk chunk, long writeId, long fileFirstWriteId) {
         long index = chunk.getLastIndex();
         while (!tail.isEmpty() && tail.getLast().firstIndex >= index) {
             tail.removeLast();
@@ -88,7 +90,10 @@ final class ShardLog {
         if (!tail.isEmpty()) {
             tail.getLast().lastIndex = Math.min(tail.getLast().lastIndex, index - 1);
         }
-        if (tail.isEmpty() || tail.getLast().chunk != chunk) {
+        if (tail.isEmpty()
+                || tail.getLast().chunk != chunk
+                || tail.getLast().writeId < fileFirstWriteId
+                || tail.getLast().writeId > writeId) {
             tail.add(new TailRange(chunk, writeId));
         }
         tail.getLast().lastIndex = index;

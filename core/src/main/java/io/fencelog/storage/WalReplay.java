@@ -3,6 +3,7 @@ package io.fencelog.storage;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.file.FileName;
+import io.fencelog.storage.wal.WalProgress;
 import io.fencelog.storage.wal.WalReader;
 import io.fencelog.storage.wal.WalRecord;
 import java.util.ArrayList;
@@ -32,6 +33,8 @@ final class WalReplay implements WalReader.Listener {
     @Nullable
     WalRecord originRecord;
 
+    private long writeId;
+
     private Map<Integer, ReplayedEntries> entriesByShard = new HashMap<>();
 
     /** The logs just before the first damage. They are never mixed with later entries: a truncation may be missing. */
@@ -41,11 +44,16 @@ final class WalReplay implements WalReader.Listener {
     private final SortedMap<Integer, List<ReplayedEntries>> earlierPartsByShard = new TreeMap<>();
 
     @Override
+    public void onRecordStart(long sequence) {
+        writeId = WalProgress.getReplayedWriteId(sequence);
+    }
+
+    @Override
     public void onRecord(WalRecord record) throws DamagedFileException {
         int key = record.key();
         switch (record.type()) {
-            case ENTRY -> getEntries(key).appendEntry(record.toEntry());
-            case REWRITTEN_ENTRY -> getEntries(key).addRewrittenEntry(record.toEntry());
+            case ENTRY -> getEntries(key).appendEntry(new ReplayedEntry(record.toEntry(), writeId));
+            case REWRITTEN_ENTRY -> getEntries(key).addRewrittenEntry(new ReplayedEntry(record.toEntry(), writeId));
             case MANIFEST -> putManifest(key, Manifest.decode(record.data()));
             case RESET -> {
                 removeShard(key);
@@ -81,8 +89,8 @@ final class WalReplay implements WalReader.Listener {
     }
 
     /** Returns the consecutive entries of {@code shard} after {@code syncedIndex}. */
-    List<LogEntry> getTail(int shard, long syncedIndex) {
-        List<LogEntry> tail = getEntries(shard).getConsecutiveAfter(syncedIndex);
+    List<ReplayedEntry> getTail(int shard, long syncedIndex) {
+        List<ReplayedEntry> tail = getEntries(shard).getConsecutiveAfter(syncedIndex);
         ReplayedEntries beforeDamage = entriesBeforeDamage.get(shard);
         return tail.isEmpty() && beforeDamage != null ? beforeDamage.getConsecutiveAfter(syncedIndex) : tail;
     }
@@ -98,16 +106,17 @@ final class WalReplay implements WalReader.Listener {
     private List<List<LogEntry>> findDetachedRanges(int shard) {
         Manifest manifest = manifests.get(shard);
         long syncedIndex = manifest == null ? 0 : manifest.syncPoint().index();
-        List<LogEntry> tail = manifest == null ? List.of() : getTail(shard, syncedIndex);
+        List<ReplayedEntry> tail = manifest == null ? List.of() : getTail(shard, syncedIndex);
         List<ReplayedEntries> parts = new ArrayList<>(earlierPartsByShard.getOrDefault(shard, List.of()));
         parts.add(getEntries(shard));
         List<List<LogEntry>> ranges = new ArrayList<>();
         for (ReplayedEntries part : parts) {
             long nextIndex = 0;
-            for (LogEntry entry : part.getAll()) {
+            for (ReplayedEntry replayed : part.getAll()) {
+                LogEntry entry = replayed.entry();
                 long position = entry.index() - syncedIndex - 1;
                 if (position >= tail.size()
-                        || (position >= 0 && tail.get((int) position).term() != entry.term())) {
+                        || (position >= 0 && tail.get((int) position).entry().term() != entry.term())) {
                     if (entry.index() != nextIndex) {
                         ranges.add(new ArrayList<>());
                     }

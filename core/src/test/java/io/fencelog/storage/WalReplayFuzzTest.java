@@ -61,7 +61,9 @@ class WalReplayFuzzTest {
         }
         for (int shard : replay.manifests.keySet()) {
             long expectedIndex = 3;
-            for (LogEntry entry : replay.getTail(shard, expectedIndex)) {
+            for (LogEntry entry : replay.getTail(shard, expectedIndex).stream()
+                    .map(ReplayedEntry::entry)
+                    .toList()) {
                 assertThat(entry.index()).isEqualTo(++expectedIndex);
             }
         }

@@ -84,11 +84,11 @@ public final class KeyRun {
         }
     }
 
-    static long getFromOrdinal(FileName name) {
+    public static long getFromOrdinal(FileName name) {
         return name.fields().get(FROM_ORDINAL_FIELD);
     }
 
-    static long getEndOrdinal(FileName name) {
+    public static long getEndOrdinal(FileName name) {
         return name.fields().get(FROM_ORDINAL_FIELD + 1);
     }
 

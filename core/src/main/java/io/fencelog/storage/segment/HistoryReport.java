@@ -1,5 +1,6 @@
 package io.fencelog.storage.segment;
 
+import io.fencelog.protocol.LogEntry;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.DiskFile;
 import io.fencelog.storage.file.FileBytes;
@@ -11,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The verified segments of one replica.
@@ -20,9 +22,15 @@ import java.util.List;
  * @param damage one description per damaged segment
  */
 public record HistoryReport(int segmentCount, long bytes, List<Extent> ranges, List<String> damage) {
-    /** Verifies every checksum in the segments among {@code files}. Blocks, and changes nothing. */
+    /** Verifies every checksum in the segments among {@code files}. Passes the intact entries from {@code fromIndex} on to {@code visitor}. Blocks, and changes nothing. */
     public static HistoryReport inspectSegments(
-            Disk disk, FileHeader header, ReplicaId replica, List<FileName> files, SyncPoint syncPoint)
+            Disk disk,
+            FileHeader header,
+            ReplicaId replica,
+            List<FileName> files,
+            SyncPoint syncPoint,
+            long fromIndex,
+            Consumer<LogEntry> visitor)
             throws IOException {
         List<DiskFile> openFiles = new ArrayList<>();
         try {
@@ -42,6 +50,12 @@ public record HistoryReport(int segmentCount, long bytes, List<Extent> ranges, L
             for (Segment segment : view.segments()) {
                 try {
                     view.verifySegment(segment, 0, Long.MAX_VALUE);
+                    if (fromIndex <= segment.extent().lastIndex()) {
+                        view.readByIndex(
+                                Math.max(fromIndex, segment.extent().firstIndex()),
+                                segment.extent().lastIndex(),
+                                applied -> visitor.accept(applied.entry()));
+                    }
                 } catch (DamagedSegmentException e) {
                     stored.markDamaged(replica, segment, e.description);
                 }

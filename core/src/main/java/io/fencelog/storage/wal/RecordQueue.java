@@ -60,7 +60,7 @@ final class RecordQueue {
                 copiedBytes = -1;
                 copiedWriteId++;
                 if (record.type() == WalRecord.Type.RELEASE) {
-                    oldestSequence = record.index();
+                    oldestSequence = Math.max(oldestSequence, record.index());
                 }
             }
             groups.remove();

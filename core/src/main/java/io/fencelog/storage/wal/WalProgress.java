@@ -5,6 +5,8 @@ package io.fencelog.storage.wal;
  *
  * @param writtenBytes the length of the log at start-up plus all frames since
  * @param headFirstWriteId this write and all later ones lie wholly in the file {@code headSequence} or after it
+ * @param secondFirstWriteId this write and all later ones lie wholly in the file {@code secondSequence} or after it
+ * @param secondSequence the file after the oldest one, or the head if there is none
  * @param reserveFileCount the live and spare files that are not referable
  */
 public record WalProgress(
@@ -12,6 +14,13 @@ public record WalProgress(
         long writtenBytes,
         long headSequence,
         long headFirstWriteId,
+        long secondSequence,
+        long secondFirstWriteId,
         int liveFileCount,
         int spareFileCount,
-        int reserveFileCount) {}
+        int reserveFileCount) {
+    /** Returns the write ID that stands for all records which earlier boots began in the file {@code sequence}. It is negative. */
+    public static long getReplayedWriteId(long sequence) {
+        return Long.MIN_VALUE + sequence;
+    }
+}

@@ -40,6 +40,9 @@ public final class WalReader {
     public interface Listener {
         void onRecord(WalRecord record) throws DamagedFileException;
 
+        /** The next record begins in the file {@code sequence}. */
+        default void onRecordStart(long sequence) {}
+
         /** An unknown number of records is missing at this point. */
         void onDamage(String description);
 
@@ -206,7 +209,7 @@ public final class WalReader {
                     reportDamage(name + " has an invalid frame at position=" + position);
                 }
                 try {
-                    replayFrame(cursor.readPayload(frame), frame.continuedBytes());
+                    replayFrame(cursor.readPayload(frame), frame.continuedBytes(), frame.sequence());
                 } catch (DamagedFileException e) {
                     listener.onDamagedFile(name);
                     reportDamage(name + " at position=" + frame.position() + ": " + e.getMessage());
@@ -222,7 +225,7 @@ public final class WalReader {
         }
     }
 
-    private void replayFrame(ByteBuffer payload, int continuedBytes) throws DamagedFileException {
+    private void replayFrame(ByteBuffer payload, int continuedBytes, long sequence) throws DamagedFileException {
         if (continuedBytes == 0 || partialRecord == null) {
             // Either a crash cut the previous record short, or this one began in a released file.
             partialRecord = null;
@@ -233,6 +236,7 @@ public final class WalReader {
             if (record == null) {
                 record = WalRecord.decodeHeader(payload);
                 partialBytes = 0;
+                listener.onRecordStart(sequence);
             }
             int length = Math.min(payload.remaining(), record.body().length() - partialBytes);
             payload.get(record.body().array(), partialBytes, length);

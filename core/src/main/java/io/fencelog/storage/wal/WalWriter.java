@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -36,6 +37,7 @@ public final class WalWriter {
     private final NavigableMap<Long, WalFile> liveFiles = new TreeMap<>();
     private final Queue<WalFile> spareFiles = new ArrayDeque<>();
     private final List<FileName> releasedFiles = new ArrayList<>();
+    private final Map<Long, Long> firstWriteIdsBySequence = new HashMap<>();
     private long lastFileId;
     private long headSequence;
     private int headPosition;
@@ -112,11 +114,14 @@ public final class WalWriter {
         for (WalFile file : spareFiles) {
             reserveFileCount += file.isReferable() ? 0 : 1;
         }
+        long secondSequence = liveFiles.size() < 2 ? headSequence : liveFiles.higherKey(liveFiles.firstKey());
         return new WalProgress(
                 records.getCopiedWriteId(),
                 writtenBytes,
                 headSequence,
                 headFirstWriteId,
+                secondSequence,
+                firstWriteIdsBySequence.getOrDefault(secondSequence, WalProgress.getReplayedWriteId(secondSequence)),
                 liveFiles.size(),
                 spareFiles.size(),
                 reserveFileCount);
@@ -169,6 +174,7 @@ public final class WalWriter {
         load.onFrameSynced(durationNanos, header.payloadBytes());
         advanceHead(header);
         while (liveFiles.firstKey() < records.getOldestSequence()) {
+            firstWriteIdsBySequence.remove(liveFiles.firstKey());
             releaseFile(liveFiles.pollFirstEntry().getValue());
         }
     }
@@ -198,6 +204,7 @@ public final class WalWriter {
             liveFiles.put(++headSequence, spareFiles.remove());
             headPosition = 0;
             headFirstWriteId = records.getFirstUnstartedWriteId();
+            firstWriteIdsBySequence.put(headSequence, headFirstWriteId);
         }
     }
 

@@ -141,7 +141,12 @@ public final class WriteAheadLog {
 
     /** Returns whether no file can follow the head until one is released or allocated. */
     public boolean isOutOfFiles() {
-        return progress.spareFileCount() + writer.files.getFreeCount() <= 0;
+        return countAvailableFiles() <= 0;
+    }
+
+    /** Returns the number of files that can follow the head without an allocation. */
+    public int countAvailableFiles() {
+        return progress.spareFileCount() + writer.files.getFreeCount();
     }
 
     void addSpareFile(WalFile file, Runnable callback) {

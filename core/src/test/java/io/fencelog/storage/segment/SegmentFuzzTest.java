@@ -109,7 +109,8 @@ class SegmentFuzzTest {
             file.write(ByteBuffer.wrap(bytes), 0);
         }
         SyncPoint syncPoint = new SyncPoint(0, new SyncPoint.FilePrefix(2, bytes.length), SyncPoint.FilePrefix.NONE);
-        return HistoryReport.inspectSegments(disk, HEADER, replica, List.of(name), syncPoint);
+        return HistoryReport.inspectSegments(
+                disk, HEADER, replica, List.of(name), syncPoint, Long.MAX_VALUE, entry -> {});
     }
 
     private static ByteBuffer createBlock(byte[] body) {
