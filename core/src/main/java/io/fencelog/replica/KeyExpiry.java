@@ -1,17 +1,17 @@
 package io.fencelog.replica;
 
 import io.fencelog.api.ErrorCode;
+import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Setting;
-import io.fencelog.replica.state.RecoveryStage;
 import io.fencelog.replica.state.ShardState;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /**
- * Advances a shard's key clock while it leads. The clock starts at the wall clock when a retention is set, and then gains no
+ * Advances a shard's key clock while it leads. The clock starts at the logged time at which the retention was set, and then gains no
  * more than the loop time for which leaders have run. So no jump of any clock expires a key.
  */
 final class KeyExpiry {
@@ -25,8 +25,10 @@ final class KeyExpiry {
     private final ShardState state;
     private final ProposalQueue proposals;
     private final long term;
-    private final long startWallMillis;
-    private final long startMillis;
+
+    /** The start of the clock for a retention that an earlier release has set, which recorded no time. */
+    private final long defaultStartMillis;
+
     private long proposalMillis;
     private long nextCheckMillis;
 
@@ -36,9 +38,8 @@ final class KeyExpiry {
         this.proposals = proposals;
         state = replica.getState();
         term = replica.getTerm();
-        startWallMillis = context.time().getWallMillis();
-        startMillis = context.getNowMillis();
-        proposalMillis = startMillis;
+        defaultStartMillis = state.getTimestampMillis() == 0 ? Long.MAX_VALUE : state.getTimestampMillis();
+        proposalMillis = context.getNowMillis();
     }
 
     void tick() {
@@ -60,8 +61,12 @@ final class KeyExpiry {
         if (wallMillis != TimestampSource.UNKNOWN
                 && (clockMillis == 0
                         || elapsedMillis >= Math.min(MAX_INTERVAL_MILLIS, retentionMillis / INTERVALS_PER_RETENTION))) {
-            long limitMillis =
-                    clockMillis == 0 ? startWallMillis + nowMillis - startMillis : clockMillis + elapsedMillis;
+            long limitMillis = clockMillis == 0
+                    ? context.host()
+                            .getMetadata()
+                            .settings()
+                            .getOrDefault(ClusterMetadata.KEY_CLOCK_START_KEY, defaultStartMillis)
+                    : clockMillis + elapsedMillis;
             proposeExpiry(
                     new Command.ExpireKeys(Math.max(clockMillis, Math.min(wallMillis, limitMillis)), retentionMillis));
         }
@@ -73,9 +78,7 @@ final class KeyExpiry {
      */
     void restoreHorizon(Command.ReconcileKeys reconciliation, Consumer<Reply> callback, Runnable opening) {
         long generation = state.getLostGeneration();
-        if (canExpireKeys()
-                || reconciliation.generation() != generation
-                || state.getRecoveryStage() == RecoveryStage.ORPHANS) {
+        if (canExpireKeys() || reconciliation.generation() != generation) {
             opening.run();
             return;
         }

@@ -29,6 +29,9 @@ public record ClusterMetadata(
     /** A reserved key of {@link #settings}: the checksum of the backup from which the cluster was restored, if any. */
     public static final String RESTORED_BACKUP_KEY = "restoredBackup";
 
+    /** A reserved key of {@link #settings}: the time at which {@link Setting#KEY_RETENTION_MILLIS} last changed from 0. */
+    public static final String KEY_CLOCK_START_KEY = "keyClockStartMillis";
+
     /** In place of a shard, names the generation that all shards of a restored cluster start. */
     public static final int RESTORED_SHARDS = -2;
 

@@ -5,10 +5,13 @@ import io.fencelog.api.RecordView;
 import io.fencelog.api.StateMachine;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.NodeInfo;
+import io.fencelog.protocol.ReplicatedFormat;
+import io.fencelog.protocol.Setting;
 import io.fencelog.protocol.admin.MetadataChange;
 import io.fencelog.protocol.admin.MetadataResult;
 import io.fencelog.protocol.admin.MetadataResult.Status;
 import io.fencelog.protocol.codec.MetadataCodec;
+import io.fencelog.replica.state.MutableRecordView;
 import java.io.DataInput;
 import java.io.DataInputStream;
 import java.io.DataOutput;
@@ -16,8 +19,10 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -45,7 +50,20 @@ public final class MetadataMachine implements StateMachine {
 
     @Override
     public byte[] apply(RecordView record) {
-        return applyChange(record.copyPayload()).encode();
+        boolean hadKeyRetention = metadata == null || metadata.getSetting(Setting.KEY_RETENTION_MILLIS) != 0;
+        byte[] change = record.copyPayload();
+        MetadataResult result = applyChange(change);
+        if (!hadKeyRetention
+                && metadata != null
+                && metadata.getSetting(Setting.KEY_RETENTION_MILLIS) != 0
+                && MetadataChange.decode(change) instanceof MetadataChange.SetSetting
+                && record instanceof MutableRecordView view
+                && view.getFormatVersion() >= ReplicatedFormat.V4) {
+            SortedMap<String, Long> settings = new TreeMap<>(metadata.settings());
+            settings.put(ClusterMetadata.KEY_CLOCK_START_KEY, record.getTimestampMillis());
+            setMetadata(metadata.withSettings(Collections.unmodifiableSortedMap(settings)));
+        }
+        return result.encode();
     }
 
     /** Returns the encoded metadata, whatever {@code query} holds. */

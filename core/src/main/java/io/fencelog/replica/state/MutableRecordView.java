@@ -10,7 +10,7 @@ import io.fencelog.replica.messages.Outbox;
 import org.jspecify.annotations.Nullable;
 
 /** The one {@link RecordView} of a shard, which is moved from record to record. */
-final class MutableRecordView implements RecordView {
+public final class MutableRecordView implements RecordView {
     private byte[] array = new byte[0];
     private long timestampMillis;
     private int machineVersion;
@@ -27,6 +27,10 @@ final class MutableRecordView implements RecordView {
     private @Nullable Outbox outbox;
     private long recordSentBytes;
     private long entrySentBytes;
+
+    public int getFormatVersion() {
+        return formatVersion;
+    }
 
     void setFormatVersion(int formatVersion) {
         this.formatVersion = formatVersion;
