@@ -3,7 +3,9 @@ package io.fencelog.node.metadata;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.NodeInfo;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -45,6 +47,7 @@ final class ReplicaAssigner {
                 replicas.add(target);
             }
         });
+        replicasByShard.forEach((shard, replicas) -> indexMoves(shard, replicas, true));
         boolean moved;
         do {
             moved = moveOneReplica();
@@ -61,29 +64,50 @@ final class ReplicaAssigner {
         List<Candidate> sources = new ArrayList<>(candidates);
         sources.sort(Comparator.comparingInt(candidate -> -candidate.load));
         for (Candidate source : sources) {
-            for (Map.Entry<Integer, List<Candidate>> shard : replicasByShard.entrySet()) {
-                if (shard.getValue().contains(source) && tryMove(source, shard.getValue(), getWeight(shard.getKey()))) {
-                    return true;
-                }
+            int position = source.findFirstMovablePosition();
+            if (position >= 0) {
+                moveReplica(source, position + ClusterMetadata.METADATA_SHARD);
+                return true;
             }
         }
         return false;
     }
 
-    private boolean tryMove(Candidate source, List<Candidate> replicas, int weight) {
+    private void moveReplica(Candidate source, int shard) {
+        List<Candidate> replicas = Objects.requireNonNull(replicasByShard.get(shard));
+        indexMoves(shard, replicas, false);
+        Candidate target = findBestCandidate(copyWithout(replicas, source), replicas.size());
+        replicas.set(replicas.indexOf(source), target);
+        source.load -= getWeight(shard);
+        target.load += getWeight(shard);
+        indexMoves(shard, replicas, true);
+    }
+
+    /** Adds or removes the moves of one shard. They do not depend on loads, so no other shard's move changes them. */
+    private void indexMoves(int shard, List<Candidate> replicas, boolean isPossible) {
+        int position = shard - ClusterMetadata.METADATA_SHARD;
+        for (Candidate source : replicas) {
+            List<Candidate> others = copyWithout(replicas, source);
+            int minOverlap = getOverlap(findBestCandidate(others, replicas.size()), others, replicas.size());
+            if (minOverlap < getOverlap(source, others, replicas.size())) {
+                source.overlappingShards.set(position, isPossible);
+            }
+            for (Candidate target : candidates) {
+                if (getWeight(shard) > 0
+                        && !others.contains(target)
+                        && getOverlap(target, others, replicas.size()) == minOverlap) {
+                    source.shardsByTarget
+                            .computeIfAbsent(target, unused -> new BitSet())
+                            .set(position, isPossible);
+                }
+            }
+        }
+    }
+
+    private static List<Candidate> copyWithout(List<Candidate> replicas, Candidate source) {
         List<Candidate> others = new ArrayList<>(replicas);
         others.remove(source);
-        Candidate target = findBestCandidate(others, replicas.size());
-        boolean improvesSpread =
-                getOverlap(target, others, replicas.size()) < getOverlap(source, others, replicas.size());
-        boolean improvesBalance = weight > 0 && target.load + weight < source.load;
-        if (!improvesSpread && !improvesBalance) {
-            return false;
-        }
-        replicas.set(replicas.indexOf(source), target);
-        source.load -= weight;
-        target.load += weight;
-        return true;
+        return others;
     }
 
     private Candidate findBestCandidate(List<Candidate> others, int replicaCount) {
@@ -111,13 +135,31 @@ final class ReplicaAssigner {
         return shard == ClusterMetadata.METADATA_SHARD ? 0 : 1;
     }
 
-    /** A node and its number of data replicas. */
+    /** A node and its number of data replicas. In its bit sets, the metadata shard has position 0. */
     private static final class Candidate {
         final NodeInfo node;
+
+        /** The shards that would share fewer failure domains without this node. */
+        final BitSet overlappingShards = new BitSet();
+
+        /** The data shards in which each node is among the best replacements for this one. */
+        final Map<Candidate, BitSet> shardsByTarget = new LinkedHashMap<>();
+
         int load;
 
         Candidate(NodeInfo node) {
             this.node = node;
+        }
+
+        /** Returns -1 if no move off this node improves the spread or the balance. */
+        int findFirstMovablePosition() {
+            BitSet positions = (BitSet) overlappingShards.clone();
+            shardsByTarget.forEach((target, shards) -> {
+                if (target.load + 1 < load) {
+                    positions.or(shards);
+                }
+            });
+            return positions.nextSetBit(0);
         }
     }
 }
