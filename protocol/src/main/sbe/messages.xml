@@ -426,5 +426,6 @@
     <field name="gapToIndex" id="22" type="int64"/>
     <field name="gapEndOffset" id="23" type="int64"/>
     <field name="hasAllKeys" id="20" type="flag"/>
+    <field name="hasAbandonedData" id="25" type="flag"/>
   </sbe:message>
 </sbe:messageSchema>

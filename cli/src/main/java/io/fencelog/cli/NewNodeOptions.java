@@ -25,8 +25,14 @@ final class NewNodeOptions {
         void joinNode(NodeInfo node) throws InterruptedException;
     }
 
-    /** Runs {@code join} with the node, and returns its ID. Only a local cluster can choose that ID itself. */
-    int joinNode(ClusterOptions cluster, NodeChanges changes, @Nullable Integer requestedId, Join join)
+    /** Runs {@code join} with the node, and returns its ID. Only a local cluster can choose that ID itself.
+     * With {@code isReplacement} it chooses no registered node, since a registered replacement needs no second {@code join}. */
+    int joinNode(
+            ClusterOptions cluster,
+            NodeChanges changes,
+            @Nullable Integer requestedId,
+            boolean isReplacement,
+            Join join)
             throws IOException, InterruptedException {
         if (configFile != null && requestedId != null) {
             join.joinNode(ConfigFile.load(configFile).getNode(requestedId).toNodeInfo());
@@ -36,7 +42,7 @@ final class NewNodeOptions {
             throw new IllegalArgumentException("give both the new node's ID and --config FILE with its addresses");
         }
         LocalCluster local = cluster.openLocalCluster();
-        int nodeId = requestedId == null ? chooseNodeId(local, changes) : requestedId;
+        int nodeId = requestedId == null ? chooseNodeId(local, changes, isReplacement) : requestedId;
         NodeInfo node = local.configureNode(nodeId);
         try {
             Output.printProgress("starting node " + nodeId);
@@ -54,9 +60,18 @@ final class NewNodeOptions {
     }
 
     /** Returns the node of an interrupted command, or else an unused ID. A removed node's directory marks its ID as used. */
-    private static int chooseNodeId(LocalCluster local, NodeChanges changes) {
+    private static int chooseNodeId(LocalCluster local, NodeChanges changes, boolean isReplacement) {
         int nodeId = local.getNodes().stream().mapToInt(NodeInfo::id).max().orElseThrow();
-        if (changes.isJoinPending(nodeId)) {
+        if (changes.readMetadata().findNode(nodeId).isEmpty()) {
+            return nodeId;
+        }
+        if (!isReplacement && changes.isJoinPending(nodeId)) {
+            if (local.getProcess(nodeId).findProcess().isEmpty()) {
+                // A node that a recovery has given up looks the same as one whose join was interrupted.
+                throw new IllegalArgumentException(
+                        "node %d is stopped, and is not a voter of all its shards; give its ID to start it, or an unused ID to add another node"
+                                .formatted(nodeId));
+            }
             return nodeId;
         }
         do {

@@ -41,7 +41,7 @@ final class NodeCommand {
             throws IOException, InterruptedException {
         try (FencelogTransport transport = options.cluster.connectTransport()) {
             NodeChanges changes = options.createNodeChanges(transport);
-            int nodeId = newNode.joinNode(options.cluster, changes, requestedId, changes::addNode);
+            int nodeId = newNode.joinNode(options.cluster, changes, requestedId, false, changes::addNode);
             options.output.printResult(Map.of("added", nodeId), "Node " + nodeId + " has joined.");
         }
     }
@@ -109,7 +109,11 @@ final class NodeCommand {
                 result.put(
                         "added",
                         newNode.joinNode(
-                                options.cluster, changes, requestedId, node -> changes.replaceNode(oldNodeId, node)));
+                                options.cluster,
+                                changes,
+                                requestedId,
+                                true,
+                                node -> changes.replaceNode(oldNodeId, node)));
             }
             completeRemoval(options.cluster, changes, oldNodeId);
             options.output.printResult(

@@ -54,7 +54,8 @@ final class RecoveryOptions {
         if (plan.chosen().isEmpty()) {
             procedure.output.printResult(
                     Map.of("chosen", plan.chosen()),
-                    "Every shard has a trusted majority. Nothing was changed. If volume snapshots were restored, stop the nodes and run `fencelog confirm-copy --force` on their directories.");
+                    (shards.isEmpty() ? "Every shard" : "Every selected shard")
+                            + " has a trusted majority. Nothing was changed. If volume snapshots were restored, stop the nodes and run `fencelog confirm-copy --force` on their directories.");
             return;
         }
 

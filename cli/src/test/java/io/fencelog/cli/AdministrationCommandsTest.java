@@ -99,6 +99,25 @@ class AdministrationCommandsTest {
         }
     }
 
+    @Test
+    void choosesNoLostNodeAsTheNewNode() throws IOException, InterruptedException {
+        local.destroy();
+        assertThat(runCommand(
+                        "cluster up --nodes 2 --replicas 2 --shards 1 --base-port " + ClusterSpec.reserveBasePort(3)))
+                .isZero();
+        local = LocalCluster.open(directory.resolve("cluster"));
+        local.getProcess(2).kill();
+        // Node 1 refuses the recovery until it has noticed that it has no leader.
+        while (runCommand("unsafe-recover --shard 0 --lost 2 --yes") != 0) {
+            Thread.sleep(100);
+        }
+
+        assertThat(runCommand("node add")).isNotZero();
+        assertThat(local.getProcess(2).findProcess()).isEmpty();
+        assertThat(runCommand("node replace 2")).isZero();
+        assertThat(local.getNodes()).extracting(NodeInfo::id).containsExactly(1, 3);
+    }
+
     private int runCommand(String command) {
         return Main.execute(Stream.concat(
                         Stream.of(command.split(" ", -1)),

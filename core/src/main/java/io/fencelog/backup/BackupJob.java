@@ -12,13 +12,18 @@ import io.fencelog.protocol.Request;
 import io.fencelog.storage.disk.Disk;
 import java.io.IOException;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +69,7 @@ public final class BackupJob {
     /** Completes when the manifest is durable and the checkpoints are moved or deleted. */
     public CompletableFuture<BackupManifest> start() {
         boolean keepCheckpoint = context.options().keepCheckpoint();
-        CompletableFuture<BackupManifest> written = Futures.collectShards(shardCount, this::prepareShard)
+        CompletableFuture<BackupManifest> written = prepareShards()
                 .thenAccept(prepared -> shards = prepared)
                 .thenCompose(unused -> runOnAllShards(ShardBackup::saveCheckpoint))
                 .thenCompose(unused -> context.repeatStep(this::copyThroughNewCut))
@@ -84,15 +89,42 @@ public final class BackupJob {
                 .compareAndSet(null, new BackupException("the backup was interrupted; run it again to resume"));
     }
 
-    private CompletableFuture<ShardBackup> prepareShard(int shard) {
+    /** One {@code acceptedGeneration} accepts the losses of all shards, so a failure names each of them. */
+    private CompletableFuture<List<ShardBackup>> prepareShards() {
+        SortedMap<Integer, HistoryLostException> lossesByShard = new ConcurrentSkipListMap<>();
+        return Futures.collectShards(shardCount, shard -> prepareShard(shard, loss -> lossesByShard.put(shard, loss)))
+                .thenApply(prepared -> {
+                    if (!lossesByShard.isEmpty()) {
+                        throw combineLosses(lossesByShard);
+                    }
+                    return prepared;
+                });
+    }
+
+    private static HistoryLostException combineLosses(SortedMap<Integer, HistoryLostException> lossesByShard) {
+        HistoryLostException newest =
+                Collections.max(lossesByShard.values(), Comparator.comparingLong(HistoryLostException::getGeneration));
+        String ranges = lossesByShard.entrySet().stream()
+                .map(loss -> "shard=%d from survivingOffset=%d on"
+                        .formatted(loss.getKey(), loss.getValue().getSurvivingOffset()))
+                .collect(Collectors.joining(", "));
+        return new HistoryLostException(
+                "the last backup holds records of %s that the cluster has lost; reconcile them, then continue with generation=%d"
+                        .formatted(ranges, newest.getGeneration()),
+                newest.getGeneration(),
+                newest.getSurvivingOffset());
+    }
+
+    private CompletableFuture<ShardBackup> prepareShard(int shard, Consumer<HistoryLostException> lossListener) {
         return source.describeShard(shard)
-                .thenCompose(info -> findSurvivingOffset(shard, info.generation())
+                .thenCompose(info -> findSurvivingOffset(shard, info.generation(), lossListener)
                         .thenApply(survivingOffset ->
                                 new ShardBackup(context, shard, info.generation(), survivingOffset)));
     }
 
-    /** Fails as a subscriber does if the previous backup holds records that the shard has lost since, unless that loss is accepted. */
-    private CompletableFuture<Long> findSurvivingOffset(int shard, long generation) {
+    /** Calls {@code lossListener} if the previous backup holds records that the shard has lost since, unless that loss is accepted. */
+    private CompletableFuture<Long> findSurvivingOffset(
+            int shard, long generation, Consumer<HistoryLostException> lossListener) {
         if (previous == null) {
             return CompletableFuture.completedFuture(0L);
         }
@@ -110,14 +142,11 @@ public final class BackupJob {
                 .exceptionally(failure -> {
                     Throwable cause = Futures.unwrapFailure(failure);
                     if (cause instanceof HistoryLostException loss) {
-                        if (isLossAccepted) {
-                            return Math.min(last.endOffset(), loss.getSurvivingOffset());
+                        // A read in abandoned records fails too, with a survivingOffset beyond them.
+                        if (!isLossAccepted && loss.getSurvivingOffset() < last.endOffset()) {
+                            lossListener.accept(loss);
                         }
-                        throw new HistoryLostException(
-                                "the last backup holds records of shard=%d from survivingOffset=%d on that the cluster has lost; reconcile them, then continue with generation=%d"
-                                        .formatted(shard, loss.getSurvivingOffset(), loss.getGeneration()),
-                                loss.getGeneration(),
-                                loss.getSurvivingOffset());
+                        return Math.min(last.endOffset(), loss.getSurvivingOffset());
                     }
                     if (cause instanceof OffsetTrimmedException) {
                         return last.endOffset();

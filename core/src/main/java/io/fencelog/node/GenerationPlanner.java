@@ -26,6 +26,7 @@ public final class GenerationPlanner {
             .thenComparingLong(Survivor::commitIndex);
 
     private final Set<Integer> surveyedNodeIds;
+    private final List<Integer> registeredNodeIds;
     private final Map<Integer, List<Integer>> placement;
     private final SortedMap<Integer, List<Survivor>> survivorsByShard = new TreeMap<>();
     private final List<Long> sortedNodeWallMillis;
@@ -61,17 +62,19 @@ public final class GenerationPlanner {
     }
 
     /**
-     * {@code metadataVersion} and {@code placement} come from the newest metadata among {@code surveyedNodeIds}, and
-     * {@code nodeWallMillis} has the clocks of the running nodes.
+     * {@code metadataVersion}, {@code registeredNodeIds} and {@code placement} come from the newest metadata among
+     * {@code surveyedNodeIds}, and {@code nodeWallMillis} has the clocks of the running nodes.
      */
     public GenerationPlanner(
             Set<Integer> surveyedNodeIds,
             List<Survivor> survivors,
             long metadataVersion,
+            List<Integer> registeredNodeIds,
             Map<Integer, List<Integer>> placement,
             List<Long> nodeWallMillis) {
         sortedNodeWallMillis = nodeWallMillis.stream().sorted().toList();
         this.surveyedNodeIds = surveyedNodeIds;
+        this.registeredNodeIds = registeredNodeIds;
         this.placement = placement;
         previousGeneration = Generation.of(metadataVersion);
         placement.keySet().forEach(shard -> survivorsByShard.put(shard, new ArrayList<>()));
@@ -88,8 +91,9 @@ public final class GenerationPlanner {
         List<Survivor> chosen = new ArrayList<>();
         Map<Integer, Long> keptIndexByShard = new TreeMap<>();
         List<Survivor> rejected = new ArrayList<>();
-        for (int shard : selectShards(decision)) {
-            Survivor best = chooseSurvivor(shard, decision);
+        SortedSet<Integer> shards = selectShards(decision);
+        for (int shard : shards) {
+            Survivor best = chooseSurvivor(shard, decision, shards.contains(ClusterMetadata.METADATA_SHARD));
             chosen.add(best);
             keptIndexByShard.put(shard, KeptPrefix.findKeptIndex(best, getSurvivors(shard)));
             getSurvivors(shard).stream()
@@ -130,13 +134,16 @@ public final class GenerationPlanner {
             if (!survivorsByShard.containsKey(shard)) {
                 throw new IllegalArgumentException("shard=" + shard + " does not exist");
             }
-            if (hasTrustedMajority(shard, nodeId -> false)) {
+            // An interrupted run of the same command has left some of its shards in a later generation.
+            if (hasTrustedMajority(shard, nodeId -> false)
+                    && Generation.of(findMostComplete(shard).term()) == 0) {
                 throw new IllegalArgumentException("shard=" + shard + " has a trusted majority, and needs no recovery");
             }
         }
 
         SortedSet<Integer> shards = new TreeSet<>(decision.shards());
-        if (shards.isEmpty()) {
+        shards.retainAll(findShardsWithoutTrustedMajority());
+        if (decision.shards().isEmpty()) {
             shards.addAll(findShardsWithoutTrustedMajority());
         } else if (!hasTrustedMajority(ClusterMetadata.METADATA_SHARD, nodeId -> mayReturn(nodeId, decision))) {
             // No affected shard serves until the metadata shard has committed the generation.
@@ -145,9 +152,13 @@ public final class GenerationPlanner {
         return shards;
     }
 
-    private Survivor chooseSurvivor(int shard, Decision decision) {
+    private Survivor chooseSurvivor(int shard, Decision decision, boolean mayPlacementBeStale) {
         SortedSet<Integer> missingIds = new TreeSet<>(getVoters(shard));
         missingIds.addAll(getPlacement(shard));
+        if (mayPlacementBeStale || !hasReachedPlacement(shard)) {
+            // No survivor can tell which nodes the shard has moved from or to.
+            missingIds.addAll(registeredNodeIds);
+        }
         missingIds.removeIf(nodeId -> !mayReturn(nodeId, decision));
         if (!missingIds.isEmpty()) {
             throw new IllegalArgumentException(
@@ -166,6 +177,11 @@ public final class GenerationPlanner {
                             .formatted(getVoters(shard), shard));
         }
         return findMostComplete(shard);
+    }
+
+    private boolean hasReachedPlacement(int shard) {
+        return !getSurvivors(shard).isEmpty()
+                && Set.copyOf(findMostComplete(shard).voters()).equals(Set.copyOf(getPlacement(shard)));
     }
 
     private boolean mayReturn(int nodeId, Decision decision) {

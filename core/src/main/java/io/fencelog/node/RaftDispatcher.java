@@ -49,7 +49,9 @@ final class RaftDispatcher {
         }
         if (message instanceof RaftMessage.ProbeReply answer) {
             checkDiskPosition(senderId, answer.observedDiskPosition());
-            reconciler.deleteIfRemoved(replica, answer);
+            reconciler.deleteIfRemoved(replica, senderId, answer);
+        } else if (message instanceof RaftMessage.Probe) {
+            reconciler.onProbe(senderId, message.shard());
         }
         if (!enrollment.isPending(message.shard())
                 || message instanceof RaftMessage.Probe

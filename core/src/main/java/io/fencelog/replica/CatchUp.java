@@ -77,6 +77,10 @@ final class CatchUp {
         return conflicts.verifyDonor(donorId);
     }
 
+    void prepareRemoval(int leaderId, Runnable callback) {
+        conflicts.prepareRemoval(leaderId, callback);
+    }
+
     boolean canKeepKeys(CommittedTerms donorTerms) {
         return conflicts.canKeepKeys(donorTerms);
     }

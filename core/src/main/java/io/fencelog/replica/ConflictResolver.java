@@ -28,6 +28,7 @@ final class ConflictResolver {
     private final EntryDigests digests;
     private final TailSaver tailSaver;
     private @Nullable PendingFetch pending;
+    private @Nullable PendingRemoval removal;
     private int verifiedPeerId;
     private long verifiedIndex;
 
@@ -48,6 +49,8 @@ final class ConflictResolver {
             return digest.peerId;
         }
     }
+
+    private record PendingRemoval(int leaderId, Runnable callback) {}
 
     ConflictResolver(Replica replica, ReplicaContext context, EntryDigests digests, TailSaver tailSaver) {
         this.replica = replica;
@@ -74,6 +77,33 @@ final class ConflictResolver {
         LogBase committed = replica.getCommittedPrefix();
         return isMatchKnown
                 || (!verifiedPeerHasAllKeys && donorTerms.hasTermAfter(committed.index() - 1, committed.term()));
+    }
+
+    /**
+     * Runs {@code callback} unless the committed entries conflict with the log of {@code leaderId}, in which case they are saved and the
+     * replica is reset. If the shard has abandoned records or keys, a deletion in {@code callback} preserves the files.
+     */
+    void prepareRemoval(int leaderId, Runnable callback) {
+        removal = new PendingRemoval(leaderId, callback);
+        startComparison(leaderId);
+    }
+
+    private void finishRemoval(PendingFetch answered, CatchUpMessage.DigestReply reply) {
+        if (removal == null || removal.leaderId() != answered.peerId()) {
+            return;
+        }
+        Runnable callback = removal.callback();
+        removal = null;
+        // The deletion preserves a log of an earlier generation in any case, with its uncommitted entries.
+        if (!reply.hasAbandonedData() || Generation.of(raft.getLog().getLastTerm()) < Generation.of(reply.lastTerm())) {
+            callback.run();
+            return;
+        }
+        replica.getStore().prepareReset(PreservedFiles.NO_GENERATION, isPrepared -> {
+            if (isPrepared && isUnchangedSince(answered)) {
+                callback.run();
+            }
+        });
     }
 
     void onSnapshotInstalled() {
@@ -125,6 +155,7 @@ final class ConflictResolver {
             verifiedIndex = answered.commitIndex();
             isMatchKnown = reply.digest().isKnown();
             verifiedPeerHasAllKeys = reply.hasAllKeys();
+            finishRemoval(answered, reply);
             return;
         } else {
             raft.getConflicts().add(answered.peerId(), reply.lastTerm());

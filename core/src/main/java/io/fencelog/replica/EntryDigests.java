@@ -51,6 +51,7 @@ final class EntryDigests {
                                 lastTerm,
                                 complete && confirmed,
                                 replica.hasAllKeys(),
+                                store.hasAbandonedData(),
                                 digest,
                                 describeExtent(fetch.index(), commitIndex)));
         if (!complete && fetch.index() > log.getCommitIndex()) {

@@ -374,6 +374,12 @@ public final class Replica {
         applier.evictLog(bytes, Math.min(getAppliedIndex(), pinnedIndex));
     }
 
+    /** See {@link ConflictResolver#prepareRemoval}. */
+    public void prepareRemoval(int leaderId, Runnable callback) {
+        requestTick();
+        catchUp.prepareRemoval(leaderId, callback);
+    }
+
     /** Ends all activity, and answers waiting requests with {@code SHARD_HALTED}. */
     public void halt(String reason) {
         applier.recallState();

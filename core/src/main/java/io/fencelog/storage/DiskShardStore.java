@@ -207,9 +207,12 @@ final class DiskShardStore implements ShardStore {
 
     /** Returns whether the shard may lack records or keys for good that a file of {@code generation} holds. */
     boolean mayHaveLostDataOf(long generation) {
-        return Generation.of(log.getManifest().hardState().term()) > generation
-                || history.hasAbandonedRecords()
-                || keys.hasAbandonedKeys();
+        return Generation.of(log.getManifest().hardState().term()) > generation || hasAbandonedData();
+    }
+
+    @Override
+    public boolean hasAbandonedData() {
+        return history.hasAbandonedRecords() || keys.hasAbandonedKeys();
     }
 
     /** Returns whether this replica is durably trusted in {@code generation}, and holds every retained record and key. */

@@ -45,6 +45,9 @@ public interface ShardStore extends RaftStore {
      */
     void prepareReset(long generation, Consumer<Boolean> callback);
 
+    /** Returns whether an operator has given up records or keys that the shard would still retain. */
+    boolean hasAbandonedData();
+
     /** Adds the next applied entry to the history. Not called for entries that {@link #recover} replayed. */
     void appendApplied(AppliedEntry entry);
 

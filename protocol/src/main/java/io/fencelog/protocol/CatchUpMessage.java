@@ -22,6 +22,7 @@ public sealed interface CatchUpMessage extends PeerMessage {
      *
      * @param lastTerm the term of the sender's last entry
      * @param authoritative whether a majority has confirmed, as the fetch required, that the sender leads its term or a later one
+     * @param hasAbandonedData whether the sender counts as complete without some retained records or keys
      */
     record DigestReply(
             int shard,
@@ -29,6 +30,7 @@ public sealed interface CatchUpMessage extends PeerMessage {
             long lastTerm,
             boolean authoritative,
             boolean hasAllKeys,
+            boolean hasAbandonedData,
             EntryDigest digest,
             LogExtent extent)
             implements CatchUpMessage {}

@@ -8,6 +8,7 @@ import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.Message;
+import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.raft.Survivor;
@@ -158,7 +159,13 @@ final class RecoveryOperator {
 
         ClusterMetadata newest = Collections.max(copies, Comparator.comparingLong(ClusterMetadata::version));
         Set<Integer> nodeIds = nodes.stream().map(node -> node.id).collect(Collectors.toSet());
-        return new GenerationPlanner(nodeIds, survivors, newest.version(), newest.placement(), nodeWallMillis);
+        return new GenerationPlanner(
+                nodeIds,
+                survivors,
+                newest.version(),
+                newest.nodes().stream().map(NodeInfo::id).toList(),
+                newest.placement(),
+                nodeWallMillis);
     }
 
     private void sendRequest(GenerationPlanner.Plan plan, Survivor chosen) {

@@ -67,15 +67,13 @@ public final class NodeChanges {
         awaitJoined(node.id());
     }
 
-    /** Returns whether the node has yet to enter the metadata, or to become a voter of a shard that is placed on it. */
+    /** Returns whether the node has yet to become a voter of a shard that is placed on it. */
     public boolean isJoinPending(int nodeId) {
         ClusterMetadata metadata = readMetadata();
-        return metadata.findNode(nodeId).isEmpty()
-                || metadata.placement().keySet().stream()
-                        .filter(shard -> metadata.getPlacement(shard).contains(nodeId))
-                        .anyMatch(shard -> !Futures.await(admin.readMembership(shard))
-                                .voters()
-                                .contains(nodeId));
+        return metadata.placement().keySet().stream()
+                .filter(shard -> metadata.getPlacement(shard).contains(nodeId))
+                .anyMatch(shard ->
+                        !Futures.await(admin.readMembership(shard)).voters().contains(nodeId));
     }
 
     private static void checkNoBlockers(String action, int nodeId, List<String> blockers) {

@@ -61,6 +61,7 @@ final class CatchUpCodec {
                     .lastTerm(digestReply.lastTerm())
                     .authoritative(toFlag(digestReply.authoritative()))
                     .hasAllKeys(toFlag(digestReply.hasAllKeys()))
+                    .hasAbandonedData(toFlag(digestReply.hasAbandonedData()))
                     .entryTerm(digestReply.digest().term())
                     .entryChecksum(digestReply.digest().checksum())
                     .lastIndex(digestReply.extent().lastIndex())
@@ -108,6 +109,7 @@ final class CatchUpCodec {
                         fields.lastTerm(),
                         fields.authoritative() != 0,
                         fields.hasAllKeys() != 0,
+                        fields.hasAbandonedData() != 0,
                         new EntryDigest(fields.entryTerm(), fields.entryChecksum()),
                         new CatchUpMessage.LogExtent(
                                 fields.lastIndex(), fields.commitIndex(), fields.gapToIndex(), fields.gapEndOffset()));

@@ -5,6 +5,7 @@ import io.fencelog.node.Node;
 import io.fencelog.node.OfflineMetadata;
 import io.fencelog.protocol.ClusterIdentity;
 import io.fencelog.protocol.ClusterMetadata;
+import io.fencelog.protocol.NodeInfo;
 import io.fencelog.raft.Survivor;
 import io.fencelog.server.security.AuditLog;
 import io.fencelog.server.status.ExpectedCluster;
@@ -83,7 +84,12 @@ public final class OfflineRecovery extends RecoveryProcedure {
         ClusterMetadata newest = Collections.max(copies, Comparator.comparingLong(ClusterMetadata::version));
         newestMetadata = newest;
         return new GenerationPlanner(
-                directoryByNode.keySet(), survivors, newest.version(), newest.placement(), List.of());
+                directoryByNode.keySet(),
+                survivors,
+                newest.version(),
+                newest.nodes().stream().map(NodeInfo::id).toList(),
+                newest.placement(),
+                List.of());
     }
 
     @Override

@@ -63,7 +63,12 @@ public final class OnlineRecovery extends RecoveryProcedure {
                 .filter(wallMillis -> wallMillis != 0)
                 .toList();
         return new GenerationPlanner(
-                getNodeIds(reports), survivors, newest.metadataVersion(), newest.placement(), nodeWallMillis);
+                getNodeIds(reports),
+                survivors,
+                newest.metadataVersion(),
+                newest.nodes().stream().map(NodeInfo::id).toList(),
+                newest.placement(),
+                nodeWallMillis);
     }
 
     /** Waits until the leader of {@code shard} has fetched all that other nodes have, and returns its status. */
