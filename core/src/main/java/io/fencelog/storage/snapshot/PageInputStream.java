@@ -21,10 +21,27 @@ final class PageInputStream extends InputStream {
     private int previousChecksum;
     private boolean isLastPage;
 
-    PageInputStream(DiskFile file) throws IOException {
+    /** The payload of the pages after the current one. */
+    private long laterPayloadBytes;
+
+    private PageInputStream(DiskFile file) throws IOException {
         this.file = file;
         fileBytes = file.getSize();
         pages = LittleEndian.wrap(new byte[getNextReadBytes()]).limit(0);
+    }
+
+    /** Verifies every page of {@code file}, and returns a stream at its start. */
+    static PageInputStream openVerified(DiskFile file) throws IOException {
+        long payloadBytes = new PageInputStream(file).verifyRemainingPages();
+        PageInputStream input = new PageInputStream(file);
+        input.laterPayloadBytes = payloadBytes;
+        return input;
+    }
+
+    /** Is exact, like that of a file, because a state machine may use it to find the end of its snapshot. */
+    @Override
+    public int available() {
+        return (int) Math.min(Integer.MAX_VALUE, laterPayloadBytes + payload.remaining());
     }
 
     @Override
@@ -42,10 +59,14 @@ final class PageInputStream extends InputStream {
         return count;
     }
 
-    void verifyRemainingPages() throws IOException {
+    /** Returns the length of their payload. */
+    private long verifyRemainingPages() throws IOException {
+        long payloadBytes = 0;
         while (!isLastPage) {
             readNextPage();
+            payloadBytes += payload.remaining();
         }
+        return payloadBytes;
     }
 
     private boolean fillPayload() throws IOException {
@@ -79,6 +100,7 @@ final class PageInputStream extends InputStream {
         }
         previousChecksum = pages.getInt(start + SnapshotPages.CHECKSUM_FIELD);
         payload = pages.slice(start, length);
+        laterPayloadBytes -= length;
         pages.position(start + Disk.PAGE_BYTES);
         nextPagePosition += Disk.PAGE_BYTES;
     }

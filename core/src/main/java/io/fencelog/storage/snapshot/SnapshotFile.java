@@ -64,8 +64,7 @@ public record SnapshotFile(FileName name, LogBase base, long endOffset, long fil
     public static SnapshotFile load(FileSource disk, FileHeader header, FileName name, SnapshotLoader loader)
             throws IOException {
         try (DiskFile file = FileBytes.openExisting(disk, name)) {
-            new PageInputStream(file).verifyRemainingPages();
-            InputStream input = new PageInputStream(file);
+            InputStream input = PageInputStream.openVerified(file);
             ByteBuffer fields = LittleEndian.wrap(input.readNBytes(FIXED_BYTES));
             header.checkPrefixOf(fields);
             if (fields.limit() < FIXED_BYTES

@@ -51,7 +51,7 @@ class SnapshotFileFuzzTest {
             PageOutputStream output = new PageOutputStream(file, disk.allocateBuffer(2 * Disk.PAGE_BYTES));
             stream.writeTo(output);
             assertThat(output.finish()).isEqualTo(file.getSize());
-            assertThat(new PageInputStream(file).readAllBytes()).isEqualTo(stream.toByteArray());
+            assertThat(PageInputStream.openVerified(file).readAllBytes()).isEqualTo(stream.toByteArray());
         }
         try {
             SnapshotFile.load(
