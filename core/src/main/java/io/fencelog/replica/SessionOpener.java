@@ -33,7 +33,7 @@ final class SessionOpener {
         List<Consumer<Reply>> callbacks = waiters.computeIfAbsent(session, unused -> new ArrayList<>());
         callbacks.add(callback);
         if (callbacks.size() == 1) {
-            host.fetchGrantedEpoch(shard, session.clientId(), reply -> onGrantedEpoch(session, reply));
+            checkGrant(session, callbacks);
         }
     }
 
@@ -41,15 +41,39 @@ final class SessionOpener {
         List.copyOf(waiters.keySet()).forEach(session -> complete(session, failure));
     }
 
-    private void onGrantedEpoch(SessionId session, Reply reply) {
-        if (!waiters.containsKey(session)) {
+    private void checkGrant(SessionId session, List<Consumer<Reply>> callbacks) {
+        int checkedCount = callbacks.size();
+        host.fetchGrantedEpoch(
+                shard, session.clientId(), reply -> onGrantedEpoch(session, callbacks, checkedCount, reply));
+    }
+
+    /** Only the first {@code checkedCount} callbacks preceded the read. The epoch may have been granted before the others. */
+    private void refuseCheckedCalls(
+            SessionId session, List<Consumer<Reply>> callbacks, int checkedCount, Reply.Failure refusal) {
+        List<Consumer<Reply>> unchecked = new ArrayList<>(callbacks.subList(checkedCount, callbacks.size()));
+        if (unchecked.isEmpty()) {
+            waiters.remove(session);
+        } else {
+            waiters.put(session, unchecked);
+        }
+        callbacks.subList(0, checkedCount).forEach(callback -> callback.accept(refusal));
+        if (!unchecked.isEmpty()) {
+            checkGrant(session, unchecked);
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Each check has its own list.
+    private void onGrantedEpoch(SessionId session, List<Consumer<Reply>> callbacks, int checkedCount, Reply reply) {
+        if (waiters.get(session) != callbacks) {
             return;
         }
         if (!(reply instanceof Reply.Epoch granted)) {
             complete(session, reply);
         } else if (granted.epoch() < session.epoch() && !mayHaveLostGrant(session)) {
-            complete(
+            refuseCheckedCalls(
                     session,
+                    callbacks,
+                    checkedCount,
                     new Reply.Failure(
                             ErrorCode.UNKNOWN_EPOCH,
                             "epoch=%d was never granted to clientId=%s, whose last epoch is %d"
