@@ -14,25 +14,27 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Keeps a SQLite table {@code latest} in step with the log: each key's last payload and its number of records. A page
  * and the offset after it are stored in one transaction, so every record counts once across restarts. With the
- * page's generation, the consumer stops if a recovery has removed records that the table includes.
+ * page's generation, the consumer stops if a recovery has removed records that the table includes. It also stops if another
+ * instance has stored the page.
  */
 public final class SqlConsumer {
     static final String CONSUMER_NAME = "sql-consumer";
 
     private final FencelogTransport log;
-    private final Connection database;
+    private final String databaseUrl;
 
-    private SqlConsumer(FencelogTransport log, Connection database) throws SQLException {
+    private SqlConsumer(FencelogTransport log, String databaseUrl) throws SQLException {
         this.log = log;
-        this.database = database;
-        Sql.executeUpdate(
-                database,
-                "CREATE TABLE IF NOT EXISTS latest (key BLOB PRIMARY KEY, payload BLOB, record_count INTEGER)");
-        Sql.executeUpdate(
-                database, "CREATE TABLE IF NOT EXISTS offsets (shard INTEGER PRIMARY KEY, next_offset INTEGER)");
-        Sql.executeUpdate(
-                database, "CREATE TABLE IF NOT EXISTS generations (shard INTEGER PRIMARY KEY, generation INTEGER)");
-        database.setAutoCommit(false);
+        this.databaseUrl = databaseUrl;
+        try (Connection database = DriverManager.getConnection(databaseUrl)) {
+            Sql.executeUpdate(
+                    database,
+                    "CREATE TABLE IF NOT EXISTS latest (key BLOB PRIMARY KEY, payload BLOB, record_count INTEGER)");
+            Sql.executeUpdate(
+                    database, "CREATE TABLE IF NOT EXISTS offsets (shard INTEGER PRIMARY KEY, next_offset INTEGER)");
+            Sql.executeUpdate(
+                    database, "CREATE TABLE IF NOT EXISTS generations (shard INTEGER PRIMARY KEY, generation INTEGER)");
+        }
     }
 
     public static void main(String[] arguments) throws SQLException {
@@ -40,9 +42,8 @@ public final class SqlConsumer {
             System.err.println("usage: SqlConsumer HOST:PORT,... DATABASE_FILE");
             System.exit(2);
         }
-        try (Connection database = DriverManager.getConnection("jdbc:sqlite:" + arguments[1]);
-                FencelogTransport log = Clients.createBuilder(arguments[0]).connectTransport()) {
-            SqlConsumer consumer = new SqlConsumer(log, database);
+        try (FencelogTransport log = Clients.createBuilder(arguments[0]).connectTransport()) {
+            SqlConsumer consumer = new SqlConsumer(log, "jdbc:sqlite:" + arguments[1]);
             CompletableFuture<?>[] completions = new CompletableFuture<?>[log.getShardCount()];
             for (int shard = 0; shard < completions.length; shard++) {
                 completions[shard] = consumer.followShard(shard).getCompletion();
@@ -68,25 +69,37 @@ public final class SqlConsumer {
     }
 
     private synchronized long loadNumber(String sql, int shard) throws SQLException {
-        try (PreparedStatement query = Sql.prepareStatement(database, sql, shard);
+        try (Connection database = DriverManager.getConnection(databaseUrl);
+                PreparedStatement query = Sql.prepareStatement(database, sql, shard);
                 ResultSet rows = query.executeQuery()) {
             return rows.next() ? rows.getLong(1) : 0;
         }
     }
 
+    /** Each transaction has its own connection: after a write error, SQLite's would commit every later statement by itself. */
     private synchronized void storePage(int shard, RecordPage page) throws SQLException {
-        try {
+        try (Connection database = DriverManager.getConnection(databaseUrl)) {
+            database.setAutoCommit(false); // Closing rolls back.
+            advanceOffset(database, shard, page);
             for (LogRecord record : page.records()) {
                 Sql.executeUpdate(database, """
                         INSERT INTO latest VALUES (?, ?, 1)
                         ON CONFLICT (key) DO UPDATE SET payload = excluded.payload, record_count = record_count + 1""", record.key(), record.payload());
             }
-            Sql.executeUpdate(database, "REPLACE INTO offsets VALUES (?, ?)", shard, page.nextOffset());
             Sql.executeUpdate(database, "REPLACE INTO generations VALUES (?, ?)", shard, page.generation());
             database.commit();
-        } catch (SQLException e) {
-            database.rollback();
-            throw e;
+        }
+    }
+
+    /** Throws {@link IllegalStateException} unless {@code page} starts at the stored offset. */
+    private static void advanceOffset(Connection database, int shard, RecordPage page) throws SQLException {
+        long fromOffset = page.records().get(0).offset();
+        int changedRowCount = Sql.executeUpdate(database, """
+                INSERT INTO offsets VALUES (?, ?)
+                ON CONFLICT (shard) DO UPDATE SET next_offset = excluded.next_offset WHERE next_offset = ?""", shard, page.nextOffset(), fromOffset);
+        if (changedRowCount == 0) {
+            throw new IllegalStateException(
+                    "another instance has stored offset=" + fromOffset + " of shard=" + shard + " in this database");
         }
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fencelog.api.Committed;
 import io.fencelog.api.ShardDescription;
 import io.fencelog.api.internal.Futures;
+import io.fencelog.client.BatchRecord;
 import io.fencelog.client.FencelogClient;
 import io.fencelog.client.FencelogTransport;
 import io.fencelog.testkit.EmbeddedCluster;
@@ -14,7 +15,10 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -92,6 +96,52 @@ class SqlConsumerTest {
 
             try (JavaProcess consumer = new JavaProcess(directory, arguments)) {
                 assertThatThrownBy(() -> awaitStoredPage(consumer)).hasMessageContaining("HISTORY_LOST");
+            }
+        }
+    }
+
+    @Test
+    void storesNoPageThatAnotherInstanceHasStored() throws Exception {
+        checkNothingIsCounted("UPDATE offsets SET next_offset = next_offset + 100", "another instance has stored");
+    }
+
+    /** Like a write error, the trigger makes SQLite roll the transaction back by itself. */
+    @Test
+    void storesNoPartOfAPageAfterAWriteError() throws Exception {
+        checkNothingIsCounted(
+                "CREATE TRIGGER failure BEFORE INSERT ON generations BEGIN SELECT RAISE(ROLLBACK, 'scripted'); END",
+                "cannot store a page");
+    }
+
+    /** Stores one record per shard, runs {@code sql}, and expects that the consumer fails without counting a second one. */
+    private void checkNothingIsCounted(String sql, String expectedMessage) throws Exception {
+        Path file = directory.resolve("latest.db");
+        try (EmbeddedCluster cluster =
+                        EmbeddedCluster.builder().nodes(1).shards(8).start();
+                FencelogClient client = FencelogClient.builder()
+                        .servers(cluster.getServers())
+                        .clientId("test")
+                        .connect();
+                JavaProcess consumer =
+                        new JavaProcess(directory, SqlConsumer.class.getName(), cluster.getServers(), file.toString());
+                Connection database = DriverManager.getConnection("jdbc:sqlite:" + file)) {
+            Map<Integer, BatchRecord> recordsByShard = new HashMap<>();
+            IntStream.range(0, KEY_COUNT)
+                    .mapToObj(index -> new byte[] {(byte) index})
+                    .forEach(key -> recordsByShard.put(client.getShard(key), new BatchRecord(key, key)));
+            List<BatchRecord> records = List.copyOf(recordsByShard.values());
+            client.appendBatch(records).join();
+            for (int index = 0; index < records.size(); index++) {
+                awaitStoredPage(consumer);
+            }
+
+            Sql.executeUpdate(database, sql);
+            client.appendBatch(records).join();
+
+            assertThatThrownBy(() -> awaitStoredPage(consumer)).hasMessageContaining(expectedMessage);
+            try (ResultSet rows = Sql.prepareStatement(database, "SELECT sum(record_count) FROM latest")
+                    .executeQuery()) {
+                assertThat(rows.getInt(1)).isEqualTo(records.size());
             }
         }
     }

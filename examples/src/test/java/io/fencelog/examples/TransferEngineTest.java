@@ -67,4 +67,28 @@ class TransferEngineTest {
             assertThat(LedgerAudit.run(transport).join().violations()).isEmpty();
         }
     }
+
+    /** Of two shards, accounts 2 and 5 are on different ones. */
+    @Test
+    void lineSpendsWhatThePreviousLinePaid(@TempDir Path directory) throws Exception {
+        Path file = Files.write(
+                directory.resolve("payments.csv"),
+                IntStream.range(0, PAYMENT_COUNT)
+                        .mapToObj(id -> "payment-" + id + (id % 2 == 0 ? ",5,2,100" : ",2,5,100"))
+                        .toList());
+        try (EmbeddedCluster cluster = EmbeddedCluster.builder()
+                        .shards(2)
+                        .stateMachine("ledger")
+                        .start();
+                FencelogTransport transport =
+                        FencelogClient.builder().servers(cluster.getServers()).connectTransport()) {
+            new KeyedLedgerClient(transport).deposit("funding", 5, 100).join();
+            try (JavaProcess engine =
+                    new JavaProcess(directory, TransferEngine.class.getName(), cluster.getServers(), file.toString())) {
+                assertThat(engine.awaitSuccess())
+                        .filteredOn(line -> line.contains("Posted"))
+                        .hasSize(PAYMENT_COUNT);
+            }
+        }
+    }
 }
