@@ -6,7 +6,9 @@ import io.fencelog.client.FencelogClient;
 import io.fencelog.client.FencelogTransport;
 import io.fencelog.client.admin.ClusterAdmin;
 import io.fencelog.node.GenerationPlanner;
+import io.fencelog.node.NodeStatus;
 import io.fencelog.protocol.ClusterMetadata;
+import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.Reply;
 import io.fencelog.replica.ReplicaRole;
 import io.fencelog.replica.ReplicaStatus;
@@ -69,6 +71,7 @@ public final class EmbeddedCluster implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(EmbeddedCluster.class);
     private static final long NODE_HEAP_BYTES = 64 << 20;
     private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
 
     private final Path directory;
     private final Map<Integer, FencelogServer> servers = new ConcurrentHashMap<>();
@@ -117,15 +120,18 @@ public final class EmbeddedCluster implements AutoCloseable {
 
     /** Waits until a running node leads {@code shard}, and returns its ID. */
     public int awaitLeader(int shard) {
+        awaitCurrentStatus();
         return awaitValue("a leader of shard " + shard, () -> findLeader(shard)).leader();
     }
 
-    /** Waits until every shard has a leader that all of its running replicas follow, with none of them recovering. */
+    /** Waits until every shard has a leader that all of its running replicas follow as voters, with none of them recovering. */
     public void awaitReady() {
+        awaitCurrentStatus();
         for (int index = ClusterMetadata.METADATA_SHARD; index < config.shards(); index++) {
             int shard = index;
             awaitValue(
-                    "shard " + shard + " to be ready", () -> findLeader(shard).filter(this::isFollowed));
+                    "shard " + shard + " to be ready",
+                    () -> findLeader(shard).filter(this::hasAllRunningVoters).filter(this::isFollowed));
         }
     }
 
@@ -240,6 +246,10 @@ public final class EmbeddedCluster implements AutoCloseable {
                 .map(NodeConfig::id)
                 .filter(nodeId -> !servers.containsKey(nodeId))
                 .collect(Collectors.toSet());
+        awaitCurrentStatus();
+        awaitValue(
+                "the running replicas to notice the stopped nodes",
+                () -> Optional.of(stoppedIds).filter(this::hasNoObsoleteLeader));
         OnlineRecovery recovery = new OnlineRecovery(
                 new StatusClient(config.nodes().get(0).tls(), WAIT_TIMEOUT),
                 new ExpectedCluster(config.clusterId(), null),
@@ -255,6 +265,36 @@ public final class EmbeddedCluster implements AutoCloseable {
         return plan.generation();
     }
 
+    /** A replica refuses a new generation while it follows a leader, and names one for a timeout after the loss of the majority. */
+    private boolean hasNoObsoleteLeader(Set<Integer> stoppedIds) {
+        return servers.values().stream()
+                .flatMap(server -> server.getService().getStatus().node().replicas().stream())
+                .filter(replica -> 2
+                                * replica.voters().stream()
+                                        .filter(stoppedIds::contains)
+                                        .count()
+                        >= Math.max(1, replica.voters().size()))
+                .allMatch(replica -> replica.leader() == NodeInfo.NO_NODE);
+    }
+
+    /**
+     * Waits until each running node has collected a status since this call began. That takes two publications, because the first
+     * may have been under way. A node that is stalled for {@link #STATUS_TIMEOUT} keeps its old status.
+     */
+    @SuppressWarnings("ReferenceEquality") // An idle node publishes equal statuses.
+    private void awaitCurrentStatus() {
+        for (int round = 0; round < 2; round++) {
+            Map<FencelogServer, NodeStatus> previousStatuses = servers.values().stream()
+                    .collect(Collectors.toMap(
+                            server -> server,
+                            server -> server.getService().getStatus().node()));
+            Polling.pollCondition(
+                    () -> servers.values().stream()
+                            .allMatch(server -> server.getService().getStatus().node() != previousStatuses.get(server)),
+                    STATUS_TIMEOUT);
+        }
+    }
+
     private boolean shouldDeliver(Reply reply) {
         CompletableFuture<Void> drop = reply instanceof Reply.Applied ? pendingDrops.poll() : null;
         return drop == null || !drop.complete(null);
@@ -267,14 +307,26 @@ public final class EmbeddedCluster implements AutoCloseable {
                 .max(Comparator.comparingLong(ReplicaStatus::term));
     }
 
+    /** After a recovery, the placement has nodes that are not voters yet. */
+    private boolean hasAllRunningVoters(ReplicaStatus leader) {
+        return servers.values().stream()
+                .map(server -> server.getService().getStatus().node().metadata())
+                .max(Comparator.comparingLong(ClusterMetadata::version))
+                .stream()
+                .flatMap(metadata -> metadata.getPlacement(leader.shard()).stream())
+                .filter(servers::containsKey)
+                .allMatch(leader.voters()::contains);
+    }
+
     private boolean isFollowed(ReplicaStatus leader) {
         return leader.voters().stream()
                 .map(servers::get)
                 .filter(Objects::nonNull)
                 .allMatch(server -> server.getService().getStatus().health().isReady()
                         && findReplica(server, leader.shard())
-                                .filter(replica ->
-                                        replica.leader() == leader.leader() && replica.role() != ReplicaRole.RECOVERING)
+                                .filter(replica -> replica.leader() == leader.leader()
+                                        && replica.voters().equals(leader.voters())
+                                        && replica.role() != ReplicaRole.RECOVERING)
                                 .isPresent());
     }
 
