@@ -29,6 +29,9 @@ final class KeyOptions {
             throw new UsageException("expected --idempotency-key with exactly one of --key and --account");
         }
         UsageException.checkArguments(() -> Limits.checkIdempotencyKey(text));
+        if (account != null) {
+            UsageException.checkMinimum("--account", account, 0);
+        }
         return key == null
                 ? new PaymentKey(Objects.requireNonNull(account), text).toScope(KeyScope.ANY_PAYMENT)
                 : KeyScope.ofRecord(key.getBytes(StandardCharsets.UTF_8), text);

@@ -73,6 +73,7 @@ final class LedgerCommand {
             @Mixin Output output,
             @Parameters(paramLabel = "ACCOUNT", description = "An account number.") Long account)
             throws IOException {
+        UsageException.checkMinimum("account", account, 0);
         try (FencelogTransport transport = cluster.connectTransport()) {
             long balance = LedgerClient.getBalance(transport, account).join();
             output.printResult(Map.of("account", account, "balance", balance), Long.toString(balance));
@@ -209,7 +210,9 @@ final class LedgerCommand {
         RequestId id = outcome.requestId();
         if (outcome instanceof LedgerOutcome.Posted posted) {
             try {
-                Futures.await(new KeyedLedgerClient(log).postCredit(posted));
+                if (posted.credit() != null) {
+                    Futures.await(new KeyedLedgerClient(log).postCredit(posted));
+                }
             } catch (CreditPendingException e) {
                 return printIncomplete(
                         format,

@@ -26,7 +26,9 @@ final class PositionOptions {
 
     /** Without options, both the offset and its generation come from one description of {@code shard}. */
     Position findPosition(LogOperations log, int shard, ToLongFunction<ShardDescription> defaultOffset) {
+        UsageException.checkMinimum("--generation", Objects.requireNonNullElse(generation, 0L), 0);
         if (fromOffset != null) {
+            UsageException.checkMinimum("--from", fromOffset, 0);
             return new Position(fromOffset, Objects.requireNonNullElse(generation, 0L));
         }
         ShardDescription description = log.describe(shard).join();

@@ -29,6 +29,7 @@ final class ReadCommand extends TransportCommand {
 
     @Override
     int run(FencelogTransport transport) {
+        UsageException.checkMinimum("--limit", limit, 1);
         int shard = shards.getShard(transport);
         PositionOptions.Position start = position.findPosition(transport, shard, ShardDescription::trimOffset);
         // A read that is refused prints nothing.

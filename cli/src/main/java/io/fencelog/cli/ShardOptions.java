@@ -25,6 +25,7 @@ final class ShardOptions {
 
     int getShard(LogOperations log) {
         if (shard != null && key == null) {
+            UsageException.checkMinimum("--shard", shard, 0);
             Limits.checkRange("--shard", shard, 0, log.getShardCount() - 1L);
             return shard;
         }

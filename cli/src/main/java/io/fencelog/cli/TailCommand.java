@@ -1,6 +1,5 @@
 package io.fencelog.cli;
 
-import io.fencelog.api.Limits;
 import io.fencelog.api.LogRecord;
 import io.fencelog.api.RecordPage;
 import io.fencelog.api.ShardDescription;
@@ -34,7 +33,7 @@ final class TailCommand extends TransportCommand {
     @Override
     int run(FencelogTransport transport) {
         long maxRecords = Objects.requireNonNullElse(limit, Long.MAX_VALUE);
-        Limits.checkRange("--limit", maxRecords, 1, Long.MAX_VALUE);
+        UsageException.checkMinimum("--limit", maxRecords, 1);
         RecordFormat format = new RecordFormat(transport);
         AtomicLong startedCount = new AtomicLong();
         AtomicLong printedCount = new AtomicLong();

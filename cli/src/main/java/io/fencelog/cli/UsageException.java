@@ -19,4 +19,11 @@ final class UsageException extends IllegalArgumentException {
             throw new UsageException(e.getMessage());
         }
     }
+
+    /** Throws this exception unless {@code value} of the argument {@code name} is at least {@code minValue}. */
+    static void checkMinimum(String name, long value, long minValue) {
+        if (value < minValue) {
+            throw new UsageException(name + "=" + value + " is below the minimum of " + minValue);
+        }
+    }
 }

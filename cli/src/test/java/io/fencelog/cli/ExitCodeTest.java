@@ -62,6 +62,21 @@ class ExitCodeTest {
         assertThat(runCommand(0, command)).contains(expectedText);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ledger balance -1",
+                "resolve --account -1 --idempotency-key a",
+                "keys lookup --account -1 --idempotency-key a",
+                "read --shard 0 --limit 0",
+                "read --shard 0 --from -1",
+                "read --shard -1",
+                "tail --shard 0 --limit 0"
+            })
+    void refusesNumberBelowItsMinimumAsInvalidUsage(String command) {
+        runCommand(2, addClusterOptions(command));
+    }
+
     @Test
     void sendsParametersAfterTheEndOfOptions() throws IOException {
         try (EmbeddedCluster log = EmbeddedCluster.builder().nodes(1).shards(1).start()) {
