@@ -250,6 +250,10 @@
   <sbe:message name="Relay" id="137" description="Followed by one request">
     <field name="relayCount" id="1" type="int32"/>
   </sbe:message>
+  <sbe:message name="SessionRead" id="163" description="Followed by one Read or Query">
+    <field name="epoch" id="1" type="int64"/>
+    <data name="clientId" id="2" type="text"/>
+  </sbe:message>
   <sbe:message name="EncodedCommand" id="199" description="A command without a message of its own, as the log stores it">
     <field name="commandType" id="1" type="int8"/>
     <data name="body" id="2" type="bytes"/>

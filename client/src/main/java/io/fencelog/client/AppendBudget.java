@@ -39,7 +39,12 @@ final class AppendBudget {
         checkCapacity(chargeBytes);
     }
 
+    /** Throws {@code OVERLOADED}, or {@link IllegalArgumentException} if {@code chargeBytes} exceeds even the empty buffer. */
     void checkCapacity(long chargeBytes) {
+        if (chargeBytes > maxBytes) {
+            throw new IllegalArgumentException("a record that takes " + chargeBytes + " bytes exceeds maxBufferedBytes="
+                    + maxBytes + "; raise that limit");
+        }
         long used = usedBytes.get();
         if (chargeBytes > maxBytes - used) {
             throw new BufferFullException("a request that takes " + chargeBytes + " bytes and " + used

@@ -1,5 +1,7 @@
 package io.fencelog.client;
 
+import io.fencelog.client.core.ClientCore;
+import io.fencelog.protocol.TimeSource;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.Deque;
 import java.util.Map;
@@ -10,6 +12,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -60,10 +63,20 @@ final class CallbackPools {
         poolsByDepth.values().forEach(pool -> pool.checkProgress(nowMillis));
     }
 
-    /** Lets the threads end after the queued tasks. */
+    /** Blocks until every queued task has started, and lets the threads end. Later tasks run in the thread that adds them. */
     void shutDown() {
         dispatchTasks();
+        awaitEmptyQueues();
         poolsByDepth.values().forEach(pool -> pool.threads.shutdown());
+        awaitEmptyQueues();
+    }
+
+    /** A task behind blocked callbacks still needs a spare thread. */
+    private void awaitEmptyQueues() {
+        while (poolsByDepth.values().stream().anyMatch(pool -> !pool.tasks.isEmpty())) {
+            checkProgress(TimeSource.SYSTEM.getMonotonicMillis());
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(ClientCore.TICK_MILLIS));
+        }
     }
 
     private static final class Callback {

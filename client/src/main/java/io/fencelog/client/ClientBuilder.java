@@ -105,7 +105,7 @@ public final class ClientBuilder {
         return this;
     }
 
-    /** Enables mutual TLS with PEM files. They are read again for each new connection. */
+    /** Enables mutual TLS with PEM files. They are read again every second, and for each new connection. */
     public ClientBuilder tls(Path caFile, Path certificateFile, Path keyFile) {
         tlsFiles = new TlsFiles(caFile, certificateFile, keyFile);
         return this;

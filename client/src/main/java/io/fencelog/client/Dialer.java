@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens connections. Name lookups and the reading of certificates block, so they run off the I/O thread. */
 final class Dialer {
+    private static final int RELOAD_INTERVAL_MILLIS = 1000;
+
     private final EventLoop eventLoop;
     private final @Nullable TlsContexts tls;
     private final MessageCodec codec = new MessageCodec();
@@ -34,6 +37,12 @@ final class Dialer {
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
             new DefaultThreadFactory("fencelog-certificates", true));
+
+    private Future<?> periodicReload = CompletableFuture.allOf();
+    private long nextReloadMillis = Long.MIN_VALUE;
+
+    /** The failure of the last reload, which is logged only once. */
+    private volatile @Nullable String reloadFailure;
 
     Dialer(EventLoop eventLoop, @Nullable TlsContexts tls, HostResolver resolver) {
         this.eventLoop = eventLoop;
@@ -68,16 +77,29 @@ final class Dialer {
         return messages;
     }
 
+    /** Reads the TLS files regularly, so that a revocation or a removed CA also closes the open connections. */
+    void tick(long nowMillis) {
+        TlsContexts contexts = tls;
+        if (contexts != null && nowMillis >= nextReloadMillis && periodicReload.isDone()) {
+            nextReloadMillis = nowMillis + RELOAD_INTERVAL_MILLIS;
+            periodicReload = fileReader.submit(() -> reloadCertificates(contexts));
+        }
+    }
+
     void close() {
         fileReader.shutdownNow();
     }
 
-    private static void reloadCertificates(TlsContexts contexts) {
+    private void reloadCertificates(TlsContexts contexts) {
         try {
             contexts.reloadIfChanged();
+            reloadFailure = null;
         } catch (IOException e) {
-            System.getLogger(Dialer.class.getName())
-                    .log(Level.WARNING, "keeping the previous certificates: " + e.getMessage());
+            String failure = "keeping the previous certificates: " + e.getMessage();
+            if (!failure.equals(reloadFailure)) {
+                reloadFailure = failure;
+                System.getLogger(Dialer.class.getName()).log(Level.WARNING, failure);
+            }
         }
     }
 }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ public final class FencelogClient extends LogOperations implements AutoCloseable
     private final ClientEpoch epoch;
     private final int shardCount;
     private final boolean ownsLoop;
+    private final OutcomeDeliveries deliveries = new OutcomeDeliveries();
     private volatile boolean closed;
 
     FencelogClient(IoLoop loop, ClientEpoch epoch, boolean ownsLoop) {
@@ -67,7 +69,7 @@ public final class FencelogClient extends LogOperations implements AutoCloseable
         byte[] keyCopy = key.clone();
         byte[] payloadCopy = payload.clone();
         RequestId id = epoch.allocateRequestId(Sharding.getShard(keyCopy, shardCount));
-        return new PreparedAppend(loop, epoch, id, keyCopy, payloadCopy);
+        return new PreparedAppend(this, epoch, id, keyCopy, payloadCopy);
     }
 
     /** Calls {@link #prepare} and {@link PreparedAppend#send}. */
@@ -99,7 +101,7 @@ public final class FencelogClient extends LogOperations implements AutoCloseable
         List<RequestId> ids = copies.stream()
                 .map(record -> epoch.allocateRequestId(Sharding.getShard(record.key(), shardCount)))
                 .toList();
-        return new PreparedBatch<>(loop, epoch, ids, copies, decoder);
+        return new PreparedBatch<>(this, epoch, ids, copies, decoder);
     }
 
     /** Calls {@link #prepareBatch(List)} and {@link PreparedBatch#send}. */
@@ -110,6 +112,8 @@ public final class FencelogClient extends LogOperations implements AutoCloseable
     /**
      * Blocks until every sent append has an outcome, and closes the sessions, which makes unsent requests never.
      * Without a majority it returns after the deadline and two request timeouts.
+     *
+     * <p>It also waits for the futures of those appends and their callbacks, unless one of them calls it, or none ends within the deadline.
      */
     @Override
     public void close() {
@@ -119,9 +123,10 @@ public final class FencelogClient extends LogOperations implements AutoCloseable
             return;
         }
         CompletableFuture<@Nullable Void> done = new CompletableFuture<>();
-        if (loop.submit(core -> epoch.close(() -> done.complete(null)))) {
-            loop.awaitUnlessOnLoop(done);
+        if (!loop.submit(core -> epoch.close(() -> done.complete(null)))) {
+            done.complete(null);
         }
+        loop.awaitOutcomes(done, deliveries);
     }
 
     /** Stops as a crash would: nothing is settled or closed, and pending appends complete as unknown. */
@@ -135,12 +140,27 @@ public final class FencelogClient extends LogOperations implements AutoCloseable
     }
 
     @Override
+    boolean isClosed() {
+        return closed || loop.isClosed();
+    }
+
+    @Override
+    Executor createOutcomeExecutor() {
+        return ownsLoop ? loop.createOutcomeExecutor() : deliveries.trackTasks(loop.createOutcomeExecutor());
+    }
+
+    @Override
+    void sendKeyedAppend(ClientCore core, int shard, Request append, long startMillis, Consumer<Reply> callback) {
+        epoch.sendKeyedAppend(shard, append, startMillis, callback);
+    }
+
+    @Override
     void sendRead(ClientCore core, int shard, Request request, Consumer<Reply> callback) {
         epoch.read(shard, request, callback);
     }
 
     private void checkWritable() {
-        if (closed || loop.isStopped()) {
+        if (isClosed()) {
             throw new IllegalStateException("the client with clientId=" + getClientId() + " is closed");
         }
         if (epoch.isFenced()) {

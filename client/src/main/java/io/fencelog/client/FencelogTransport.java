@@ -5,6 +5,7 @@ import io.fencelog.client.core.ClientCore;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /**
@@ -53,10 +54,28 @@ public final class FencelogTransport extends LogOperations implements AutoClosea
         return loop.takeMaxIterationNanos();
     }
 
-    /** Blocks until every client of this transport is closed, then fails the remaining calls and drops the connections. */
+    /**
+     * Closes every client of this transport, and waits for its own appends as {@link FencelogClient#close} does. Then it fails the
+     * remaining calls and drops the connections.
+     */
     @Override
     public void close() {
         loop.close();
+    }
+
+    @Override
+    boolean isClosed() {
+        return loop.isClosed();
+    }
+
+    @Override
+    Executor createOutcomeExecutor() {
+        return loop.createOutcomeExecutor();
+    }
+
+    @Override
+    void sendKeyedAppend(ClientCore core, int shard, Request append, long startMillis, Consumer<Reply> callback) {
+        core.sendKeyedAppend(shard, append, startMillis, callback);
     }
 
     @Override

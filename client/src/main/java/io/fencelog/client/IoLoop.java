@@ -46,10 +46,12 @@ final class IoLoop {
     private final CallbackPools callbackPools;
 
     private final AtomicInteger pendingCallCount = new AtomicInteger();
+    private final OutcomeDeliveries deliveries = new OutcomeDeliveries();
     private final AtomicBoolean wakeupPending = new AtomicBoolean();
     private final CompletableFuture<@Nullable Void> connected = new CompletableFuture<>();
     private final CompletableFuture<@Nullable Void> terminated = new CompletableFuture<>();
     private volatile @Nullable ClusterMetadata metadata;
+    private volatile boolean closing;
     private volatile boolean stopped;
     private final AtomicLong sentRecordCount = new AtomicLong();
     private final AtomicLong maxIterationNanos = new AtomicLong();
@@ -92,8 +94,9 @@ final class IoLoop {
         return Objects.requireNonNull(metadata);
     }
 
-    boolean isStopped() {
-        return stopped;
+    /** Returns whether new appends are refused. */
+    boolean isClosed() {
+        return closing || stopped;
     }
 
     ClientOptions getOptions() {
@@ -135,6 +138,11 @@ final class IoLoop {
         return configuredExecutor == null ? callbackPools.createExecutor() : configuredExecutor;
     }
 
+    /** Like {@link #createCallbackExecutor}, for the outcome of an append. {@link #close} waits for its tasks. */
+    Executor createOutcomeExecutor() {
+        return deliveries.trackTasks(createCallbackExecutor());
+    }
+
     private static void executeCallback(Executor executor, Runnable callback) {
         try {
             executor.execute(callback);
@@ -144,16 +152,25 @@ final class IoLoop {
     }
 
     /** Blocks until {@code future} completes, except on the I/O thread, where that would be a deadlock. */
-    void awaitUnlessOnLoop(CompletableFuture<?> future) {
+    private void awaitUnlessOnLoop(CompletableFuture<?> future) {
         if (!eventLoop.inEventLoop()) {
             future.join();
         }
     }
 
-    /** Closes all clients, then stops. */
+    /** Blocks until {@code settled} completes and {@code outcomes} are delivered, except on the I/O thread. */
+    void awaitOutcomes(CompletableFuture<?> settled, OutcomeDeliveries outcomes) {
+        if (!eventLoop.inEventLoop()) {
+            settled.join();
+            outcomes.awaitTasks(getOptions().deadlineMillis());
+        }
+    }
+
+    /** Refuses new appends, waits for the outcomes of the others, closes all clients, and stops. */
     void close() {
+        closing = true;
         submit(core -> core.closeClients(() -> stopped = true));
-        awaitUnlessOnLoop(terminated);
+        awaitOutcomes(terminated, deliveries);
     }
 
     /** Stops without sending anything more. */
@@ -183,6 +200,7 @@ final class IoLoop {
                 shutDown();
             } finally {
                 terminated.complete(null);
+                callbackPools.shutDown();
             }
         }
     }
@@ -247,7 +265,7 @@ final class IoLoop {
         network.close();
         runTasks(Long.MAX_VALUE);
         network.getCore().flush();
-        callbackPools.shutDown();
+        callbackPools.dispatchTasks();
         eventLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
         while (!eventLoop.isTerminated()) {
             eventLoop.runNow();

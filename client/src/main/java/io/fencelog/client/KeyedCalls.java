@@ -14,22 +14,31 @@ import java.util.concurrent.CompletableFuture;
 
 /** The calls with an idempotency key. They are idempotent, so they need no session and are retried like reads. */
 final class KeyedCalls {
+    /** A keyed append has its own call, timer and attempt, which the records of a session share. */
+    private static final int CALL_OVERHEAD_BYTES = 512;
+
     private KeyedCalls() {}
 
     /** Does not resolve the request at the deadline: that would use up the key, which the caller may want to send again. */
-    static CompletableFuture<Outcome> append(IoLoop loop, RequestId id, Request append) {
-        int bytes = append.getPayloadBytes();
-        loop.getBudget().checkCapacity(bytes);
-        loop.getBudget().charge(bytes);
+    static CompletableFuture<Outcome> append(LogOperations log, RequestId id, Request append) {
+        if (log.isClosed()) {
+            return CompletableFuture.failedFuture(PendingCall.createClosedException());
+        }
+        AppendBudget budget = log.loop.getBudget();
+        long chargeBytes = AppendBudget.computeCharge(append.getPayloadBytes()) + CALL_OVERHEAD_BYTES;
+        budget.checkCapacity(chargeBytes);
+        budget.charge(chargeBytes);
         long startMillis = TimeSource.SYSTEM.getMonotonicMillis();
         return PendingCall.startUnlimited(
-                loop,
-                (core, call) -> core.call(
+                log.loop,
+                log.createOutcomeExecutor(),
+                (core, call) -> log.sendKeyedAppend(
+                        core,
                         id.shard(),
                         append,
                         startMillis,
                         reply -> call.completeWith(() -> {
-                            loop.getBudget().release(bytes);
+                            budget.release(chargeBytes);
                             return toOutcome(id, reply);
                         })));
     }

@@ -1,5 +1,7 @@
 package io.fencelog.client;
 
+import io.fencelog.api.ErrorCode;
+import io.fencelog.api.FencelogException;
 import io.fencelog.api.Limits;
 import io.fencelog.api.MessagePair;
 import io.fencelog.api.Outcome;
@@ -25,13 +27,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
  * The operations that need no client ID. None blocks. Each is retried through other nodes until the deadline; its future
- * completes on the callback executor, exceptionally with a {@link io.fencelog.api.FencelogException}. An invalid
+ * completes on the callback executor, exceptionally with a {@link FencelogException}. An invalid
  * argument throws {@link IllegalArgumentException} at once.
  */
 public abstract sealed class LogOperations permits FencelogClient, FencelogTransport {
@@ -59,6 +62,11 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
 
     public final int getShardCount() {
         return getMetadata().shardCount();
+    }
+
+    /** Returns a view of the same connections whose reads neither wait for a client's session nor fail when it has ended. */
+    public final LogOperations withoutSession() {
+        return new FencelogTransport(loop, false);
     }
 
     /** Returns the shard that stores the records with {@code key}. */
@@ -92,12 +100,12 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
      * just send it again. The future fails with {@code PAYLOAD_MISMATCH} if the first record had another payload.
      *
      * @param idempotencyKey 1 to 255 printable ASCII characters
-     * @throws io.fencelog.api.FencelogException {@code OVERLOADED} if the buffer is full
+     * @throws FencelogException {@code OVERLOADED} if the buffer is full
      */
     public final CompletableFuture<Outcome> append(byte[] key, byte[] payload, String idempotencyKey) {
         KeyId id = KeyId.of(key, idempotencyKey);
         return KeyedCalls.append(
-                loop,
+                this,
                 id.toRequestId(getShard(key)),
                 markReplay(KeyedBatch.createAppend(id, key, payload, idempotencyKey)));
     }
@@ -255,14 +263,26 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
                         checkpointQueues.addChange(core, shard, consumer, Command.SetCheckpoint.DELETE, 0, callback));
     }
 
-    /** Ends the current epoch of {@code clientId} on every shard, and returns the new, unused epoch. */
+    /**
+     * Ends the current epoch of {@code clientId} on every shard, and returns the new one. That is unused, unless a process has
+     * connected during this call, which is then not fenced.
+     */
     public final CompletableFuture<Long> fenceClient(String clientId) {
         Limits.checkName("clientId", clientId);
         CompletableFuture<SessionId> grant =
                 PendingCall.start(loop, (core, call) -> core.grantEpoch(clientId, call::complete, call::fail));
-        return grant.thenCompose(session -> Futures.collectShards(
-                        getShardCount(), shard -> call(shard, new Command.Open(session)))
-                .thenApply(unused -> session.epoch()));
+        return grant.thenCompose(
+                session -> Futures.collectShards(getShardCount(), shard -> fenceLowerEpochs(shard, session))
+                        .thenApply(unused -> session.epoch()));
+    }
+
+    /** A shard that answers {@code FENCED} has reached the epoch of {@code session} already. */
+    private CompletableFuture<Reply> fenceLowerEpochs(int shard, SessionId session) {
+        return call(shard, new Command.Open(session))
+                .exceptionallyCompose(failure -> Futures.unwrapFailure(failure) instanceof FencelogException refusal
+                                && refusal.getCode() == ErrorCode.FENCED
+                        ? CompletableFuture.completedFuture(new Reply.Done())
+                        : CompletableFuture.failedFuture(failure));
     }
 
     /** Sends any idempotent protocol request to a shard or to the metadata shard. The reply is never a failure. */
@@ -271,6 +291,16 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
         Objects.requireNonNull(request, "request");
         return PendingCall.start(loop, (core, call) -> core.call(shard, request, call.decodeReply(reply -> reply)));
     }
+
+    /** Returns whether new appends are refused. */
+    abstract boolean isClosed();
+
+    /** Returns where the future of an append that the current thread starts completes. Closing waits for its tasks. */
+    abstract Executor createOutcomeExecutor();
+
+    /** Sends an append with an idempotency key from the I/O thread. */
+    abstract void sendKeyedAppend(
+            ClientCore core, int shard, Request append, long startMillis, Consumer<Reply> callback);
 
     /** Sends a read or query from the I/O thread. */
     abstract void sendRead(ClientCore core, int shard, Request request, Consumer<Reply> callback);

@@ -20,9 +20,9 @@ final class PendingCall<T> {
     private final Executor callbackExecutor;
     private final CompletableFuture<T> future = new CompletableFuture<>();
 
-    private PendingCall(IoLoop loop) {
+    private PendingCall(IoLoop loop, Executor callbackExecutor) {
         this.loop = loop;
-        callbackExecutor = loop.createCallbackExecutor();
+        this.callbackExecutor = callbackExecutor;
     }
 
     /** Runs {@code operation} on the I/O thread. It must complete or fail its call exactly once. */
@@ -35,13 +35,22 @@ final class PendingCall<T> {
                     ErrorCode.OVERLOADED,
                     "the transport has reached its limit of " + MAX_PENDING_CALLS + " pending calls"));
         }
-        return submit(loop, operation);
+        return submit(loop, loop.createCallbackExecutor(), operation);
     }
 
     /** Like {@link #start}, but never refused for the limit. It is for a caller that has one call at a time. */
     static <T> CompletableFuture<T> startUnlimited(IoLoop loop, BiConsumer<ClientCore, PendingCall<T>> operation) {
+        return startUnlimited(loop, loop.createCallbackExecutor(), operation);
+    }
+
+    static <T> CompletableFuture<T> startUnlimited(
+            IoLoop loop, Executor callbackExecutor, BiConsumer<ClientCore, PendingCall<T>> operation) {
         loop.getPendingCallCount().incrementAndGet();
-        return submit(loop, operation);
+        return submit(loop, callbackExecutor, operation);
+    }
+
+    static IllegalStateException createClosedException() {
+        return new IllegalStateException("the client is closed");
     }
 
     void complete(T value) {
@@ -54,7 +63,7 @@ final class PendingCall<T> {
             loop.getPendingCallCount().decrementAndGet();
             try {
                 future.complete(decoder.get());
-            } catch (RuntimeException e) {
+            } catch (Throwable e) {
                 future.completeExceptionally(e);
             }
         });
@@ -71,11 +80,12 @@ final class PendingCall<T> {
         return Replies.splitReply(reply -> completeWith(() -> decoder.apply(reply)), this::fail);
     }
 
-    private static <T> CompletableFuture<T> submit(IoLoop loop, BiConsumer<ClientCore, PendingCall<T>> operation) {
-        PendingCall<T> call = new PendingCall<>(loop);
+    private static <T> CompletableFuture<T> submit(
+            IoLoop loop, Executor callbackExecutor, BiConsumer<ClientCore, PendingCall<T>> operation) {
+        PendingCall<T> call = new PendingCall<>(loop, callbackExecutor);
         if (!loop.submit(core -> operation.accept(core, call))) {
             loop.getPendingCallCount().decrementAndGet();
-            call.future.completeExceptionally(new IllegalStateException("the client is closed"));
+            call.future.completeExceptionally(createClosedException());
         }
         return call.future;
     }

@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 /** A record that has its request ID and has not necessarily been sent. */
 public final class PreparedAppend extends PreparedRequest {
 
+    private final FencelogClient client;
     private final IoLoop loop;
     private final ClientEpoch epoch;
     private final RequestId id;
@@ -23,8 +24,9 @@ public final class PreparedAppend extends PreparedRequest {
     private final byte[] payload;
     private final CompletableFuture<Outcome> future = new CompletableFuture<>();
 
-    PreparedAppend(IoLoop loop, ClientEpoch epoch, RequestId id, byte[] key, byte[] payload) {
-        this.loop = loop;
+    PreparedAppend(FencelogClient client, ClientEpoch epoch, RequestId id, byte[] key, byte[] payload) {
+        this.client = client;
+        this.loop = client.loop;
         this.epoch = epoch;
         this.id = id;
         this.key = key;
@@ -67,7 +69,7 @@ public final class PreparedAppend extends PreparedRequest {
 
     /** Runs on the I/O thread. The budget is released on the executor, so that it bounds that queue too. */
     private final class Submission implements Consumer<ClientCore>, AppendListener {
-        private final Executor callbackExecutor = loop.createCallbackExecutor();
+        private final Executor callbackExecutor = client.createOutcomeExecutor();
         private final long sendMillis = TimeSource.SYSTEM.getMonotonicMillis();
 
         @Override

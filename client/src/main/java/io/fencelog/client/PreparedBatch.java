@@ -21,6 +21,7 @@ public final class PreparedBatch<T> extends PreparedRequest {
     /** Bounds the time for which one batch keeps the I/O thread from its sockets. */
     public static final int MAX_RECORDS = 10_000;
 
+    private final FencelogClient client;
     private final IoLoop loop;
     private final ClientEpoch epoch;
     private final List<RequestId> ids;
@@ -29,12 +30,13 @@ public final class PreparedBatch<T> extends PreparedRequest {
     private final CompletableFuture<List<BatchResult<T>>> future = new CompletableFuture<>();
 
     PreparedBatch(
-            IoLoop loop,
+            FencelogClient client,
             ClientEpoch epoch,
             List<RequestId> ids,
             List<BatchRecord> records,
             BiFunction<Outcome, byte[], T> decoder) {
-        this.loop = loop;
+        this.client = client;
+        this.loop = client.loop;
         this.epoch = epoch;
         this.ids = ids;
         this.records = records;
@@ -73,7 +75,7 @@ public final class PreparedBatch<T> extends PreparedRequest {
 
     /** Belongs to the I/O thread once it is submitted. */
     private final class Submission {
-        private final Executor callbackExecutor = loop.createCallbackExecutor();
+        private final Executor callbackExecutor = client.createOutcomeExecutor();
         private final long sendMillis = TimeSource.SYSTEM.getMonotonicMillis();
         private final List<RecordListener> listeners =
                 IntStream.range(0, ids.size()).mapToObj(RecordListener::new).toList();

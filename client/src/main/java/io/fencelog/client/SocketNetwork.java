@@ -18,9 +18,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Joins a {@link ClientCore} to one socket per node. While no node is connected it also dials the configured servers,
@@ -48,6 +50,9 @@ final class SocketNetwork implements ClientNetwork {
     private long nextBootstrapMillis;
     private long nextPingMillis;
 
+    /** Logged only after the shortage, because a logger may need a descriptor itself, and throw an {@link Error} without one. */
+    private @Nullable ChannelException unloggedSocketFailure;
+
     SocketNetwork(EventLoop eventLoop, TransportConfig config) {
         selection = new ClusterSelection(config);
         this.config = config;
@@ -62,13 +67,8 @@ final class SocketNetwork implements ClientNetwork {
 
     @Override
     public void connect(NodeInfo node) {
-        try {
-            connections.put(node.id(), new Connection(new ServerAddress(node.host(), node.clientPort()), node.id()));
-        } catch (ChannelException e) {
-            // The process is out of file descriptors. The core tries again after its connect timeout.
-            System.getLogger(SocketNetwork.class.getName())
-                    .log(Level.WARNING, "cannot open a socket for node=" + node.id(), e);
-        }
+        tryDial(new ServerAddress(node.host(), node.clientPort()), node.id())
+                .ifPresent(connection -> connections.put(node.id(), connection));
     }
 
     @Override
@@ -103,12 +103,9 @@ final class SocketNetwork implements ClientNetwork {
         }
         if (nowMillis >= nextPingMillis) {
             nextPingMillis = nowMillis + PING_INTERVAL_MILLIS;
-            for (Connection connection : connections.values()) {
-                if (connection.established) {
-                    send(connection.nodeId, new Message.Ping());
-                }
-            }
+            core.pingNodes();
         }
+        dialer.tick(nowMillis);
         core.tick();
     }
 
@@ -161,7 +158,32 @@ final class SocketNetwork implements ClientNetwork {
             idleServers.remove(connection.address);
         }
         for (ServerAddress address : idleServers) {
-            bootstrapConnections.add(new Connection(address, NodeInfo.NO_NODE));
+            tryDial(address, NodeInfo.NO_NODE).ifPresent(bootstrapConnections::add);
+        }
+    }
+
+    /** Returns nothing if the process is out of file descriptors. The core's connect timeout, or the next bootstrap, tries again. */
+    private Optional<Connection> tryDial(ServerAddress address, int nodeId) {
+        try {
+            return Optional.of(new Connection(address, nodeId));
+        } catch (ChannelException e) {
+            unloggedSocketFailure = e;
+            recordBootstrapFailure(address, "cannot open a socket: " + e.getCause());
+            return Optional.empty();
+        }
+    }
+
+    private void recordBootstrapFailure(ServerAddress address, String reason) {
+        if (core.getMetadata() == null) {
+            bootstrapFailures.put(address.toString(), reason);
+        }
+    }
+
+    private void logSocketFailure() {
+        if (unloggedSocketFailure != null) {
+            System.getLogger(SocketNetwork.class.getName())
+                    .log(Level.WARNING, "connected after a failure to open a socket", unloggedSocketFailure);
+            unloggedSocketFailure = null;
         }
     }
 
@@ -199,6 +221,7 @@ final class SocketNetwork implements ClientNetwork {
                 established = true;
                 establishedCount++;
                 core.onConnected(nodeId);
+                logSocketFailure();
             }
         }
 
@@ -216,11 +239,16 @@ final class SocketNetwork implements ClientNetwork {
         }
 
         @Override
+        public void onReadComplete() {
+            if (established && connections.get(nodeId) == this && channel.getInboundBytes() > 0) {
+                core.onPartialFrame(nodeId);
+            }
+        }
+
+        @Override
         public void onClosed(String reason) {
             bootstrapConnections.remove(this);
-            if (core.getMetadata() == null) {
-                bootstrapFailures.put(address.toString(), reason);
-            }
+            recordBootstrapFailure(address, reason);
             if (connections.get(nodeId) == this) {
                 detach();
                 core.onDisconnected(nodeId);

@@ -63,7 +63,7 @@ public final class Subscription implements AutoCloseable {
                 nextOffset = page.nextOffset();
             }
             fetchPage();
-        } catch (RuntimeException | Error e) {
+        } catch (Throwable e) {
             completion.completeExceptionally(e);
         }
     }

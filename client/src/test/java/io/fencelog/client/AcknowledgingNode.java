@@ -84,6 +84,9 @@ final class AcknowledgingNode implements AutoCloseable {
             RecordBatch batch = new RecordBatch().wrap(append.batch(), 0);
             return new Reply.Applied(batch.getFirstSequence() - 1, new byte[Short.BYTES * batch.getRecordCount()]);
         }
+        if (request instanceof Request.GetEpoch) {
+            return new Reply.Epoch(false, 0);
+        }
         return request instanceof Command.GrantEpoch ? new Reply.Epoch(true, 1) : new Reply.Done();
     }
 

@@ -6,6 +6,7 @@ import io.fencelog.api.internal.MachineFailures;
 import io.fencelog.protocol.MessageReplies;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
+import io.fencelog.protocol.SessionId;
 import io.fencelog.raft.Leader;
 import io.fencelog.raft.RaftLog;
 import java.util.ArrayDeque;
@@ -25,6 +26,9 @@ final class ReadQueue {
 
     /** A subscriber with this many records to read does not wait for that interval. */
     private static final int IMMEDIATE_RECORD_COUNT = 256;
+
+    /** The last settled sequence of a session that is closed or fenced. */
+    private static final long CLOSED_SESSION = Long.MAX_VALUE;
 
     private final ReplicaContext context;
     private final AppliedState applied;
@@ -106,6 +110,10 @@ final class ReadQueue {
     }
 
     private Reply.@Nullable Failure findRefusal(Request request) {
+        SessionId reader = request instanceof Request.SessionRead read ? read.session() : null;
+        if (reader != null && applied.state.getSettledThrough(reader) == CLOSED_SESSION) {
+            return reader.createFencedFailure();
+        }
         return request instanceof Request.Read read
                 ? applied.state.findOffsetRefusal(read.generation(), read.fromOffset())
                 : null;

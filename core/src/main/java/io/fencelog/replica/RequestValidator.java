@@ -36,6 +36,11 @@ final class RequestValidator {
         if (request instanceof Command command) {
             command.checkFields();
         }
+        SessionId reader = request instanceof Request.SessionRead read ? read.session() : null;
+        if (reader != null) {
+            Limits.checkName("clientId", reader.clientId());
+            checkClientEpoch(reader.epoch());
+        }
         if (request instanceof Command.Append append) {
             checkKeys(append.batch());
         } else if (request instanceof Request.Read read) {

@@ -8,6 +8,9 @@ public sealed interface FailureDetails {
     /** For {@code UNAVAILABLE} of a wait for a message: the hashes of its pair differ. */
     record DifferentMessages() implements FailureDetails {}
 
+    /** For {@code UNAVAILABLE}: the shard is closed, and answers only reads and settled requests. */
+    record ClosedShard() implements FailureDetails {}
+
     /** For {@code OFFSET_TRIMMED}. */
     record RetainedRecords(long firstRetainedOffset) implements FailureDetails {}
 

@@ -54,6 +54,9 @@ public sealed interface Message permits ClientMessage, PeerMessage, Message.Hell
     record CallReply(long callId, Reply reply) implements ClientMessage, PeerMessage {
         /** The {@code callId} of a failure that ends the connection. */
         public static final long REJECTION_CALL_ID = -1;
+
+        /** The {@code callId} of a reply that only shows that the node is receiving a frame. */
+        public static final long PROGRESS_CALL_ID = -2;
     }
 
     /** Pushed on connection and on change. The receiver keeps the highest version. */

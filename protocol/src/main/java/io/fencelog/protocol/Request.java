@@ -7,8 +7,7 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Request
         permits Command,
                 BackupRequest,
-                Request.Read,
-                Request.Query,
+                Request.SessionRead,
                 Request.LookUpKey,
                 Request.Replay,
                 Request.Relay,
@@ -40,7 +39,30 @@ public sealed interface Request
      *
      * @param generation from the page that ended at {@code fromOffset}
      */
-    record Read(long fromOffset, int maxRecords, int maxBytes, int waitMillis, long generation) implements Request {}
+    record Read(
+            long fromOffset,
+            int maxRecords,
+            int maxBytes,
+            int waitMillis,
+            long generation,
+            @Nullable SessionId session) implements SessionRead {
+        public Read(long fromOffset, int maxRecords, int maxBytes, int waitMillis, long generation) {
+            this(fromOffset, maxRecords, maxBytes, waitMillis, generation, null);
+        }
+
+        @Override
+        public Read withSession(SessionId reader) {
+            return new Read(fromOffset, maxRecords, maxBytes, waitMillis, generation, reader);
+        }
+    }
+
+    /** A read that gets {@code FENCED} if it names a session which has ended on the shard. */
+    sealed interface SessionRead extends Request {
+        @Nullable
+        SessionId session();
+
+        SessionRead withSession(SessionId reader);
+    }
 
     /**
      * An administrator's repetition of a keyed append or Resolve that a shard may have lost with its history. A closed shard
@@ -54,7 +76,16 @@ public sealed interface Request
     }
 
     /** A linearizable state machine query; answered with {@link Reply.Value}. */
-    record Query(byte[] query) implements Request {}
+    record Query(byte[] query, @Nullable SessionId session) implements SessionRead {
+        public Query(byte[] query) {
+            this(query, null);
+        }
+
+        @Override
+        public Query withSession(SessionId reader) {
+            return new Query(query, reader);
+        }
+    }
 
     /** A linearizable read of the verdict of a {@link KeyId}; answered with {@link Reply.Verdicts}, or {@link Reply.Done} if it has none. */
     record LookUpKey(

@@ -1,5 +1,6 @@
 package io.fencelog.protocol;
 
+import io.fencelog.api.ErrorCode;
 import io.fencelog.api.MessageStream;
 import io.fencelog.api.RequestId;
 
@@ -21,5 +22,13 @@ public record SessionId(String clientId, long epoch) {
     /** Returns whether this is part of a {@link KeyId} instead of a client's session. */
     public boolean isKeyed() {
         return KeyId.isKeyEpoch(epoch);
+    }
+
+    /** Returns the refusal of a new request after this session has ended. */
+    public Reply.Failure createFencedFailure() {
+        return new Reply.Failure(
+                ErrorCode.FENCED,
+                "epoch=%d of clientId=%s was closed, or fenced by a later connection under that client ID"
+                        .formatted(epoch, clientId));
     }
 }

@@ -32,8 +32,22 @@ abstract class Attempt {
 
     /** Receives the reply, or a retriable failure after a lost connection or a timeout. A success may follow a timeout. */
     final void onReply(Reply reply) {
-        queue.onReply(reply, live);
+        if (leavesQueueAfter(reply)) {
+            queue.onLeaderReply();
+        } else {
+            queue.onReply(reply, live);
+        }
         handleReply(reply);
+    }
+
+    /** Returns whether the request is retried in another queue, so that {@code reply} delays no call of this one. */
+    boolean leavesQueueAfter(Reply reply) {
+        return false;
+    }
+
+    /** Returns whether the reply is a page of records, which may take long to transfer. */
+    boolean isPageRead() {
+        return false;
     }
 
     abstract void handleReply(Reply reply);

@@ -12,7 +12,10 @@ record ClientContext(ClientOptions options, Scheduler scheduler, Router router, 
     }
 
     /** The deadline of the call counts from {@code startMillis}. */
-    void startCall(int shard, Request request, long startMillis, Consumer<Reply> callback) {
-        new RetriedCall(this, shard, request, startMillis, startMillis + options.deadlineMillis(), callback).schedule();
+    RetriedCall startCall(int shard, Request request, long startMillis, Consumer<Reply> callback) {
+        RetriedCall call =
+                new RetriedCall(this, shard, request, startMillis, startMillis + options.deadlineMillis(), callback);
+        call.schedule();
+        return call;
     }
 }

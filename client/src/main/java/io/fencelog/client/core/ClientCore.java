@@ -6,12 +6,10 @@ import io.fencelog.api.Sharding;
 import io.fencelog.api.Verdict;
 import io.fencelog.protocol.ClientMessage;
 import io.fencelog.protocol.ClusterMetadata;
-import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.SessionId;
 import io.fencelog.protocol.TimeSource;
-import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,12 +31,11 @@ public final class ClientCore {
     /** How long one kind of work runs before the next, and at last the sockets, get the thread. */
     public static final long SLICE_NANOS = 500_000;
 
-    private static final int NONCE_BYTES = 16;
-
     private final Scheduler scheduler;
     private final Router router;
     private final ClientContext context;
     private final ResolveBatcher resolves;
+    private final CallGroup keyedAppends;
     private final Map<SessionId, ClientEpoch> epochs = new LinkedHashMap<>();
 
     /** {@code random} draws the nonces of epoch grants, so two processes must not share its sequence. */
@@ -47,6 +44,7 @@ public final class ClientCore {
         router = new Router(options, network, scheduler, random);
         context = new ClientContext(options, scheduler, router, random);
         resolves = new ResolveBatcher(context);
+        keyedAppends = new CallGroup(context);
     }
 
     /** Returns the newest metadata, or null before the first {@link #onTopology}. */
@@ -69,6 +67,16 @@ public final class ClientCore {
 
     public void onMessage(int nodeId, ClientMessage message) {
         router.onMessage(nodeId, message);
+    }
+
+    /** Reports that a part of a frame has arrived from {@code nodeId}, behind which its other replies wait. */
+    public void onPartialFrame(int nodeId) {
+        router.onPartialFrame(nodeId);
+    }
+
+    /** Sends a ping on every connection. */
+    public void pingNodes() {
+        router.pingNodes();
     }
 
     /** Detects silent nodes and unanswered attempts. Call it every {@link #TICK_MILLIS}. */
@@ -104,6 +112,11 @@ public final class ClientCore {
         context.startCall(shard, request, startMillis, callback);
     }
 
+    /** Like {@link #call(int, Request, long, Consumer)}, and {@link #closeClients} waits for the reply. */
+    public void sendKeyedAppend(int shard, Request append, long startMillis, Consumer<Reply> callback) {
+        keyedAppends.startCall(shard, append, startMillis, callback);
+    }
+
     /** Settles a request of any client. */
     public void resolve(RequestId id, Consumer<Verdict> onVerdict, Consumer<Reply.Failure> onFailure) {
         ResolveBatcher.PendingResolve resolve = new ResolveBatcher.PendingResolve(id, onVerdict, onFailure);
@@ -133,21 +146,21 @@ public final class ClientCore {
                 epoch.open(() -> onConnected.accept(epoch));
             }
         };
-        grantEpoch(clientId, onGranted, onFailure);
+        requestEpoch(clientId, true, onGranted, onFailure);
     }
 
-    /** Takes the next epoch of {@code clientId} without opening it. Requires metadata. */
+    /** Yields an epoch above the current one of {@code clientId}, possibly a concurrent caller's, without opening it. Requires metadata. */
     public void grantEpoch(String clientId, Consumer<SessionId> onGranted, Consumer<Reply.Failure> onFailure) {
-        requestEpoch(clientId, 0, onGranted, onFailure);
+        requestEpoch(clientId, false, onGranted, onFailure);
     }
 
-    /** Closes every client as {@link ClientEpoch#close} does, and then runs {@code onClosed}. */
+    /** Closes every client as {@link ClientEpoch#close} does, waits for the keyed appends, and then runs {@code onClosed}. */
     public void closeClients(Runnable onClosed) {
         Countdown countdown = new Countdown(epochs.size() + 1, onClosed);
         for (ClientEpoch epoch : List.copyOf(epochs.values())) {
             epoch.close(countdown::decrement);
         }
-        countdown.decrement();
+        keyedAppends.runWhenEmpty(countdown::decrement);
     }
 
     /** Abandons every client and drops all connections. Pending and later calls fail in the next {@link #flush}. */
@@ -168,21 +181,9 @@ public final class ClientCore {
     }
 
     private void requestEpoch(
-            String clientId, long expectedEpoch, Consumer<SessionId> onGranted, Consumer<Reply.Failure> onFailure) {
-        byte[] nonce = new byte[NONCE_BYTES];
-        context.random().nextBytes(nonce);
-        Consumer<Reply> onReply = reply -> {
-            Reply.Epoch answer = (Reply.Epoch) reply;
-            if (answer.granted()) {
-                onGranted.accept(new SessionId(clientId, answer.epoch()));
-            } else {
-                requestEpoch(clientId, answer.epoch(), onGranted, onFailure);
-            }
-        };
-        call(
-                Sharding.getHomeShard(clientId, getShardCount()),
-                new Command.GrantEpoch(clientId, expectedEpoch, HexFormat.of().formatHex(nonce)),
-                Replies.splitReply(onReply, onFailure));
+            String clientId, boolean isExclusive, Consumer<SessionId> onGranted, Consumer<Reply.Failure> onFailure) {
+        int homeShard = Sharding.getHomeShard(clientId, getShardCount());
+        new EpochRequest(context, homeShard, clientId, isExclusive, onGranted, onFailure).start();
     }
 
     private int getShardCount() {

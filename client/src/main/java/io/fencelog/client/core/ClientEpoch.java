@@ -24,6 +24,7 @@ public final class ClientEpoch {
     private final ClientContext context;
     private final SessionId sessionId;
     private final AtomicLongArray lastSequences;
+    private final CallGroup keyedAppends;
 
     /** By shard: the last settled sequence of a session that has no writer. */
     private final long[] settledSequences;
@@ -45,6 +46,7 @@ public final class ClientEpoch {
         this.context = context;
         this.sessionId = sessionId;
         lastSequences = new AtomicLongArray(shardCount);
+        keyedAppends = new CallGroup(context);
         settledSequences = new long[shardCount];
         writers = new SessionWriter[shardCount];
     }
@@ -78,6 +80,15 @@ public final class ClientEpoch {
         }
     }
 
+    /** Sends an append that uses no session. {@link #close} waits for its reply, and {@link #abandon} cancels it. */
+    public void sendKeyedAppend(int shard, Request append, long startMillis, Consumer<Reply> callback) {
+        if (isWritable()) {
+            keyedAppends.startCall(shard, append, startMillis, callback);
+        } else {
+            callback.accept(RetriedCall.CLOSED);
+        }
+    }
+
     /** Fences an unsent request once all earlier ones are settled. It has no effect on a request that was sent. */
     public void cancel(RequestId id) {
         if (isWritable()) {
@@ -98,7 +109,7 @@ public final class ClientEpoch {
         SessionWriter writer = writers[shard];
         long unknownSequence = writer == null ? 0 : writer.getOutcomes().getUnsettledUnknownSequence();
         if (unknownSequence == 0 && openedShards.get(shard)) {
-            context.startCall(shard, request, startMillis, callback);
+            startRead(shard, request, startMillis, callback);
             return;
         }
         // A Resolve opens the session too.
@@ -106,7 +117,7 @@ public final class ClientEpoch {
                 unknownSequence == 0 ? new Command.Open(sessionId) : new Command.Resolve(sessionId, unknownSequence, 1);
         Consumer<Reply> sendRead = unused -> {
             openedShards.set(shard);
-            context.startCall(shard, request, startMillis, callback);
+            startRead(shard, request, startMillis, callback);
         };
         context.startCall(shard, barrier, startMillis, Replies.splitReply(sendRead, callback));
     }
@@ -117,7 +128,7 @@ public final class ClientEpoch {
         if (state == State.OPEN) {
             state = State.DRAINING;
             forEachWriter(SessionWriter::schedule);
-            closeSessionsIfDrained();
+            keyedAppends.runWhenEmpty(this::closeSessionsIfDrained);
         }
     }
 
@@ -126,6 +137,7 @@ public final class ClientEpoch {
         if (state != State.STOPPED) {
             state = State.STOPPED;
             cancelLifecycleCalls();
+            keyedAppends.cancelCalls();
             forEachWriter(writer -> {
                 writer.getOutcomes().reportAbandoned();
                 writer.schedule();
@@ -137,13 +149,7 @@ public final class ClientEpoch {
     /** Returns the refusal for a new request of an epoch that has ended. Thread-safe. */
     public Reply.Failure createFencedFailure() {
         Reply.Failure loss = historyLoss;
-        if (loss != null) {
-            return loss;
-        }
-        return new Reply.Failure(
-                ErrorCode.FENCED,
-                "epoch=%d of clientId=%s was closed, or fenced by a later connection under that client ID"
-                        .formatted(sessionId.epoch(), sessionId.clientId()));
+        return loss == null ? sessionId.createFencedFailure() : loss;
     }
 
     /** Opens every shard. {@code onOpened} waits a limited time for them; the others are retried in the background. */
@@ -157,7 +163,7 @@ public final class ClientEpoch {
                 if (!(reply instanceof Reply.Failure failure)) {
                     openedShards.set(shard);
                 } else if (failure.code() == ErrorCode.HISTORY_LOST) {
-                    onHistoryLost(failure);
+                    onHistoryLost(shard, failure);
                 } else if (failure.code() == ErrorCode.FENCED) {
                     onFenced();
                 }
@@ -185,7 +191,16 @@ public final class ClientEpoch {
         return state == State.OPEN && !fenced;
     }
 
-    /** Ends the epoch on every shard, because one shard can no longer settle its requests. */
+    /** Ends the epoch on every shard, because {@code shard} can no longer settle its requests. */
+    void onHistoryLost(int shard, Reply.Failure failure) {
+        onHistoryLost(new Reply.Failure(
+                failure.code(),
+                "this call was not sent, because the client's epoch ended when shard=" + shard
+                        + " lost history; on that shard, " + failure.message(),
+                failure.details()));
+    }
+
+    /** Ends the epoch on every shard. New requests fail with {@code failure}. */
     void onHistoryLost(Reply.Failure failure) {
         historyLoss = failure;
         onFenced();
@@ -217,6 +232,17 @@ public final class ClientEpoch {
         }
     }
 
+    /** A client that only reads learns from the reply that it is fenced. */
+    private void startRead(int shard, Request request, long startMillis, Consumer<Reply> callback) {
+        Request scoped = request instanceof Request.SessionRead read ? read.withSession(sessionId) : request;
+        context.startCall(shard, scoped, startMillis, reply -> {
+            if (reply instanceof Reply.Failure failure && failure.code() == ErrorCode.FENCED) {
+                onFenced();
+            }
+            callback.accept(reply);
+        });
+    }
+
     private boolean isWritable() {
         return state == State.OPEN || state == State.DRAINING;
     }
@@ -239,7 +265,7 @@ public final class ClientEpoch {
     }
 
     private void closeSessionsIfDrained() {
-        if (state != State.DRAINING || unreportedCount > 0) {
+        if (state != State.DRAINING || unreportedCount > 0 || !keyedAppends.isEmpty()) {
             return;
         }
         state = State.CLOSING;

@@ -46,11 +46,15 @@ final class JoinedResolve extends Task implements AppendListener {
 
     @Override
     void advance(long nowMillis) {
-        if (!finished && awaitTime(startMillis + context.options().deadlineMillis(), nowMillis)) {
+        int shard = resolve.id().shard();
+        Reply.Failure cause =
+                context.router().getRoute(shard).getQueue(CallClass.FENCE).getLastCause();
+        long deadlineMillis = startMillis + context.options().deadlineMillis();
+        if (nowMillis < deadlineMillis && Replies.isSelectiveRefusal(cause)) {
+            sendOwnResolve(); // The session's range is refused for its last sequence, while this one may be settled.
+        }
+        if (!finished && awaitTime(deadlineMillis, nowMillis)) {
             finished = true;
-            int shard = resolve.id().shard();
-            Reply.Failure cause =
-                    context.router().getRoute(shard).getQueue(CallClass.FENCE).getLastCause();
             resolve.onFailure().accept(Replies.createDeadlineFailure("Resolve", shard, nowMillis - startMillis, cause));
         }
     }

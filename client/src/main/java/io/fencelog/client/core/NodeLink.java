@@ -121,10 +121,16 @@ final class NodeLink {
             getWindow(window.callClass()).grantedBytes = window.bytes();
         } else if (message instanceof Message.Ping) {
             silence.onPingEchoed(nowMillis);
+            attempts.onPingEchoed();
         } else if (message instanceof Message.Readiness readiness) {
             ready = readiness.ready();
             beginSlowStart(nowMillis);
         }
+    }
+
+    void onPartialFrame(long nowMillis) {
+        silence.clearQuietTime();
+        attempts.onPartialFrame(nowMillis);
     }
 
     void rerouteAttempts(Predicate<Attempt> filter) {
@@ -134,11 +140,19 @@ final class NodeLink {
     void tick(long nowMillis, long elapsedMillis) {
         if (state == State.CONNECTED) {
             detectSilence(nowMillis, elapsedMillis);
-            attempts.expireAttempts(nowMillis);
+            if (attempts.expireAttempts(nowMillis)) {
+                sendPing();
+            }
         } else if (state == State.CONNECTING && nowMillis >= stateDeadlineMillis) {
             disconnect(nowMillis);
         } else {
             connectIfDue(nowMillis);
+        }
+    }
+
+    void pingIfConnected() {
+        if (state == State.CONNECTED) {
+            sendPing();
         }
     }
 
@@ -156,13 +170,18 @@ final class NodeLink {
             return;
         }
         if (silence.addQuietTime(elapsedMillis, nowMillis)) {
-            network.send(nodeId, new Message.Ping());
+            sendPing();
         }
         if (silence.isDead()) {
             disconnect(nowMillis);
         } else if (silence.isSilent() && !wasSilent) {
             rerouteAttempts(attempt -> true);
         }
+    }
+
+    private void sendPing() {
+        network.send(nodeId, new Message.Ping());
+        attempts.onPingSent();
     }
 
     private void resetWindows(int slowStartBytes) {

@@ -1,6 +1,7 @@
 package io.fencelog.client.core;
 
 import io.fencelog.api.Committed;
+import io.fencelog.api.ErrorCode;
 import io.fencelog.api.FencelogException;
 import io.fencelog.api.HistoryLostException;
 import io.fencelog.api.Never;
@@ -40,6 +41,12 @@ public final class Replies {
                 onSuccess.accept(reply);
             }
         };
+    }
+
+    /** Returns whether {@code reply} is a refusal by a working leader that still answers other requests, such as settled ones. */
+    static boolean isSelectiveRefusal(Reply reply) {
+        return reply instanceof Reply.Failure failure
+                && (failure.code() == ErrorCode.DISK_FULL || failure.details() instanceof FailureDetails.ClosedShard);
     }
 
     static Reply.Failure createDeadlineFailure(String operation, int shard, long elapsedMillis, Reply.Failure cause) {

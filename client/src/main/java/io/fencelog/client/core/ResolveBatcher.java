@@ -48,13 +48,15 @@ final class ResolveBatcher {
     private void sendPending() {
         pendingBySession.forEach((target, resolves) -> {
             resolves.sort(Comparator.comparingLong(PendingResolve::getSequence));
+            // A leader holds a range of messages until its last one is delivered, and refuses it if one is disputed.
+            int maxRangeCount = target.session().isMessageStream() ? 1 : MAX_RANGE_COUNT;
             int startIndex = 0;
             for (int endIndex = 1; endIndex <= resolves.size(); endIndex++) {
                 if (endIndex == resolves.size()
-                        || endIndex - startIndex == MAX_RANGE_COUNT
+                        || endIndex - startIndex == maxRangeCount
                         || resolves.get(endIndex).getSequence()
                                 != resolves.get(endIndex - 1).getSequence() + 1) {
-                    sendRange(target, resolves.subList(startIndex, endIndex));
+                    sendRange(target, resolves.subList(startIndex, endIndex), context.getNowMillis());
                     startIndex = endIndex;
                 }
             }
@@ -62,7 +64,7 @@ final class ResolveBatcher {
         pendingBySession.clear();
     }
 
-    private void sendRange(ShardSession target, List<PendingResolve> range) {
+    private void sendRange(ShardSession target, List<PendingResolve> range, long startMillis) {
         Consumer<Reply> onVerdicts = reply -> {
             List<RecordVerdict> verdicts = ((Reply.Verdicts) reply).verdicts();
             for (int index = 0; index < range.size(); index++) {
@@ -70,18 +72,25 @@ final class ResolveBatcher {
                 resolve.onVerdict().accept(Replies.toVerdict(resolve.id(), verdicts.get(index)));
             }
         };
-        context.startCall(
+        RetriedCall call = context.startCall(
                 target.shard(),
                 new Command.Resolve(target.session(), range.get(0).getSequence(), range.size()),
-                context.getNowMillis(),
-                Replies.splitReply(onVerdicts, failure -> failRange(target, range, failure)));
+                startMillis,
+                Replies.splitReply(onVerdicts, failure -> failRange(target, range, startMillis, failure)));
+        if (range.size() > 1) {
+            call.failOnSelectiveRefusal();
+        }
     }
 
     /** The sequences before the refused ones still have their verdicts. */
-    private void failRange(ShardSession target, List<PendingResolve> range, Reply.Failure failure) {
+    private void failRange(ShardSession target, List<PendingResolve> range, long startMillis, Reply.Failure failure) {
+        if (range.size() > 1 && Replies.isSelectiveRefusal(failure)) {
+            range.forEach(resolve -> sendRange(target, List.of(resolve), startMillis));
+            return;
+        }
         int leadingCount = failure.getRefusedSequences().leadingCount();
         if (leadingCount > 0) {
-            sendRange(target, range.subList(0, leadingCount));
+            sendRange(target, range.subList(0, leadingCount), context.getNowMillis());
         }
         range.subList(leadingCount, range.size())
                 .forEach(resolve -> resolve.onFailure().accept(failure));

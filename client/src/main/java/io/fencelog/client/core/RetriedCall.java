@@ -12,10 +12,11 @@ final class RetriedCall extends RoutedTask {
     static final Reply.Failure CLOSED = new Reply.Failure(ErrorCode.UNAVAILABLE, "the client was closed");
 
     private final Request request;
-    private final SendQueue queue;
     private final long startMillis;
     private final long deadlineMillis;
     private final Consumer<Reply> callback;
+    private SendQueue queue;
+    private boolean retriesSelectiveRefusals = true;
     private @Nullable Attempt liveAttempt;
     private int attemptCount;
 
@@ -37,6 +38,15 @@ final class RetriedCall extends RoutedTask {
         this.deadlineMillis = deadlineMillis;
         this.callback = callback;
         queue = route.getCallQueue(request);
+    }
+
+    int getAttemptCount() {
+        return attemptCount;
+    }
+
+    /** Makes the first {@link Replies#isSelectiveRefusal selective refusal} end this call. */
+    void failOnSelectiveRefusal() {
+        retriesSelectiveRefusals = false;
     }
 
     void cancel() {
@@ -115,6 +125,16 @@ final class RetriedCall extends RoutedTask {
         }
 
         @Override
+        boolean leavesQueueAfter(Reply reply) {
+            return Replies.isSelectiveRefusal(reply) && queue.getRefusedCallQueue() != queue;
+        }
+
+        @Override
+        boolean isPageRead() {
+            return request instanceof Request.Read;
+        }
+
+        @Override
         void handleReply(Reply reply) {
             if (!(reply instanceof Reply.Failure failure && failure.code().isRetriable())) {
                 finish(reply);
@@ -123,10 +143,18 @@ final class RetriedCall extends RoutedTask {
             if (failure.code() == ErrorCode.DISK_FULL) {
                 diskRefusalCount++;
             }
-            if (isLive()) {
-                retireAttempt();
-                recordFailure(this, failure);
+            if (!isLive()) {
+                return;
             }
+            if (Replies.isSelectiveRefusal(failure)) {
+                if (!retriesSelectiveRefusals) {
+                    finish(failure);
+                    return;
+                }
+                RetriedCall.this.queue = queue.getRefusedCallQueue();
+            }
+            retireAttempt();
+            recordFailure(this, failure);
         }
 
         @Override

@@ -172,6 +172,15 @@ final class Router {
         }
     }
 
+    void onPartialFrame(int nodeId) {
+        NodeLink link = getLink(nodeId);
+        boolean wasUsable = link.isUsable();
+        link.onPartialFrame(scheduler.getNowMillis());
+        if (!wasUsable) {
+            resumeAllTasks();
+        }
+    }
+
     void onTopology(ClusterMetadata update) {
         if (stopFailure != null || (metadata != null && update.version() <= metadata.version())) {
             return;
@@ -189,6 +198,10 @@ final class Router {
             links.remove(link.getNodeId());
             link.disconnect(nowMillis);
         }
+    }
+
+    void pingNodes() {
+        links.values().forEach(NodeLink::pingIfConnected);
     }
 
     void tick() {

@@ -4,6 +4,7 @@ import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.CallClass;
 import io.fencelog.protocol.Reply;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The backlog of one shard in one class of calls. While the shard refuses every attempt, only probes are sent, so an outage
@@ -30,6 +31,7 @@ final class SendQueue {
     private final TaskList<RoutedTask> waitingTasks = new TaskList<>();
     private final TaskList<RoutedTask> backoffTasks = new TaskList<>();
     private final TaskList<RoutedTask> expiredTasks = new TaskList<>();
+    private @Nullable SendQueue refusedCallQueue;
     private int liveAttemptCount;
     private int failureCount;
     private long nextProbeMillis;
@@ -41,6 +43,15 @@ final class SendQueue {
         this.route = route;
         this.callClass = callClass;
         this.windowDivisor = windowDivisor;
+    }
+
+    /** Returns where this queue's calls wait after a {@link Replies#isSelectiveRefusal selective refusal}. That queue returns itself. */
+    SendQueue getRefusedCallQueue() {
+        if (refusedCallQueue == null) {
+            refusedCallQueue = new SendQueue(scheduler, route, callClass, windowDivisor);
+            refusedCallQueue.refusedCallQueue = refusedCallQueue;
+        }
+        return refusedCallQueue;
     }
 
     boolean isEmpty() {
@@ -130,12 +141,17 @@ final class SendQueue {
         if (!(reply instanceof Reply.Failure failure
                 && failure.code().isRetriable()
                 && failure.code() != ErrorCode.OUT_OF_ORDER)) {
-            failureCount = 0;
-            lastCause = WINDOW_FULL;
+            onLeaderReply();
         } else if (live && appliesToOtherCalls(failure.code())) {
             failureCount = Math.min(failureCount + 1, FAILURE_BUDGET);
             lastCause = failure;
         }
+    }
+
+    /** Ends probing, because the shard has a working leader. */
+    void onLeaderReply() {
+        failureCount = 0;
+        lastCause = WINDOW_FULL;
     }
 
     /** Ends every backoff. Without {@code hasNewLeader}, a failing shard only gets its next probe at once. */
@@ -145,6 +161,9 @@ final class SendQueue {
         for (RoutedTask task = backoffTasks.peekFirst(); task != null; task = backoffTasks.peekFirst()) {
             task.leaveList();
             task.resume();
+        }
+        if (refusedCallQueue != null && refusedCallQueue != this) {
+            refusedCallQueue.resumeTasks(hasNewLeader);
         }
     }
 

@@ -305,7 +305,7 @@ final class SessionWriter extends RoutedTask {
         if (code == ErrorCode.FENCED) {
             epoch.onFenced();
         } else if (code == ErrorCode.HISTORY_LOST) {
-            epoch.onHistoryLost(failure);
+            epoch.onHistoryLost(route.shard, failure);
             outcomes.reportFailure(
                     batch.firstSequence + refused.leadingCount(), batch.count - refused.leadingCount(), failure, false);
         } else if (!code.isRetriable()) {

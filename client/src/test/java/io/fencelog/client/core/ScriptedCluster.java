@@ -96,6 +96,7 @@ final class ScriptedCluster implements ClientNetwork, TimeSource {
     ClientEpoch connectClient() {
         List<ClientEpoch> epochs = new ArrayList<>();
         core.connectClient("engine", epochs::add, failure -> {});
+        reply(expectCall("GetEpoch"), new Reply.Epoch(false, 0));
         reply(takeCall(), new Reply.Epoch(true, 1));
         takeCalls().forEach(open -> reply(open, new Reply.Done()));
         return epochs.get(0);

@@ -477,6 +477,7 @@ class SessionTest {
     private List<ClientEpoch> connectOnDemand(long grantedEpoch) {
         List<ClientEpoch> epochs = new ArrayList<>();
         cluster.core.connectClient("script", true, epochs::add, failure -> {});
+        cluster.reply(cluster.expectCall("GetEpoch"), new Reply.Epoch(false, grantedEpoch - 1));
         cluster.reply(cluster.takeCall(), new Reply.Epoch(true, grantedEpoch));
         return epochs;
     }

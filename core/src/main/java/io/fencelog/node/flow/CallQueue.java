@@ -154,6 +154,7 @@ final class CallQueue {
         if (classScheduler.callClass == CallClass.POLL && (!isEmpty() || classScheduler.hasRunnableCalls())) {
             maxBytes = Math.min(maxBytes, CONTENDED_PAGE_BYTES);
         }
-        return new Request.Read(read.fromOffset(), read.maxRecords(), maxBytes, read.waitMillis(), read.generation());
+        return new Request.Read(
+                read.fromOffset(), read.maxRecords(), maxBytes, read.waitMillis(), read.generation(), read.session());
     }
 }

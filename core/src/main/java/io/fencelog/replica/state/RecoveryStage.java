@@ -1,6 +1,7 @@
 package io.fencelog.replica.state;
 
 import io.fencelog.api.ErrorCode;
+import io.fencelog.protocol.FailureDetails;
 import io.fencelog.protocol.Reply;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,8 @@ public enum RecoveryStage {
                 "shard=%d may have lost history, and is closed until an administrator replays the lost requests and runs `fencelog keys reconcile`%s"
                         .formatted(
                                 shard,
-                                this == ORPHANS ? "; replays wait until it has identified its orphaned credits" : ""));
+                                this == ORPHANS ? "; replays wait until it has identified its orphaned credits" : ""),
+                new FailureDetails.ClosedShard());
     }
 
     /** Returns the spelling in JSON and in messages. */

@@ -20,7 +20,10 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The calls that follow the verdict of a deposit or transfer, with or without a session. */
+/**
+ * The calls that follow the verdict of a deposit or transfer, with or without a session. They read outside the caller's session,
+ * whose {@code FENCED} or {@code HISTORY_LOST} says nothing about the posting.
+ */
 final class Postings {
     private static final byte[] NO_PAYLOAD = {};
 
@@ -36,7 +39,7 @@ final class Postings {
                 ? LedgerRecords.toLedgerOutcome(verdict, NO_PAYLOAD, key)
                 : new LedgerOutcome.DetailsTrimmed(id);
         return log.describe(id.shard())
-                .thenCompose(shard -> log.read(id.shard(), committed.offset(), 1, shard.generation()))
+                .thenCompose(shard -> log.withoutSession().read(id.shard(), committed.offset(), 1, shard.generation()))
                 .thenApply(page -> LedgerRecords.toLedgerOutcome(verdict, getPayload(page, committed), key))
                 .exceptionallyCompose(failure -> isTrimmedOrAbandoned(failure, committed.offset())
                         ? CompletableFuture.completedFuture(trimmed)
@@ -73,8 +76,9 @@ final class Postings {
                 ErrorCode.HISTORY_LOST, "the surviving history lacks the transfer at offset=" + offset);
     }
 
+    /** {@code outcome} must be that of an append, whose payload shows whether there is a credit. */
     static CompletableFuture<LedgerOutcome> awaitCreditIfPosted(LogOperations log, LedgerOutcome outcome) {
-        return outcome instanceof LedgerOutcome.Posted posted
+        return outcome instanceof LedgerOutcome.Posted posted && posted.credit() != null
                 ? awaitCredit(log, posted).thenApply(unused -> outcome)
                 : CompletableFuture.completedFuture(outcome);
     }
@@ -86,7 +90,8 @@ final class Postings {
         boolean isKeyed = KeyId.isKeyEpoch(id.epoch());
         CompletableFuture<@Nullable Void> paid = credit == null
                 ? CompletableFuture.completedFuture(null)
-                : new ClientCreditCalls(log, Generation.ofRequest(id), () -> checkTransfer(log, transfer))
+                : new ClientCreditCalls(
+                                log.withoutSession(), Generation.ofRequest(id), () -> checkTransfer(log, transfer))
                         .awaitCredit(
                                 credit.sourceShard(),
                                 Accounts.getShard(credit.account(), log.getShardCount()),

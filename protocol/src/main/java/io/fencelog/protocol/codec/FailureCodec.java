@@ -21,6 +21,7 @@ final class FailureCodec {
     private static final byte REFUSED_SEQUENCES = 3;
     private static final byte SURVIVING_HISTORY = 4;
     private static final byte DIFFERENT_MESSAGES = 7;
+    private static final byte CLOSED_SHARD = 8;
 
     private final FailureEncoder encoder = new FailureEncoder();
     private final FailureDecoder decoder = new FailureDecoder();
@@ -43,6 +44,8 @@ final class FailureCodec {
                     .generation(surviving.generation());
         } else if (failure.details() instanceof FailureDetails.DifferentMessages) {
             encoder.detailType(DIFFERENT_MESSAGES).detail(0);
+        } else if (failure.details() instanceof FailureDetails.ClosedShard) {
+            encoder.detailType(CLOSED_SHARD).detail(0);
         } else {
             encoder.detailType(NONE).detail(0);
         }
@@ -60,6 +63,7 @@ final class FailureCodec {
                         new FailureDetails.RefusedSequences((int) (detail >>> Integer.SIZE), (int) detail);
                     case SURVIVING_HISTORY -> new FailureDetails.SurvivingHistory(decoder.generation(), detail);
                     case DIFFERENT_MESSAGES -> new FailureDetails.DifferentMessages();
+                    case CLOSED_SHARD -> new FailureDetails.ClosedShard();
                     default -> new FailureDetails.None();
                 };
         return new Reply.Failure(code, input.readText(), details);

@@ -51,6 +51,8 @@ import io.fencelog.protocol.codec.sbe.ReplayDecoder;
 import io.fencelog.protocol.codec.sbe.ReplayEncoder;
 import io.fencelog.protocol.codec.sbe.ResolveDecoder;
 import io.fencelog.protocol.codec.sbe.ResolveEncoder;
+import io.fencelog.protocol.codec.sbe.SessionReadDecoder;
+import io.fencelog.protocol.codec.sbe.SessionReadEncoder;
 import io.fencelog.protocol.codec.sbe.SetCheckpointDecoder;
 import io.fencelog.protocol.codec.sbe.SetCheckpointEncoder;
 import io.fencelog.protocol.codec.sbe.TransferLeaderDecoder;
@@ -75,6 +77,7 @@ final class RequestCodec {
     private final SetCheckpointEncoder setCheckpointEncoder = new SetCheckpointEncoder();
     private final AdministerEncoder administerEncoder = new AdministerEncoder();
     private final EncodedCommandEncoder encodedCommandEncoder = new EncodedCommandEncoder();
+    private final SessionReadEncoder sessionReadEncoder = new SessionReadEncoder();
     private final GetEpochEncoder getEpochEncoder = new GetEpochEncoder();
     private final DescribeEncoder describeEncoder = new DescribeEncoder();
     private final GetMembershipEncoder getMembershipEncoder = new GetMembershipEncoder();
@@ -99,6 +102,7 @@ final class RequestCodec {
     private final SetCheckpointDecoder setCheckpointDecoder = new SetCheckpointDecoder();
     private final AdministerDecoder administerDecoder = new AdministerDecoder();
     private final EncodedCommandDecoder encodedCommandDecoder = new EncodedCommandDecoder();
+    private final SessionReadDecoder sessionReadDecoder = new SessionReadDecoder();
     private final GetEpochDecoder getEpochDecoder = new GetEpochDecoder();
     private final DescribeDecoder describeDecoder = new DescribeDecoder();
     private final GetMembershipDecoder getMembershipDecoder = new GetMembershipDecoder();
@@ -116,6 +120,10 @@ final class RequestCodec {
     private final EncodedBackupRequestDecoder backupDecoder = new EncodedBackupRequestDecoder();
 
     void encode(Request request, MessageOutput output) {
+        SessionId reader = request instanceof Request.SessionRead read ? read.session() : null;
+        if (reader != null) {
+            output.begin(sessionReadEncoder).epoch(reader.epoch()).clientId(reader.clientId());
+        }
         if (request instanceof Command.Append append) {
             output.begin(appendEncoder).putBatch(append.batch(), 0, append.batch().length);
         } else if (request instanceof Request.Query query) {
@@ -329,6 +337,15 @@ final class RequestCodec {
                         new SessionId(input.readText(), fields.epoch()),
                         fields.sequence(),
                         readKey(input, fields.hasKey() != 0));
+            }
+            case SessionReadDecoder.TEMPLATE_ID -> {
+                SessionReadDecoder fields = input.begin(sessionReadDecoder);
+                SessionId reader = new SessionId(input.readText(), fields.epoch());
+                if (input.peekTemplateId() != ReadDecoder.TEMPLATE_ID
+                        && input.peekTemplateId() != QueryDecoder.TEMPLATE_ID) {
+                    throw input.createUnknownTemplateError("SessionRead");
+                }
+                yield ((Request.SessionRead) decode(input)).withSession(reader);
             }
             case RelayDecoder.TEMPLATE_ID -> {
                 int relayCount = input.begin(relayDecoder).relayCount();

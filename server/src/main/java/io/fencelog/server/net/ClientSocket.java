@@ -9,6 +9,7 @@ import io.fencelog.protocol.Message.Call;
 import io.fencelog.protocol.Message.CallReply;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.TimeSource;
 import io.fencelog.protocol.transport.MessageChannel;
 import io.fencelog.server.config.ClusterConfig;
 import io.fencelog.server.config.Limit;
@@ -27,6 +28,9 @@ import org.slf4j.LoggerFactory;
 final class ClientSocket extends Connection implements ClientConnection {
     private static final LimitedLogger LOG = new LimitedLogger(LoggerFactory.getLogger(ClientSocket.class)::info);
 
+    /** A third of the time after which the Java client considers a node silent. */
+    private static final int PROGRESS_INTERVAL_MILLIS = 50;
+
     private final ClientTransport transport;
     private final NodeInput input;
     private final CallAuthorizer authorizer;
@@ -40,6 +44,9 @@ final class ClientSocket extends Connection implements ClientConnection {
     private boolean isOutOfTime;
     private boolean paused;
     private long silentMillis;
+
+    /** When the incomplete inbound frame is next acknowledged, or {@link Long#MAX_VALUE} before its first part. */
+    private long progressDueMillis = Long.MAX_VALUE;
 
     ClientSocket(
             ClientTransport transport,
@@ -77,6 +84,7 @@ final class ClientSocket extends Connection implements ClientConnection {
 
     @Override
     public void onMessage(Message message) {
+        progressDueMillis = Long.MAX_VALUE;
         if (message instanceof Call call) {
             receiveCall(call);
         } else if (message instanceof Message.Ping) {
@@ -123,6 +131,7 @@ final class ClientSocket extends Connection implements ClientConnection {
     @Override
     public void onReadComplete() {
         silentMillis = 0;
+        acknowledgePartialFrame();
         transport.accountBuffers(this);
     }
 
@@ -160,6 +169,21 @@ final class ClientSocket extends Connection implements ClientConnection {
         long growthBytes = getBufferBytes() - accountedBufferBytes;
         accountedBufferBytes += growthBytes;
         return growthBytes;
+    }
+
+    /** The client's pings wait behind a frame that arrives slowly. Without this one, it would send that frame to every other node. */
+    private void acknowledgePartialFrame() {
+        if (caller == null
+                || getChannel().getInboundBytes() == 0
+                || getChannel().getOutboundBytes() > 0) {
+            return;
+        }
+        long nowMillis = TimeSource.SYSTEM.getMonotonicMillis();
+        if (nowMillis >= progressDueMillis) {
+            write(new CallReply(CallReply.PROGRESS_CALL_ID, new Reply.Done()));
+            progressDueMillis = Long.MAX_VALUE;
+        }
+        progressDueMillis = Math.min(progressDueMillis, nowMillis + PROGRESS_INTERVAL_MILLIS);
     }
 
     private void receiveCall(Call call) {

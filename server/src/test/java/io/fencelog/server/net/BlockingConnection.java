@@ -54,7 +54,15 @@ final class BlockingConnection implements AutoCloseable {
         socket.getOutputStream().write(ByteBufUtil.getBytes(bytes));
     }
 
+    /** Skips the progress reports that a frame causes if this thread pauses while sending it. */
     Message receive() throws IOException {
+        Message message = receiveAnyMessage();
+        return message instanceof Message.CallReply reply && reply.callId() == Message.CallReply.PROGRESS_CALL_ID
+                ? receive()
+                : message;
+    }
+
+    Message receiveAnyMessage() throws IOException {
         if (!frame.isReadable()) {
             DataInputStream input = new DataInputStream(socket.getInputStream());
             byte[] bytes = new byte[Integer.reverseBytes(input.readInt())];

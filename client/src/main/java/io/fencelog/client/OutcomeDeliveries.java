@@ -1,0 +1,55 @@
+package io.fencelog.client;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Counts the outcomes of appends that are on their way through the callback executor, so that closing can wait for them. Thread-safe. */
+final class OutcomeDeliveries {
+    private static final ThreadLocal<Boolean> IS_DELIVERING = ThreadLocal.withInitial(() -> false);
+
+    private final AtomicLong pendingCount = new AtomicLong();
+    private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
+    private volatile boolean isAwaited;
+
+    /** Returns an executor that counts each task until {@code executor} has run it. */
+    Executor trackTasks(Executor executor) {
+        return task -> {
+            pendingCount.incrementAndGet();
+            executor.execute(() -> runTask(task));
+        };
+    }
+
+    /**
+     * Blocks until every counted task has ended, or none has for {@code timeoutMillis}: a callback may be waiting for the caller.
+     * Returns at once inside such a task. Call it after the last outcome is counted.
+     */
+    void awaitTasks(long timeoutMillis) {
+        if (IS_DELIVERING.get()) {
+            return;
+        }
+        isAwaited = true;
+        long previousCount = Long.MAX_VALUE;
+        for (long count = pendingCount.get(); count > 0 && count < previousCount; count = pendingCount.get()) {
+            previousCount = count;
+            drained.copy()
+                    .completeOnTimeout(false, timeoutMillis, TimeUnit.MILLISECONDS)
+                    .join();
+        }
+    }
+
+    private void runTask(Runnable task) {
+        boolean wasDelivering = IS_DELIVERING.get();
+        IS_DELIVERING.set(true);
+        try {
+            task.run();
+        } finally {
+            IS_DELIVERING.set(wasDelivering);
+            // The second read covers the tasks that were counted before isAwaited was set.
+            if (pendingCount.decrementAndGet() == 0 && isAwaited && pendingCount.get() == 0) {
+                drained.complete(true);
+            }
+        }
+    }
+}
