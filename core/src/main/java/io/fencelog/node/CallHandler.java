@@ -26,6 +26,8 @@ import java.util.function.Consumer;
 
 /** Passes the calls of clients and peers through the {@link CallScheduler}, and sends their replies. */
 final class CallHandler {
+    /** A flood of larger query results would fill the replication connection, which then drops entries. */
+    private static final int MAX_PRIORITY_VALUE_BYTES = 16 << 10;
 
     private final CallScheduler scheduler;
     private final MetadataStore metadataStore;
@@ -156,9 +158,12 @@ final class CallHandler {
         @Override
         public void sendReply(Message.Call call, Reply reply) {
             waitingPeers.computeIfPresent(nodeId, (unused, callCount) -> callCount == 1 ? null : callCount - 1);
-            TrafficClass trafficClass = reply instanceof Reply.Entries || call.request() instanceof BackupRequest
-                    ? TrafficClass.BULK
-                    : TrafficClass.REPLICATION;
+            boolean isLargeValue =
+                    reply instanceof Reply.Value value && value.bytes().length > MAX_PRIORITY_VALUE_BYTES;
+            TrafficClass trafficClass =
+                    reply instanceof Reply.Entries || isLargeValue || call.request() instanceof BackupRequest
+                            ? TrafficClass.BULK
+                            : TrafficClass.REPLICATION;
             sendLeaderToNonMember(nodeId, call.shard(), trafficClass);
             network.send(nodeId, trafficClass, finishCall(call, reply));
         }

@@ -1,6 +1,7 @@
 package io.fencelog.replica;
 
 import io.fencelog.api.ErrorCode;
+import io.fencelog.api.Limits;
 import io.fencelog.protocol.Membership;
 import io.fencelog.protocol.Reply;
 import io.fencelog.storage.ReserveLevel;
@@ -15,6 +16,7 @@ public final class Admission {
     private final long maxBacklogBytes;
     private final long stallMillis;
     private long uncommittedBytes;
+    private long predictedBytes;
 
     /** Knows the free space of this node and its peers. */
     @FunctionalInterface
@@ -72,5 +74,16 @@ public final class Admission {
 
     void addUncommittedBytes(long bytes) {
         uncommittedBytes += bytes;
+    }
+
+    /** Reserves heap for a message that {@link DestinationChecks} has predicted, unless the node has none left. */
+    boolean tryReservePrediction(int bytes) {
+        boolean hasRoom = predictedBytes + bytes <= Math.max(maxBytes / 2, 2L * Limits.MAX_SENT_BYTES_PER_RECORD);
+        predictedBytes += hasRoom ? bytes : 0;
+        return hasRoom;
+    }
+
+    void releasePrediction(int bytes) {
+        predictedBytes -= bytes;
     }
 }

@@ -43,6 +43,8 @@ final class BackupCuts {
                     ErrorCode.OVERLOADED, "the shard has reached its limit of " + MAX_HOLDS + " cuts in progress");
         }
         if (expiryMillisByHold.isEmpty()) {
+            // The previous holds may have ended in this loop iteration, before their messages were proposed.
+            proposals.proposeQueued();
             releaseDeadlineMillis = context.getNowMillis() + BackupRequest.HoldMessages.MAX_HOLD_MILLIS;
         }
         long holdId = context.raft().random().nextLong();

@@ -39,6 +39,9 @@ final class BackupDonor {
         } else if (request instanceof BackupRequest.DescribeAbandoned) {
             callback.accept(
                     new Reply.Value(replica.getState().getAbandonedRecords().encode()));
+        } else if (request instanceof FetchSnapshot fetch && fetch.minIndex() > replica.getAppliedIndex()) {
+            // No snapshot could satisfy the call, so each attempt would write another.
+            callback.accept(createLag("the entry at index=" + fetch.minIndex()));
         } else if (donor.countBackupReads() == MAX_CALLS) {
             callback.accept(new Reply.Failure(
                     ErrorCode.OVERLOADED, "the shard has reached its limit of " + MAX_CALLS + " waiting backup calls"));

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class DestinationChecks {
     private final Replica replica;
     private final ReplicaHost host;
+    private final Admission admission;
 
     private final Map<SessionId, Queue<Check>> checksBySession = new LinkedHashMap<>();
 
@@ -39,7 +40,11 @@ final class DestinationChecks {
         void append(Command.Append append, @Nullable Refusal refusal, Consumer<Reply> callback);
     }
 
-    private record Prediction(int recordIndex, byte[] key, byte[] payload) implements RecordBatch.KeyedPayload {}
+    private record Prediction(int recordIndex, byte[] key, byte[] payload) implements RecordBatch.KeyedPayload {
+        int getHeapBytes() {
+            return Limits.MESSAGE_OVERHEAD_BYTES + key.length + payload.length;
+        }
+    }
 
     private static final class Check {
         final Command.Append append;
@@ -64,9 +69,10 @@ final class DestinationChecks {
         }
     }
 
-    DestinationChecks(Replica replica, ReplicaHost host) {
+    DestinationChecks(Replica replica, ReplicaContext context) {
         this.replica = replica;
-        this.host = host;
+        host = context.host();
+        admission = context.admission();
     }
 
     void append(Command.Append append, Appender appender, Consumer<Reply> callback) {
@@ -94,10 +100,18 @@ final class DestinationChecks {
         try {
             replica.getState().createMessageFinder().predictMessages(check.append.batch(), (message, recordIndex) -> {
                 Limits.checkRecord(message.key().length, message.payload().length);
-                if (host.isStateFull(message.destinationShard())) {
+                if (!host.isStateFull(message.destinationShard())) {
+                    return;
+                }
+                Prediction prediction = new Prediction(recordIndex, message.key(), message.payload());
+                if (admission.tryReservePrediction(prediction.getHeapBytes())) {
                     predictionsByShard
                             .computeIfAbsent(message.destinationShard(), unused -> new ArrayList<>())
-                            .add(new Prediction(recordIndex, message.key(), message.payload()));
+                            .add(prediction);
+                } else {
+                    check.refuseRecord(
+                            recordIndex,
+                            "the record sends a message to a shard at its state limit, and the node has no memory left to check it");
                 }
             });
         } catch (Throwable exception) {
@@ -130,6 +144,7 @@ final class DestinationChecks {
         check.pendingCount++;
         byte[] batch = RecordBatch.encode(SessionId.of(new MessageStream(replica.getShard(), 0)), 1, predictions);
         host.checkGrowth(destination, new Request.CheckGrowth(batch), reply -> {
+            predictions.forEach(prediction -> admission.releasePrediction(prediction.getHeapBytes()));
             String reason = "the record sends a message to shard=" + destination + ", which is at its state limit, ";
             if (reply instanceof Reply.Value growing) {
                 BitSet.valueOf(growing.bytes()).stream()

@@ -61,7 +61,7 @@ final class LeaderService {
         keyAbandonment = new KeyAbandonment(replica, context, proposals);
         spellingScan = new SpellingScan(replica, context, proposals);
         lostKeys = new LostKeyImport(replica, context, proposals);
-        destinations = new DestinationChecks(replica, context.host());
+        destinations = new DestinationChecks(replica, context);
         deliveryWaits = new DeliveryWaits(replica, context, applied);
         backupCuts = new BackupCuts(replica, context, proposals, reads);
         backupDonor = new BackupDonor(replica);

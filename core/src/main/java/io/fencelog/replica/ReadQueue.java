@@ -2,7 +2,6 @@ package io.fencelog.replica;
 
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.Limits;
-import io.fencelog.api.internal.MachineFailures;
 import io.fencelog.protocol.MessageReplies;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
@@ -30,10 +29,14 @@ final class ReadQueue {
     /** The last settled sequence of a session that is closed or fenced. */
     private static final long CLOSED_SESSION = Long.MAX_VALUE;
 
+    /** No budget knows the size of a query's result in advance, so further reads wait for the next flush. */
+    private static final int MAX_RESULT_BYTES_PER_FLUSH = 1 << 20;
+
     private final ReplicaContext context;
     private final AppliedState applied;
     private final Leader leader;
     private final RaftLog log;
+    private final PageReadQueue pageReads;
     private final Queue<PendingRead> pendingReads = new ArrayDeque<>();
     private final Queue<Poll> polls = new ArrayDeque<>();
 
@@ -41,6 +44,7 @@ final class ReadQueue {
     private long minPollOffset = Long.MAX_VALUE;
 
     private long nextPollNanos;
+    private int flushResultBytes;
 
     private record PendingRead(long round, long readIndex, Request request, Consumer<Reply> callback) {}
 
@@ -51,6 +55,7 @@ final class ReadQueue {
         this.applied = applied;
         this.leader = leader;
         this.log = log;
+        pageReads = new PageReadQueue(applied.reader, context::getNowMillis);
     }
 
     void add(Request request, Consumer<Reply> callback) {
@@ -66,7 +71,9 @@ final class ReadQueue {
 
     /** Returns whether polls became due, whose round the next flush sends. */
     boolean serveConfirmed() {
+        flushResultBytes = 0;
         while (!pendingReads.isEmpty()
+                && flushResultBytes < MAX_RESULT_BYTES_PER_FLUSH
                 && pendingReads.element().round() <= leader.getConfirmedReadRound()
                 && pendingReads.element().readIndex() <= applied.getIndex()) {
             PendingRead read = pendingReads.remove();
@@ -81,6 +88,7 @@ final class ReadQueue {
 
     /** Starts a round for the polls that have records or have expired. */
     void servePolls() {
+        pageReads.expireReads();
         if (hasRecordsForPolls()) {
             nextPollNanos = context.time().getMonotonicNanos() + POLL_INTERVAL_NANOS;
         }
@@ -99,6 +107,7 @@ final class ReadQueue {
     void failAll(Reply.Failure failure) {
         pendingReads.forEach(read -> read.callback().accept(failure));
         polls.forEach(poll -> poll.callback().accept(failure));
+        pageReads.failAll(failure);
     }
 
     int getWaitingCount() {
@@ -135,7 +144,7 @@ final class ReadQueue {
         } else if (request instanceof Request.Query query) {
             callback.accept(runQuery(query));
         } else if (request instanceof Request.Read read) {
-            applied.reader.read(
+            pageReads.readPage(
                     read.fromOffset(),
                     read.maxRecords(),
                     Math.min(read.maxBytes(), read.waitMillis() == 0 ? MAX_READ_BYTES : MAX_POLL_BYTES),
@@ -159,11 +168,12 @@ final class ReadQueue {
         try {
             byte[] value = applied.state.query(query.query());
             Limits.checkRange("query result length", value.length, 0, Limits.MAX_PAYLOAD_BYTES);
+            flushResultBytes += value.length;
             // The machine may reuse its array before another thread has encoded the reply.
             return new Reply.Value(value.clone());
         } catch (Throwable exception) {
-            MachineFailures.rethrowIfFatal(exception);
-            // A query that ended the process would be retried through every other node, and end those too.
+            // A query changes no state. One that ended the process would be retried through every other node, and end
+            // those too.
             return new Reply.Failure(
                     ErrorCode.INVALID_REQUEST,
                     "the query failed: " + Objects.requireNonNullElseGet(exception.getMessage(), exception::toString));

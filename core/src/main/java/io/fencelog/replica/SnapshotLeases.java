@@ -27,6 +27,11 @@ final class SnapshotLeases {
         final SnapshotPin pin = replica.getStore().pinSnapshot();
         final SnapshotInfo info = pin.getInfo();
         long expiryMillis = Long.MIN_VALUE;
+
+        /** A read elsewhere fails as that of a damaged file does, which closes the lease for all receivers. */
+        boolean hasPosition(long position) {
+            return position >= 0 && position < info.fileBytes();
+        }
     }
 
     SnapshotLeases(Replica replica, ReplicaContext context) {
@@ -39,7 +44,7 @@ final class SnapshotLeases {
         Lease lease = fetch.position() == 0
                 ? leaseLatestSnapshot()
                 : leases.stream()
-                        .filter(candidate -> candidate.id == fetch.leaseId())
+                        .filter(candidate -> candidate.id == fetch.leaseId() && candidate.hasPosition(fetch.position()))
                         .findAny()
                         .orElse(null);
         if (lease == null) {

@@ -2,6 +2,7 @@ package io.fencelog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.api.internal.MachineFailures;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.TimeSource;
@@ -60,7 +61,7 @@ final class StorageFixture implements TimeSource {
         }
     }
 
-    static final class CrashError extends Error {
+    static final class CrashError extends Error implements MachineFailures.NodeFailure {
         private static final long serialVersionUID = 1;
     }
 

@@ -43,6 +43,8 @@ public enum CallClass {
     public static int getCost(Request request) {
         if (request instanceof Request.Relay relay) {
             return getCost(relay.request());
+        } else if (request instanceof Request.Replay replay) {
+            return getCost(replay.request());
         }
         if (of(request) == POLL) {
             return 0;

@@ -25,12 +25,9 @@ public sealed interface Request
                 : this instanceof Command.Resolve resolve && resolve.session().isKeyed();
     }
 
-    /** Returns the size of the records or the query that this request carries. */
+    /** Returns the heap size of all fields of variable length. Accepts an invalid request too. */
     default int getPayloadBytes() {
-        if (this instanceof Command.Append append) {
-            return append.batch().length;
-        }
-        return this instanceof Query query ? query.query().length : 0;
+        return this instanceof Command.Append append ? append.batch().length : FieldSizes.countBytes(this);
     }
 
     /**

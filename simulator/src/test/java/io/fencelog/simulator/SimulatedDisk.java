@@ -1,5 +1,6 @@
 package io.fencelog.simulator;
 
+import io.fencelog.api.internal.MachineFailures;
 import io.fencelog.storage.disk.MemoryDisk;
 import java.io.IOException;
 import java.util.function.Predicate;
@@ -21,7 +22,7 @@ final class SimulatedDisk {
     private @Nullable RareState triggeredFailure;
 
     /** Unwinds a storage task at the operation where the process crashes. */
-    private static final class CrashError extends Error {
+    private static final class CrashError extends Error implements MachineFailures.NodeFailure {
         private static final long serialVersionUID = 1;
     }
 

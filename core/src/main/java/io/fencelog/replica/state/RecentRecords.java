@@ -77,9 +77,13 @@ final class RecentRecords {
         return entries.getByteCount();
     }
 
+    boolean containsOffset(long offset) {
+        return !entries.isEmpty() && offset >= entries.getFirstOffset(entries.getStartPosition()) && offset < endOffset;
+    }
+
     /** Passes the entries from the one that holds {@code offset} on, if that is cached, until {@code visitor} returns false. */
     void visitEntries(long offset, Predicate<AppliedEntry> visitor) {
-        if (entries.isEmpty() || offset < entries.getFirstOffset(entries.getStartPosition()) || offset >= endOffset) {
+        if (!containsOffset(offset)) {
             return;
         }
         long position = entries.findPosition(offset);

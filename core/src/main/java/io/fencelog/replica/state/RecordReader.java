@@ -32,7 +32,7 @@ public final class RecordReader {
     static final int MAX_PENDING_SEQUENCE_READS = 256;
 
     /** All shards share one reader thread. Further pages wait here, so that verdict lookups do not wait behind them. */
-    static final int MAX_ACTIVE_PAGE_READS = 2;
+    public static final int MAX_ACTIVE_PAGE_READS = 2;
 
     private final ShardState state;
     private final ShardStore store;
@@ -80,6 +80,11 @@ public final class RecordReader {
         recent.evictThrough(index);
     }
 
+    /** Returns whether a {@link #read} from {@code offset} waits for the store. */
+    public boolean needsStore(long offset) {
+        return !recent.containsOffset(offset) && offset >= state.getTrimOffset() && offset < state.getEndOffset();
+    }
+
     /** Answers with {@link Reply.Entries}, {@code OFFSET_TRIMMED}, {@code HISTORY_LOST}, or {@code UNAVAILABLE} for a gap in the history. */
     public void read(long fromOffset, int maxRecords, int maxBytes, Consumer<Reply> callback) {
         List<AppliedEntry> entries = new ArrayList<>();
@@ -90,7 +95,7 @@ public final class RecordReader {
                             < maxBytes
                     && entry.getEndOffset() - fromOffset < maxRecords;
         });
-        if (entries.isEmpty() && fromOffset >= state.getTrimOffset() && fromOffset < state.getEndOffset()) {
+        if (needsStore(fromOffset)) {
             waitingPageReads.add(() -> store.readByOffset(fromOffset, maxRecords, maxBytes, stored -> {
                 activePageReadCount--;
                 startPageRead();

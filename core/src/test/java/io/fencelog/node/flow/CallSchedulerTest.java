@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.CallClass;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.IdempotencyKey;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Reply;
@@ -318,6 +319,24 @@ class CallSchedulerTest {
         scheduler.startCalls();
 
         assertThat(greedy.started).containsExactly(SMALL_APPEND);
+    }
+
+    @Test
+    void everyFieldOfVariableLengthCountsAgainstTheMemoryLimit() {
+        byte[] bytes = new byte[1 << 20];
+        String text = "x".repeat(1 << 20);
+        for (Request request : List.of(
+                new Request.CheckGrowth(bytes),
+                new Request.LookUpKey(new SessionId("a", 1), 1, new IdempotencyKey(bytes, "")),
+                new Request.GetEpoch(text),
+                new Request.Replay(new Command.Open(new SessionId(text, 1))))) {
+            Sender sender = new Sender(false);
+            sender.addCalls(0, request, 40);
+            assertThat(sender.errors).contains(ErrorCode.OVERLOADED);
+            sender.source.close();
+            startAllCalls();
+        }
+        assertThat(CallClass.getCost(new Request.Replay(LARGE_RESOLVE))).isEqualTo(CallClass.getCost(LARGE_RESOLVE));
     }
 
     @Test

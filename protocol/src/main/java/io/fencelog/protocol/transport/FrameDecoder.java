@@ -23,8 +23,14 @@ final class FrameDecoder extends LengthFieldBasedFrameDecoder {
         helloExpected = false;
     }
 
-    int getBufferedBytes() {
-        return actualReadableBytes();
+    /** Returns the buffer of the incomplete frame, which has no capacity if there is none. */
+    ByteBuf getBuffer() {
+        return internalBuffer();
+    }
+
+    @SuppressWarnings("ReferenceEquality") // ByteBuf.equals compares the contents.
+    boolean usesBuffer(ByteBuf buffer) {
+        return buffer == internalBuffer();
     }
 
     @Override

@@ -1,13 +1,15 @@
 package io.fencelog.protocol.transport;
 
+import io.fencelog.protocol.ClientMessage;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.codec.MessageCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOutboundBuffer;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
-/** Coalesces the messages between two flushes into as few frames as possible. */
+/** Coalesces the messages between two flushes into as few frames as possible. A frame counts with its capacity, also in the channel. */
 final class FrameWriter {
     /** A frame ends with the first message that reaches this size. */
     private static final int TARGET_FRAME_BYTES = 256 << 10;
@@ -24,18 +26,20 @@ final class FrameWriter {
     FrameWriter(Channel channel, MessageCodec codec) {
         this.channel = channel;
         this.codec = codec;
+        channel.config()
+                .setMessageSizeEstimator(() -> message -> message instanceof ByteBuf buffer ? buffer.capacity() : 0);
     }
 
     void add(Message message) {
         if (openFrame == null) {
-            // Sized from the previous frame, because growing a buffer copies it.
-            int capacity = Math.max(MIN_CAPACITY_BYTES, 2 * Math.min(lastFrameBytes, TARGET_FRAME_BYTES));
-            openFrame = channel.alloc().ioBuffer(capacity).writeIntLE(0);
+            // Sized from the previous frame, because growing a buffer copies it. A node has too many clients for that.
+            int expectedBytes = message instanceof ClientMessage ? 0 : 2 * Math.min(lastFrameBytes, TARGET_FRAME_BYTES);
+            openFrame = channel.alloc()
+                    .ioBuffer(Math.max(MIN_CAPACITY_BYTES, expectedBytes))
+                    .writeIntLE(0);
         }
         ByteBuf frame = openFrame;
-        int startIndex = frame.writerIndex();
         codec.encode(message, frame);
-        bufferedBytes += frame.writerIndex() - startIndex;
         if (frame.writerIndex() >= TARGET_FRAME_BYTES) {
             sealFrame();
         }
@@ -61,15 +65,31 @@ final class FrameWriter {
         bufferedBytes = 0;
     }
 
-    long getBufferedBytes() {
-        return bufferedBytes;
+    /** Returns the capacity of the frames that the socket has not wholly accepted. */
+    long getRetainedBytes() {
+        ChannelOutboundBuffer unwritten = channel.unsafe().outboundBuffer();
+        return bufferedBytes
+                + (openFrame == null ? 0 : openFrame.capacity())
+                + (unwritten == null ? 0 : unwritten.totalPendingWriteBytes());
     }
 
     private void sealFrame() {
         if (openFrame != null) {
             lastFrameBytes = openFrame.writerIndex() - Integer.BYTES;
-            sealedFrames.add(openFrame.setIntLE(0, lastFrameBytes));
+            ByteBuf frame = openFrame.setIntLE(0, lastFrameBytes);
             openFrame = null;
+            // A frame behind others may wait long.
+            ByteBuf sealed = getRetainedBytes() > 0 ? trimCapacity(frame) : frame;
+            sealedFrames.add(sealed);
+            bufferedBytes += sealed.capacity();
+        }
+    }
+
+    private ByteBuf trimCapacity(ByteBuf frame) {
+        try {
+            return channel.alloc().ioBuffer(frame.readableBytes()).writeBytes(frame);
+        } finally {
+            frame.release();
         }
     }
 }

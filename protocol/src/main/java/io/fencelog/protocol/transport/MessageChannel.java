@@ -14,7 +14,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
@@ -121,15 +120,20 @@ public final class MessageChannel {
         return established;
     }
 
-    /** Returns the bytes that were sent and that the socket has not accepted yet. */
+    /** Returns the memory of the messages that were sent and that the socket has not accepted yet. */
     public long getOutboundBytes() {
-        ChannelOutboundBuffer unwritten = channel.unsafe().outboundBuffer();
-        return writer.getBufferedBytes() + (unwritten == null ? 0 : unwritten.totalPendingWriteBytes());
+        return writer.getRetainedBytes();
     }
 
-    /** Returns the bytes that were read from the socket and not delivered yet. */
+    /** Returns the memory of the bytes that were read from the socket and not delivered yet. */
     public long getInboundBytes() {
-        return decoder.getBufferedBytes() + inboundFrameBytes;
+        // A frame is a slice, which retains the whole buffer of its read.
+        ByteBuf parent =
+                inboundFrames.isEmpty() ? null : inboundFrames.element().unwrap();
+        ByteBuf undecoded = decoder.getBuffer();
+        long capacityBytes =
+                (long) undecoded.capacity() + (parent == null || decoder.usesBuffer(parent) ? 0 : parent.capacity());
+        return Math.max(capacityBytes, undecoded.readableBytes() + inboundFrameBytes);
     }
 
     /** Stops delivering messages and reading from the socket. */

@@ -3,6 +3,7 @@ package io.fencelog.server.net;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.Limits;
 import io.fencelog.node.ClientConnection;
+import io.fencelog.protocol.CallClass;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.Reply;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks the rights and the quota of each caller, and records administrative actions. */
 public final class CallAuthorizer {
+    /** Calls that wait for the audit log count against no other limit of the node. */
+    private static final int MAX_AUDITED_BYTES = 8 << 20;
+
     private final AuditLog auditLog;
     private final NodeLoop loop;
     private final BooleanSupplier lacksRevocations;
@@ -30,6 +34,7 @@ public final class CallAuthorizer {
     private final int maxNewSessionsPerSecond;
     private final Map<String, Integer> newSessionsByIdentity = new HashMap<>();
     private long currentSecond;
+    private long auditedBytes;
 
     public CallAuthorizer(
             ClusterConfig config, TimeSource time, AuditLog auditLog, NodeLoop loop, BooleanSupplier lacksRevocations) {
@@ -57,9 +62,18 @@ public final class CallAuthorizer {
             connection.send(new Message.CallReply(call.callId(), refusal));
         } else if (action == null) {
             target.accept(call);
+        } else if (auditedBytes >= MAX_AUDITED_BYTES && call.request().getPayloadBytes() > CallClass.CALL_BYTES) {
+            connection.send(new Message.CallReply(
+                    call.callId(),
+                    new Reply.Failure(
+                            ErrorCode.OVERLOADED,
+                            "calls of " + auditedBytes + " bytes are waiting for the audit log")));
         } else {
+            int payloadBytes = call.request().getPayloadBytes();
+            auditedBytes += payloadBytes;
             auditLog.recordAction(caller, call.shard(), action)
                     .whenComplete((recorded, failure) -> loop.executeGuarded(() -> {
+                        auditedBytes -= payloadBytes;
                         if (failure == null) {
                             target.accept(call);
                         } else {

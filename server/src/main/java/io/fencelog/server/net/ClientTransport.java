@@ -7,6 +7,7 @@ import io.fencelog.server.config.ClusterConfig;
 import io.fencelog.server.config.Limit;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.internal.PlatformDependent;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Collections;
@@ -50,7 +51,9 @@ public final class ClientTransport {
         this.config = config;
         connectionLimit = new ConnectionLimit(ConnectionLimit.Port.CLIENT, config);
         this.replyFilter = replyFilter;
-        maxTotalBufferBytes = config.getLimit(Limit.MAX_TOTAL_BUFFER_BYTES);
+        // The HTTP and peer ports use direct memory too, and the allocator holds more than its buffers' capacity.
+        maxTotalBufferBytes =
+                (int) Math.min(config.getLimit(Limit.MAX_TOTAL_BUFFER_BYTES), PlatformDependent.maxDirectMemory() / 4);
     }
 
     /** Binds the client port and returns its address. Blocks, so it is called from another thread. */
