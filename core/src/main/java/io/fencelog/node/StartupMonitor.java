@@ -47,6 +47,9 @@ public final class StartupMonitor {
                 shards.put(shard, new Shard(otherIds, new PeerProbes(shard, nonceBase, clock)));
             }
         });
+        if (environment.storage().hasDiscardedFrame()) {
+            shards.values().forEach(shard -> shard.probes().markOwnLogSuspect());
+        }
     }
 
     /** Notes that the sender is loading or running. Any message but those of a recovery is lost, which peers tolerate. */

@@ -1,5 +1,6 @@
 package io.fencelog.raft;
 
+import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.NodeInfo;
 import java.util.List;
 import java.util.stream.Stream;
@@ -26,6 +27,17 @@ public record HardState(long term, int votedFor, DiskTrust trust, List<LateSuffi
 
     public HardState withTrust(DiskTrust newTrust) {
         return new HardState(term, votedFor, newTrust, lateSuffixes);
+    }
+
+    /** For a {@code tail} that a release without such marks stored: any entry of an earlier term may have arrived late. */
+    public HardState withEarlierTermsLate(List<LogEntry> tail) {
+        Stream<LateSuffix> added =
+                tail.stream().filter(entry -> entry.term() < term).map(entry -> new LateSuffix(entry.term(), 1));
+        return new HardState(
+                term,
+                votedFor,
+                trust,
+                Stream.concat(lateSuffixes.stream(), added).distinct().toList());
     }
 
     /** Also removes the suffixes before {@code committedTerm}, whose entries are committed or replaced. */

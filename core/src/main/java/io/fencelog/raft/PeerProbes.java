@@ -35,6 +35,7 @@ public final class PeerProbes {
 
     private long nextProbeMillis;
     private long maxFirstTerm;
+    private boolean ownLogSuspect;
 
     private static final class Peer {
         /** The send time of the latest probe that the peer answered. */
@@ -107,6 +108,15 @@ public final class PeerProbes {
             getPeer(peerId).loading = false;
             requestRound();
         }
+    }
+
+    /** Notes that start-up discarded a write that this replica may have acknowledged, so silent peers get more time. */
+    public void markOwnLogSuspect() {
+        ownLogSuspect = true;
+    }
+
+    boolean isOwnLogSuspect() {
+        return ownLogSuspect;
     }
 
     public boolean isLoading(int peerId) {

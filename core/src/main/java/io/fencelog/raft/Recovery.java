@@ -34,7 +34,7 @@ final class Recovery {
     private static final long SLOW_VOTER_TIMEOUT_MILLIS = 2000;
 
     /**
-     * How long a bare majority that has restarted as a whole waits for the other voters, from its first contact. One old disk
+     * How long an {@linkplain #isUnverifiedBareMajority unverified bare majority} waits for the other voters, from its first contact. One old disk
      * in it can hide an acknowledged entry, so this is all of the 5 s until writes resume that the start and the election do not need.
      */
     private static final long BARE_MAJORITY_WAIT_MILLIS = 3000;
@@ -343,16 +343,20 @@ final class Recovery {
                 && probes.getContactMillis(membership.voters(), peerCount) >= timeoutMillis
                 && probes.getLoadingAgeMillis(voterId) >= timeoutMillis
                 && (probes.countContactsOlderThan(membership.voters(), BARE_MAJORITY_WAIT_MILLIS) >= peerCount
-                        || !isRestartedBareMajority(membership, peerCount));
+                        || !isUnverifiedBareMajority(membership, peerCount));
     }
 
-    /** Returns whether at most {@code peerCount} other voters have reported their logs, and none of them has recovered. */
-    private boolean isRestartedBareMajority(Membership membership, int peerCount) {
+    /**
+     * Returns whether at most {@code peerCount} other voters have reported their logs, and either none of them has recovered
+     * or this log is suspect. Any other restart omits the longer wait, because a chain of restarts would add those up.
+     */
+    private boolean isUnverifiedBareMajority(Membership membership, int peerCount) {
         List<RaftMessage.SenderState> states = probes.getAnswers().entrySet().stream()
                 .filter(answer -> membership.voters().contains(answer.getKey()))
                 .map(answer -> answer.getValue().senderState())
                 .toList();
-        return states.size() <= peerCount && !states.contains(RaftMessage.SenderState.RECOVERED);
+        return states.size() <= peerCount
+                && (probes.isOwnLogSuspect() || !states.contains(RaftMessage.SenderState.RECOVERED));
     }
 
     /** Returns this log's membership, unless a peer has committed a later one. */

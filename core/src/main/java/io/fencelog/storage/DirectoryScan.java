@@ -34,9 +34,13 @@ final class DirectoryScan {
     /** Leaves room for further boots, whatever the clock says. */
     private static final int MAX_CLOCK_GENERATION = 2_000_000_000;
 
+    /** The first directory format whose hard states have each {@link HardState.LateSuffix}. */
+    private static final int LATE_SUFFIX_FORMAT_VERSION = 4;
+
     final WalLayout layout;
     final SortedMap<Integer, byte[]> nodeValues;
     final List<String> damage;
+    final @Nullable String discardedFrame;
     final List<StoredShard> shards = new ArrayList<>();
     final List<FileName> obsoleteFiles = new ArrayList<>();
 
@@ -60,7 +64,12 @@ final class DirectoryScan {
     /** Exceeds the generation in every file ID, even if the identity files were lost. */
     private final int minNextGeneration;
 
+    /** One identity file keeps its earlier format until a boot has made the rewritten manifests durable. */
+    private final boolean lacksLateSuffixes;
+
     DirectoryScan(Disk disk, Identity identity) throws IOException {
+        lacksLateSuffixes = Stream.concat(Identity.read(disk, 0).stream(), Identity.read(disk, 1).stream())
+                .anyMatch(stored -> stored.formatVersion() < LATE_SUFFIX_FORMAT_VERSION);
         List<FileName> allFiles = FileName.listFiles(disk);
         markers = allFiles.stream()
                 .filter(name -> name.kind() == FileName.Kind.MARKER)
@@ -83,6 +92,7 @@ final class DirectoryScan {
         layout = found;
         nodeValues = replay.nodeValues;
         damage = replay.damage;
+        discardedFrame = replay.discardedFrame;
         WalRecord origin = replay.originRecord;
         retainedIdentityCopy = selectRetainedIdentityCopy(disk, origin);
         trust = origin == null || !layout.isIntact()
@@ -209,6 +219,11 @@ final class DirectoryScan {
         }
         long syncedIndex = manifest.syncPoint().index();
         List<ReplayedEntry> tail = replay.manifests.containsKey(shard) ? replay.getTail(shard, syncedIndex) : List.of();
+        if (lacksLateSuffixes) {
+            manifest = manifest.withHardState(manifest.hardState()
+                    .withEarlierTermsLate(
+                            tail.stream().map(ReplayedEntry::entry).toList()));
+        }
         DiskTrust limit = replay.getEntries(shard).getEntryCount() > tail.size() ? DiskTrust.LOST : trust;
         long generation = Math.max(
                 manifest.getTrustedGeneration(),

@@ -47,6 +47,7 @@ public final class DiskStorage implements Storage, AutoCloseable {
     private final StorageContext context;
     private final Closeable lock;
     private final long directoryId;
+    private final boolean hasDiscardedFrame;
     private final MarkerFile marker;
     private final LeftoverFiles leftoverFiles;
     private final WriteAheadLog wal;
@@ -81,6 +82,13 @@ public final class DiskStorage implements Storage, AutoCloseable {
         this.identity = identity;
         unrecordedScan = scan;
         directoryId = identity.getDirectoryId();
+        hasDiscardedFrame = scan.discardedFrame != null;
+        if (hasDiscardedFrame) {
+            LOGGER.warn(
+                    "dataDirectory={}: ignoring the torn or damaged last WAL frame in {}",
+                    context.disk,
+                    scan.discardedFrame);
+        }
 
         segmentResources = new SegmentResources(context);
         compactor = new Compactor(segmentResources, unpinnedFiles::add);
@@ -244,6 +252,11 @@ public final class DiskStorage implements Storage, AutoCloseable {
                 new ArrayList<>(List.of(Identity.getFileName(0), Identity.getFileName(1), FileIds.FILE_NAME));
         FileName.listFiles(context.disk).forEach(name -> names.add(name.toString()));
         context.disk.restrictAccess(names);
+    }
+
+    @Override
+    public boolean hasDiscardedFrame() {
+        return hasDiscardedFrame;
     }
 
     @Override

@@ -12,6 +12,9 @@ public interface Storage {
      */
     long getDirectoryId();
 
+    /** Returns whether this boot discarded an invalid last WAL frame, which may have been acknowledged before it was damaged. */
+    boolean hasDiscardedFrame();
+
     /** Returns the stored replicas by shard. */
     SortedMap<Integer, ShardStore> getShards();
 

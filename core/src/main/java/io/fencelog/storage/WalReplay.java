@@ -29,6 +29,10 @@ final class WalReplay implements WalReader.Listener {
     final List<String> damage = new ArrayList<>();
     final Set<FileName> damagedFiles = new LinkedHashSet<>();
 
+    /** Where the invalid frame after the last valid one starts, if there is one. */
+    @Nullable
+    String discardedFrame;
+
     /** The last record that tells the directory from its copies. */
     @Nullable
     WalRecord originRecord;
@@ -81,6 +85,11 @@ final class WalReplay implements WalReader.Listener {
     @Override
     public void onDamagedFile(FileName name) {
         damagedFiles.add(name);
+    }
+
+    @Override
+    public void onDiscardedFrame(FileName name, int position) {
+        discardedFrame = name + " at position=" + position;
     }
 
     @Override

@@ -5,11 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.RecordVerdict;
+import io.fencelog.storage.disk.Disk;
+import io.fencelog.storage.disk.DiskFile;
 import io.fencelog.storage.disk.MemoryDisk;
+import io.fencelog.storage.file.FileBytes;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** All nodes restart, and nodes 1 and 2 are ready much later than nodes 3, 4 and 5. */
+/** After a restart, nodes 1 and 2 are ready much later than nodes 3, 4 and 5. */
 class UnevenRestartScenarioTest extends Scenario {
     private static final List<Integer> SLOW_NODE_IDS = List.of(1, 2);
     private static final List<Integer> FAST_NODE_IDS = List.of(3, 4, 5);
@@ -52,6 +61,22 @@ class UnevenRestartScenarioTest extends Scenario {
     }
 
     @Test
+    void replicaWithADamagedLastFrameWaitsForVotersThatStartLater() throws IOException {
+        network.dropPackets(packet -> packet.message() instanceof PeerMessage.Heartbeat && packet.senderId() == 3);
+        ActiveFault lag = commitOnBareMajority();
+        crashNodes(List.of(1, 2, 3));
+        lag.heal();
+        damageLastFrame(cluster.getNode(3).disk.getFiles());
+
+        cluster.getNode(3).startWithLoadTime(100);
+        assertThat(getLog(3).getLastIndex()).isEqualTo(getLog(4).getLastIndex());
+        events.runFor(2700);
+        startNodes(SLOW_NODE_IDS);
+
+        assertThat(resolveSequences(1)).containsExactly(RecordVerdict.Status.DUPLICATE);
+    }
+
+    @Test
     void uncommittedTailOfALoadingVoterDoesNotDelayWrites() {
         ActiveFault loss = network.dropPackets(packet -> packet.message() instanceof RaftMessage.AppendEntries);
         var unused = sendAppend(1, 1);
@@ -75,6 +100,26 @@ class UnevenRestartScenarioTest extends Scenario {
         crashNodes(ALL_NODE_IDS);
         lag.heal();
         cluster.getNode(3).replaceDirectory(oldDisk);
+    }
+
+    /** Flips the first bit of the payload. docs/storage.md has the layout of a frame. */
+    private static void damageLastFrame(MemoryDisk disk) throws IOException {
+        record Frame(long sequence, int position, String fileName) {}
+        List<Frame> frames = new ArrayList<>();
+        for (String name :
+                disk.listFiles().stream().filter(file -> file.startsWith("wal")).toList()) {
+            try (DiskFile file = disk.open(name, Disk.Mode.READ)) {
+                ByteBuffer bytes = FileBytes.readExactly(file, 0, disk.getFileBytes(name));
+                for (int position = 0; position + Disk.PAGE_BYTES <= bytes.limit(); position += Disk.PAGE_BYTES) {
+                    if (new String(bytes.array(), position, 4, StandardCharsets.US_ASCII).equals("FLOG")) {
+                        frames.add(new Frame(bytes.getLong(position + 32), position, name));
+                    }
+                }
+            }
+        }
+        Frame last = Collections.max(
+                frames, Comparator.comparingLong(Frame::sequence).thenComparingInt(Frame::position));
+        disk.flipBit(last.fileName(), 8L * (last.position() + 68));
     }
 
     private void startWithSlowLoads() {

@@ -64,6 +64,14 @@ final class FrameCursor implements Closeable {
         return null;
     }
 
+    /** Returns whether a header with {@code sequence} starts at {@code position}, whatever the checksum of its frame. */
+    boolean hasHeaderAt(int position, long sequence) throws IOException {
+        FrameFormat.Header header = position < fileBytes
+                ? format.decodeHeader(readRange(position, FrameFormat.HEADER_BYTES), position)
+                : null;
+        return header != null && header.sequence() == sequence;
+    }
+
     /** The result is valid until the next call on this cursor. */
     ByteBuffer readPayload(FrameFormat.Header header) throws IOException {
         return readRange(header.position(), FrameFormat.HEADER_BYTES + header.payloadBytes())

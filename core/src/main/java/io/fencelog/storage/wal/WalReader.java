@@ -49,6 +49,9 @@ public final class WalReader {
         /** {@code name} holds bytes that may be records, and that could not be replayed. */
         default void onDamagedFile(FileName name) {}
 
+        /** An invalid frame follows the last valid one. It is a torn write, or an acknowledged frame that was damaged since. */
+        default void onDiscardedFrame(FileName name, int position) {}
+
         /** The log may continue beyond the last record. No other call follows. */
         default void onReadError(String description) {
             onDamage(description);
@@ -115,6 +118,14 @@ public final class WalReader {
             } else {
                 liveFiles.put(++headSequence, next);
                 headPosition = 0;
+            }
+        }
+        FileName head = liveFiles.get(headSequence);
+        if (head != null) {
+            try (FrameCursor cursor = openCursor(head)) {
+                if (cursor.hasHeaderAt(headPosition, headSequence)) {
+                    listener.onDiscardedFrame(head, headPosition);
+                }
             }
         }
         reportReadError();
