@@ -111,7 +111,7 @@ class UnevenRestartScenarioTest extends Scenario {
             try (DiskFile file = disk.open(name, Disk.Mode.READ)) {
                 ByteBuffer bytes = FileBytes.readExactly(file, 0, disk.getFileBytes(name));
                 for (int position = 0; position + Disk.PAGE_BYTES <= bytes.limit(); position += Disk.PAGE_BYTES) {
-                    if (new String(bytes.array(), position, 4, StandardCharsets.US_ASCII).equals("FLOG")) {
+                    if (bytes.slice(position, 4).equals(StandardCharsets.US_ASCII.encode("FLOG"))) {
                         frames.add(new Frame(bytes.getLong(position + 32), position, name));
                     }
                 }
