@@ -92,15 +92,20 @@ final class Forwarder {
     }
 
     void expireCalls() {
-        long nowMillis = clock.getNowMillis();
-        failIf(call -> nowMillis >= call.deadlineMillis()
-                || getUnansweredMillis(call) > PROBE_AFTER_MILLIS + tuning.quorumTimeoutMillis());
+        failIf(this::isExpired);
         Set<Integer> probedIds = new HashSet<>();
         for (ForwardedCall call : calls.values()) {
             if (getUnansweredMillis(call) >= PROBE_AFTER_MILLIS && probedIds.add(call.targetId())) {
                 peers.send(call.targetId(), new RaftMessage.Probe(call.shard(), 0, 0));
             }
         }
+    }
+
+    /** A reply takes one round trip to the target, and one more for the commit or for a new connection. */
+    private boolean isExpired(ForwardedCall call) {
+        long transitMillis = 2 * peers.getRoundTripMillis(call.targetId());
+        return clock.getNowMillis() >= call.deadlineMillis() + transitMillis
+                || getUnansweredMillis(call) > PROBE_AFTER_MILLIS + tuning.quorumTimeoutMillis() + transitMillis;
     }
 
     private long getUnansweredMillis(ForwardedCall call) {

@@ -86,6 +86,10 @@ final class HealthMonitor {
         return clock.getNowMillis() - majorityMillis;
     }
 
+    boolean isSlowerThanPeers() {
+        return slowness.getProblem() != null;
+    }
+
     boolean isStopping() {
         return stopping;
     }

@@ -53,6 +53,10 @@ final class LeaderPolicy {
                 // A shard that arrives during the shutdown may come from a peer that is stopping too.
                 Leadership leader = replica.findLeadership();
                 transferAway(replica, health.isStopping() && leader != null && leader.getStartMillis() < stopMillis);
+                if (leader != null && health.isSlowerThanPeers()) {
+                    leader.stepDownIfTransferFails(
+                            nodeId -> peers.getHealth(nodeId).isReliable());
+                }
             }
         }
     }

@@ -16,6 +16,7 @@ final class LinkMeter {
     private long sentCount;
     private int sequenceGapCount;
     private long baseMicros = MAX_BASE_MICROS;
+    private long roundTripMicros;
     private long lastDelayMicros;
     private long maxDelayMicros;
     /** One bit for each of the last 64 heartbeats, set if it revealed a loss. */
@@ -43,7 +44,7 @@ final class LinkMeter {
                             && loopDelayMicros < MIN_RETRANSMISSION_MICROS * 3 / 4);
         }
         if (timing.echoMicros() > 0 && timing.echoMicros() <= nowMicros) {
-            long roundTripMicros = nowMicros - timing.echoMicros();
+            roundTripMicros = nowMicros - timing.echoMicros();
             baseMicros = Math.min(baseMicros, roundTripMicros);
             long delayMicros = roundTripMicros - baseMicros;
             lastDelayMicros = delayMicros;
@@ -66,6 +67,10 @@ final class LinkMeter {
         long delayMicros = Math.max(maxDelayMicros, lastDelayMicros);
         maxDelayMicros = 0;
         return delayMicros;
+    }
+
+    long getRoundTripMicros() {
+        return roundTripMicros;
     }
 
     int getLossCount() {

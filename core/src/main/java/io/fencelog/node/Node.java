@@ -323,6 +323,7 @@ public final class Node {
         } else if (message instanceof PeerMessage.Heartbeat heartbeat) {
             clusterClock.onHeartbeat(senderId, heartbeat);
             slowness.onTiming(senderId, heartbeat.timing());
+            peers.setRoundTripMillis(senderId, slowness.getRoundTripMillis(senderId));
             raftDispatcher.onHeartbeat(senderId, heartbeat);
         } else if (message instanceof PeerMessage.HashReport report) {
             divergence.onReport(senderId, report);

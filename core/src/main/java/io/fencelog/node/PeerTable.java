@@ -41,6 +41,7 @@ final class PeerTable implements Peers {
         long messageMillis;
         long heartbeatMillis;
         long replicationIteration;
+        long roundTripMillis;
         /** A decaying maximum of the gaps between heartbeats, which raises the timeout on a busy machine. */
         double gapMillis;
 
@@ -111,6 +112,11 @@ final class PeerTable implements Peers {
         peer.heartbeat = heartbeat;
         peer.heartbeatMillis = clock.getAsLong();
         positions.observePeer(nodeId, heartbeat.diskPosition());
+    }
+
+    /** A connection is reset after four quorum timeouts without an answer, so a longer sample includes a pause. */
+    void setRoundTripMillis(int nodeId, long roundTripMillis) {
+        getPeer(nodeId).roundTripMillis = Math.min(roundTripMillis, 4L * tuning.quorumTimeoutMillis());
     }
 
     void onDisconnected(int nodeId) {
@@ -197,6 +203,11 @@ final class PeerTable implements Peers {
             return trafficTimeoutMillis;
         }
         return Math.max(Math.max(learnedMillis, tuning.failureTimeoutMillis()), (long) (2 * peer.gapMillis));
+    }
+
+    @Override
+    public long getRoundTripMillis(int nodeId) {
+        return getPeer(nodeId).roundTripMillis;
     }
 
     @Override

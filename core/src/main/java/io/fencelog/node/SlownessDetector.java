@@ -27,6 +27,9 @@ final class SlownessDetector {
     private static final int HEARTBEATS_PER_PERIOD = 4;
     private static final long DELAY_MARGIN_MICROS = 5000;
 
+    /** From this delay of the median link on, which every commit takes, neither a fast link nor the peers' warm-up excuses a node. */
+    private static final long SEVERE_DELAY_MICROS = 250_000;
+
     /** One stall, however long, affects at most three periods. */
     private static final int MIN_DELAYED_PERIODS = 5;
 
@@ -77,6 +80,10 @@ final class SlownessDetector {
         getLink(peerId).onTiming(timing, nowMicros, loop.getRecentDelayMicros(nowMicros));
     }
 
+    long getRoundTripMillis(int peerId) {
+        return getLink(peerId).getRoundTripMicros() / 1000;
+    }
+
     void onPeerDisconnected(int peerId) {
         getLink(peerId).onDisconnected();
     }
@@ -102,14 +109,12 @@ final class SlownessDetector {
 
     private @Nullable String comparePeriod(Collection<Integer> peerIds, Health minPeerHealth) {
         List<LinkMeter> liveLinks = new ArrayList<>();
-        List<LinkTiming> healthyPeers = new ArrayList<>();
+        List<PeerMessage.Heartbeat> heartbeats = new ArrayList<>();
         for (int peerId : peerIds) {
             PeerMessage.Heartbeat heartbeat = liveHeartbeats.apply(peerId);
             if (heartbeat != null && heartbeat.timing().sequence() > 0) {
                 liveLinks.add(getLink(peerId));
-                if (heartbeat.health().compareTo(minPeerHealth) >= 0) {
-                    healthyPeers.add(heartbeat.timing());
-                }
+                heartbeats.add(heartbeat);
             }
         }
         delayedPeriodBits = delayedPeriodBits << 1 & RECENT_PERIODS_MASK;
@@ -122,9 +127,14 @@ final class SlownessDetector {
         reportedDelayMicros =
                 (int) Math.min(Integer.MAX_VALUE, Math.max(loop.getMaxDelayMicros(), linkDelays[medianIndex]));
         reportedLossCount = (int) lossCounts[medianIndex];
+        boolean isSevere = linkDelays[medianIndex] >= SEVERE_DELAY_MICROS;
+        List<LinkTiming> healthyPeers = heartbeats.stream()
+                .filter(heartbeat -> heartbeat.health().compareTo(isSevere ? Health.WARMING_UP : minPeerHealth) >= 0)
+                .map(PeerMessage.Heartbeat::timing)
+                .toList();
         // Unless the healthy peers are a majority, commits wait for this node whoever leads.
         return 2 * healthyPeers.size() > peerIds.size() + 1
-                ? compareWithPeers(linkDelays[0], reportedLossCount, healthyPeers)
+                ? compareWithPeers(linkDelays[isSevere ? medianIndex : 0], reportedLossCount, healthyPeers)
                 : null;
     }
 
@@ -144,7 +154,7 @@ final class SlownessDetector {
             return problem != null && (delayedPeriodBits & 1) == 0
                     ? problem
                     : PROBLEM_PREFIX + "its event loop is delayed by " + loop.getMaxDelayMicros() / 1000
-                            + " ms and its best link by " + linkDelayMicros / 1000 + " ms, theirs by "
+                            + " ms and its links by " + linkDelayMicros / 1000 + " ms, theirs by "
                             + peerDelayMicros / 1000
                             + " ms";
         }

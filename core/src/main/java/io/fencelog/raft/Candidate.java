@@ -37,6 +37,7 @@ final class Candidate implements Role {
         nonce = context.node().random().nextLong();
         startMillis = context.getNowMillis();
         deadlineMillis = startMillis
+                + context.getMajorityRoundTripMillis()
                 + (preVote
                         ? context.node().getPreVoteTimeoutMillis()
                         : roles.drawTimeoutMillis(context.node().electionTimeoutMillis()));
@@ -124,7 +125,7 @@ final class Candidate implements Role {
     private boolean isPrecedenceWaitOver() {
         long waitMillis = Math.min(
                 2 * (majorityMillis - startMillis) + SPLIT_VOTE_MILLIS,
-                context.node().quorumTimeoutMillis() / 2);
+                Math.max(context.node().quorumTimeoutMillis() / 2, context.getMajorityRoundTripMillis()));
         return context.getNowMillis()
                 >= majorityMillis + waitMillis * roles.getPreVoteGrants().countPreferred(majorityMillis);
     }

@@ -8,6 +8,7 @@ import io.fencelog.protocol.RaftMessage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,7 @@ public final class Leader implements Role, Leadership {
     private boolean timeoutNowSent;
     private long transferDeadlineMillis;
     private long nextTransferMillis;
+    private boolean stepDownDue;
 
     Leader(ShardContext context, RoleTransitions roles, boolean transferred) {
         this.context = context;
@@ -175,6 +177,20 @@ public final class Leader implements Role, Leadership {
     }
 
     @Override
+    public void stepDownIfTransferFails(IntPredicate isHealthy) {
+        boolean canTransfer = context.getNowMillis() >= nextTransferMillis
+                && 2 * context.getMajorityRoundTripMillis() < context.node().quorumTimeoutMillis();
+        if (!isTransferring() && !canTransfer) {
+            stepDownDue |= getMajorityValue(
+                            0,
+                            follower -> follower.canStoreEntries() && isHealthy.test(follower.nodeId)
+                                    ? follower.getCountedIndex()
+                                    : 0)
+                    > 0;
+        }
+    }
+
+    @Override
     public long getLastLagMillis(int nodeId) {
         Progress follower = findFollower(nodeId);
         return follower == null ? 0 : follower.getLastLagMillis();
@@ -228,6 +244,8 @@ public final class Leader implements Role, Leadership {
         }
         if (majorityBlocked && getMajorityValue(1, follower -> follower.isInContact() ? 1 : 0) == 0) {
             roles.stepDown("a majority of the voters stopped replying");
+        } else if (stepDownDue) {
+            roles.stepDown("it is slower than its peers and cannot transfer its role");
         }
     }
 

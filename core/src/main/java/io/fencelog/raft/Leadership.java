@@ -2,6 +2,7 @@ package io.fencelog.raft;
 
 import io.fencelog.protocol.Membership;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /** What a node's placement policies may do with a shard that it leads. */
 public interface Leadership {
@@ -28,6 +29,12 @@ public interface Leadership {
 
     /** Starts a transfer to a caught-up voter. Returns false if there is none, or if a transfer has just failed. */
     boolean transferTo(int nodeId);
+
+    /**
+     * Steps down in the next tick if a transfer has just failed, or the round trip is too long for one. Requires that the
+     * recovered voters which pass {@code isHealthy} are a majority without this replica.
+     */
+    void stepDownIfTransferFails(IntPredicate isHealthy);
 
     /**
      * Returns whether the term fence and the last membership are committed. An earlier change could form a majority

@@ -18,6 +18,9 @@ public interface Peers {
     /** Returns the silence after which {@code nodeId} counts as failed. */
     long getFailureTimeoutMillis(int nodeId);
 
+    /** Returns the latest round trip of heartbeats with {@code nodeId}, or 0 before the first. */
+    long getRoundTripMillis(int nodeId);
+
     /** Returns the highest disk position that {@code nodeId} ever reported. */
     long getObservedDiskPosition(int nodeId);
 

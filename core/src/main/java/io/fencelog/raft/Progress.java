@@ -266,9 +266,11 @@ final class Progress {
     boolean isInContact() {
         long timeoutMillis = Math.max(
                 context.node().quorumTimeoutMillis(), context.getPeers().getFailureTimeoutMillis(nodeId));
+        // The first message may have to open the connection, which takes another round trip.
+        long replyTimeoutMillis = timeoutMillis + 2 * context.getPeers().getRoundTripMillis(nodeId);
         return (lastReply == null || isActive())
                 && context.getPeers().getSilenceMillis(nodeId) <= timeoutMillis
-                && context.getNowMillis() - awaitingSinceMillis <= timeoutMillis;
+                && context.getNowMillis() - awaitingSinceMillis <= replyTimeoutMillis;
     }
 
     boolean needsThrottle() {

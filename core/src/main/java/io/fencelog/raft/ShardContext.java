@@ -25,6 +25,17 @@ record ShardContext(
         return node.getNowMillis();
     }
 
+    /** Returns the round trip within which a majority of the voters answers, or 0 unless a majority is alive. */
+    long getMajorityRoundTripMillis() {
+        return log.getMembership().voters().stream()
+                .filter(voterId -> voterId == getNodeId() || getPeers().isAlive(voterId))
+                .mapToLong(voterId -> voterId == getNodeId() ? 0 : getPeers().getRoundTripMillis(voterId))
+                .sorted()
+                .skip(log.getMembership().getMajority() - 1L)
+                .findFirst()
+                .orElse(0);
+    }
+
     Peers getPeers() {
         return node.peers();
     }

@@ -233,6 +233,11 @@ final class RaftGroup {
         }
 
         @Override
+        public long getRoundTripMillis(int nodeId) {
+            return 0;
+        }
+
+        @Override
         public long getObservedDiskPosition(int peerId) {
             return 0;
         }

@@ -151,6 +151,14 @@ final class SimulatedNetwork {
         return addRule((packet, delivery) -> delayMillis.applyAsLong(packet) * EventQueue.MICROS_PER_MILLI);
     }
 
+    /** Raises the delay of matching packets to {@code delayMillis} within {@code riseMillis}, so that receivers see no gap. */
+    ActiveFault raiseDelayGradually(Predicate<Packet> filter, long delayMillis, long riseMillis) {
+        long startMillis = context.events().getNowMillis();
+        return delayPackets(packet -> filter.test(packet)
+                ? delayMillis * Math.min(context.events().getNowMillis() - startMillis, riseMillis) / riseMillis
+                : 0);
+    }
+
     /** Holds matching packets until {@code durationMillis} from now, as a receiver that stops reading does. */
     ActiveFault stallPackets(Predicate<Packet> filter, long durationMillis) {
         long endMillis = context.events().getNowMillis() + durationMillis;
