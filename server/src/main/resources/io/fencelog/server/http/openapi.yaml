@@ -289,7 +289,7 @@ paths:
       summary: Opens a shard that has lost history, so that absent idempotency keys count as new. With abandonedCount, a closed shard stays closed
       parameters:
         - $ref: '#/components/parameters/shard'
-        - {name: readIndex, in: query, schema: {type: integer, format: int64, minimum: 0}, description: 'Required with abandonedCount. A 428 names the value, which every attempt must keep'}
+        - $ref: '#/components/parameters/abandonmentReadIndex'
       requestBody:
         required: true
         content:
@@ -1050,6 +1050,11 @@ components:
       name: readIndex
       in: query
       description: From getCheckpoint. 409 refuses a change that would undo a later one. Without it, 428 refuses all but raising a checkpoint that was never deleted or lowered
+      schema: {type: integer, format: int64, minimum: 0}
+    abandonmentReadIndex:
+      name: readIndex
+      in: query
+      description: Required with abandonedCount. A 428 names the value, which every attempt must keep
       schema: {type: integer, format: int64, minimum: 0}
     trimLimit:
       name: trimLimit
