@@ -119,7 +119,7 @@
       <field name="term" id="4" type="int64"/>
       <field name="stateHash" id="5" type="int64"/>
       <field name="copied" id="6" type="flag"/>
-      <field name="soleVoter" id="7" type="flag"/>
+      <field name="confirmed" id="7" type="flag"/>
       <field name="entryChecksum" id="8" type="int32"/>
     </group>
   </sbe:message>

@@ -112,7 +112,7 @@ final class DivergenceDetector implements StateVerifier {
                 HashVote vote = new HashVote(
                         digest,
                         unconfirmedCopies.contains(replica.getShard()),
-                        replica.getMembership().getMajority() == 1);
+                        replica.getMembership().getMajority() == 1 || isReportedByPeer(replica.getShard(), digest));
                 votesByShard.put(replica.getShard(), vote);
                 OpenHashChecks checks = getChecks(replica);
                 checks.addVote(ownId, vote);
@@ -138,6 +138,13 @@ final class DivergenceDetector implements StateVerifier {
     /** Returns whether most voters differ from a replica of this node, but cannot outvote it because some are copies. */
     boolean hasMinorityReplica() {
         return hasMinorityReplica;
+    }
+
+    /** The receiver of this node's snapshot may have no link to that peer. */
+    private boolean isReportedByPeer(int shard, StateDigest digest) {
+        return latestReportsByPeer.values().stream()
+                .map(report -> report.votesByShard().get(shard))
+                .anyMatch(vote -> vote != null && vote.digest().equals(digest));
     }
 
     private OpenHashChecks getChecks(Replica replica) {

@@ -83,6 +83,11 @@ final class NodeDeliveryHost implements DeliveryHost {
     }
 
     @Override
+    public long getRoundTripMillis(int nodeId) {
+        return peers.getRoundTripMillis(nodeId);
+    }
+
+    @Override
     public void send(int nodeId, PeerMessage message) {
         network.send(nodeId, TrafficClass.REPLICATION, message);
     }

@@ -67,7 +67,7 @@ final class OpenHashChecks {
             if (equalVotes.stream().filter(vote -> !vote.copied()).count() > 1) {
                 return Confirmation.INDEPENDENT;
             }
-            confirmation = equalVotes.size() > 1 || equalVotes.stream().anyMatch(HashVote::soleVoter)
+            confirmation = equalVotes.size() > 1 || equalVotes.stream().anyMatch(HashVote::confirmed)
                     ? Confirmation.DEPENDENT
                     : confirmation;
         }

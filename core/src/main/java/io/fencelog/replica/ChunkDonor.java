@@ -15,7 +15,9 @@ import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.file.DiskWork;
 import io.fencelog.storage.snapshot.SnapshotInfo;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,9 @@ final class ChunkDonor {
     private final ShardStore store;
     private final SnapshotLeases leases;
     private final List<Read> reads = new ArrayList<>();
+
+    /** The lease of the last chunk sent to each peer, whose probes cannot name it until a chunk has arrived. */
+    private final Map<Integer, Long> leaseIdsByReceiver = new HashMap<>();
 
     private final class Read {
         final int receiverId;
@@ -72,6 +77,10 @@ final class ChunkDonor {
 
     /** Streams chunks to a peer, which paces its fetches. It has one read per kind, so that repeated fetches cannot queue behind a hung disk. */
     void onFetch(int receiverId, CatchUpMessage.ChunkFetch fetch) {
+        Long leaseId = leaseIdsByReceiver.get(receiverId);
+        if (leaseId != null && fetch.maxBytes() == 0 && fetch.request() instanceof FetchSnapshot) {
+            leases.renewLease(leaseId, PEER_LEASE_MILLIS);
+        }
         Read previous = reads.stream()
                 .filter(read -> read.receiverId == receiverId
                         && read.request.getClass() == fetch.request().getClass())
@@ -151,6 +160,9 @@ final class ChunkDonor {
     }
 
     private void sendChunk(int receiverId, CatchUpMessage.ChunkFetch fetch, Chunk chunk) {
+        if (chunk.findNextRequest() instanceof FetchSnapshot continuation) {
+            leaseIdsByReceiver.put(receiverId, continuation.leaseId());
+        }
         int remainingBytes = fetch.maxBytes() - chunk.bytes().length;
         ChunkRequest next = remainingBytes <= 0 || context.network().isCongested(receiverId, TrafficClass.BULK)
                 ? null

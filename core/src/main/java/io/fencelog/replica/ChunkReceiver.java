@@ -36,6 +36,8 @@ abstract class ChunkReceiver {
     private int failureCount;
     private long nonce;
     private long progressMillis;
+    private long silenceMillis;
+    private long sampleMillis;
     private long nextSendMillis = Long.MIN_VALUE;
 
     ChunkReceiver(Replica replica, ReplicaContext context, DiskWork kind, long timeoutMillis) {
@@ -79,12 +81,21 @@ abstract class ChunkReceiver {
         return isFetching;
     }
 
-    /** Returns the time since a fetch began or a chunk arrived. */
+    /**
+     * Returns the time since a fetch began or a chunk arrived. During a fetch, it omits the round trip, and the time in which the
+     * donor's connection delivered data: a chunk that is queued there is not lost.
+     */
     final long getIdleMillis() {
-        return context.getNowMillis() - progressMillis;
+        return isFetching
+                ? silenceMillis - context.raft().peers().getRoundTripMillis(donorId)
+                : context.getNowMillis() - progressMillis;
     }
 
     final void advanceTransfer() {
+        if (isFetching && !context.network().isReceiving(donorId, TrafficClass.BULK)) {
+            silenceMillis += context.getNowMillis() - sampleMillis;
+        }
+        sampleMillis = context.getNowMillis();
         if (isFetching && getIdleMillis() >= timeoutMillis) {
             onReply(new CatchUpMessage.ChunkReply(
                     replica.getShard(), nonce, true, Objects.requireNonNull(nextRequest), Chunk.UNAVAILABLE));
@@ -122,7 +133,7 @@ abstract class ChunkReceiver {
                 .count(ReplicaMetrics.Event.CATCH_UP_BYTES, reply.chunk().bytes().length);
         nextRequest = reply.chunk().findNextRequest();
         isFetching = !reply.isLast() && nextRequest != null;
-        progressMillis = context.getNowMillis();
+        recordProgress();
         nextSendMillis = progressMillis + (isFetching ? context.tuning().failureTimeoutMillis() : 0);
         storeReply(reply);
         advanceTransfer();
@@ -134,9 +145,15 @@ abstract class ChunkReceiver {
             nextRequest = request;
             isFetching = true;
             nonce = context.raft().random().nextLong();
-            progressMillis = context.getNowMillis();
+            recordProgress();
             sendFetch(windowBytes);
         }
+    }
+
+    private void recordProgress() {
+        progressMillis = context.getNowMillis();
+        sampleMillis = progressMillis;
+        silenceMillis = 0;
     }
 
     private void sendFetch(int maxBytes) {

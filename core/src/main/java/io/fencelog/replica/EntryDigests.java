@@ -44,7 +44,7 @@ final class EntryDigests {
         Consumer<EntryDigest> reply = digest -> context.network()
                 .send(
                         senderId,
-                        TrafficClass.BULK,
+                        TrafficClass.CONTROL,
                         new CatchUpMessage.DigestReply(
                                 fetch.shard(),
                                 fetch.nonce(),

@@ -10,4 +10,7 @@ public interface PeerNetwork {
 
     /** Returns whether the connection's outbound buffer is above its high-water mark. */
     boolean isCongested(int nodeId, TrafficClass trafficClass);
+
+    /** Returns whether part of a message from {@code nodeId} has arrived, so that its later messages wait for bandwidth. */
+    boolean isReceiving(int nodeId, TrafficClass trafficClass);
 }

@@ -29,7 +29,7 @@ final class PendingDigest {
     void sendIfDue() {
         if (context.getNowMillis() >= nextSendMillis) {
             nextSendMillis = context.getNowMillis() + RESEND_MILLIS;
-            context.network().send(peerId, TrafficClass.BULK, fetch);
+            context.network().send(peerId, TrafficClass.CONTROL, fetch);
         }
     }
 

@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Keeps each snapshot file that is being sent. All of its receivers share one lease, which their reads renew. */
+/** Keeps each snapshot file that is being sent. All of its receivers share one lease, which their reads and probes renew. */
 final class SnapshotLeases {
     /** Bounds the disk space of replaced snapshots. The receivers of an evicted one start again. */
     private static final int MAX_LEASES = 8;
@@ -53,7 +53,7 @@ final class SnapshotLeases {
         }
         leases.remove(lease);
         leases.add(lease);
-        lease.expiryMillis = Math.max(lease.expiryMillis, context.getNowMillis() + leaseMillis);
+        renewLease(lease.id, leaseMillis);
         lease.pin.read(fetch.position(), maxBytes, bytes -> {
             long position = fetch.position() + bytes.length;
             ChunkRequest next = position < lease.info.fileBytes()
@@ -65,6 +65,14 @@ final class SnapshotLeases {
             }
             callback.accept(Chunk.of(replica.getTerm(), lease.info.index(), next, bytes));
         });
+    }
+
+    void renewLease(long leaseId, long leaseMillis) {
+        for (Lease lease : leases) {
+            if (lease.id == leaseId) {
+                lease.expiryMillis = Math.max(lease.expiryMillis, context.getNowMillis() + leaseMillis);
+            }
+        }
     }
 
     /** Returns the index after which the log should stay in memory. Without room, the leader reads it from storage. */

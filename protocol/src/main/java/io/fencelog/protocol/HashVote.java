@@ -4,6 +4,6 @@ package io.fencelog.protocol;
  * One replica's part of a {@link PeerMessage.HashReport}.
  *
  * @param copied whether the state derives from a peer's snapshot, and has not had a majority since
- * @param soleVoter whether the shard has no other voter, which could confirm the hash
+ * @param confirmed whether a peer has reported an equal digest to the sender, or the shard has no other voter
  */
-public record HashVote(StateDigest digest, boolean copied, boolean soleVoter) {}
+public record HashVote(StateDigest digest, boolean copied, boolean confirmed) {}

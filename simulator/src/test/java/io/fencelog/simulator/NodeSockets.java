@@ -58,6 +58,11 @@ final class NodeSockets implements PeerNetwork {
         return network.getInFlightCount(nodeId, peerId, trafficClass) >= SimulatedNetwork.CONGESTED_PACKET_COUNT;
     }
 
+    @Override
+    public boolean isReceiving(int peerId, TrafficClass trafficClass) {
+        return network.isTransmitting(peerId, nodeId, trafficClass);
+    }
+
     void addAddresses(ClusterMetadata metadata) {
         metadata.nodes().stream().filter(peer -> peer.id() != nodeId).forEach(peer -> knownPeerIds.set(peer.id()));
     }

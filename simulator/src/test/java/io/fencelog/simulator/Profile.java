@@ -110,6 +110,18 @@ record Profile(
         return copy(nodeCount, replicaCount, tuning, options);
     }
 
+    Profile withLogCacheBytes(long logCacheBytes) {
+        Tuning changed = createTuning(
+                tuning.warmUpMillis(),
+                tuning.proposalIntervalMillis(),
+                tuning.maxUncommittedBytes(),
+                tuning.maxWaitingCalls(),
+                tuning.maxInFlightBytes(),
+                tuning.chunkBytes(),
+                logCacheBytes);
+        return copy(nodeCount, replicaCount, changed, storageOptions);
+    }
+
     Profile withTimeouts(int failureTimeoutMillis, int quorumTimeoutMillis) {
         Tuning changed = new Tuning(
                 tuning.heartbeatMillis(),

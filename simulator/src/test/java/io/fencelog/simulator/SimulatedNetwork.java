@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Delivers packets in order per connection and direction, unless a rule drops, delays or replays them. */
 final class SimulatedNetwork {
@@ -29,6 +30,7 @@ final class SimulatedNetwork {
     private final MessageCodec codec = new MessageCodec();
     private final ByteBuf wireBuffer = Unpooled.buffer();
     private Consumer<Packet> bundleObserver = packet -> {};
+    private @Nullable BandwidthLimit bandwidthLimit;
     private int nextClientId = Packet.FIRST_CLIENT_ID;
 
     /** Returns the extra delay of a packet in microseconds, or {@link #DROPPED}. */
@@ -159,6 +161,18 @@ final class SimulatedNetwork {
                 : 0);
     }
 
+    /** Limits each direction of each bulk connection, until {@link #removeAllRules}. */
+    void limitBulkBandwidth(long bytesPerSecond) {
+        BandwidthLimit limit = new BandwidthLimit(context.events(), bytesPerSecond);
+        bandwidthLimit = limit;
+        rules.add((packet, delivery) -> limit.queuePacket(packet));
+    }
+
+    /** Returns whether a packet is partly sent. Without a bandwidth limit, sending takes no time. */
+    boolean isTransmitting(int senderId, int receiverId, TrafficClass trafficClass) {
+        return bandwidthLimit != null && bandwidthLimit.isTransmitting(senderId, receiverId, trafficClass);
+    }
+
     /** Holds matching packets until {@code durationMillis} from now, as a receiver that stops reading does. */
     ActiveFault stallPackets(Predicate<Packet> filter, long durationMillis) {
         long endMillis = context.events().getNowMillis() + durationMillis;
@@ -176,6 +190,7 @@ final class SimulatedNetwork {
 
     void removeAllRules() {
         rules.clear();
+        bandwidthLimit = null;
     }
 
     private ActiveFault addRule(Rule rule) {

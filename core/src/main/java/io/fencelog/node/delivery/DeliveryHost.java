@@ -28,6 +28,8 @@ public interface DeliveryHost {
 
     boolean isCongested(int nodeId);
 
+    long getRoundTripMillis(int nodeId);
+
     void send(int nodeId, PeerMessage message);
 
     /** Returns whether this node or one of its peers hosts {@code shard} and is at its state limit. */

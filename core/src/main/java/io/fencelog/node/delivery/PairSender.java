@@ -144,8 +144,9 @@ final class PairSender {
         route.addActive(this);
     }
 
-    void checkTimeout(long nowMillis) {
-        if (transmittedCount > receivedCount && nowMillis >= deadlineMillis) {
+    /** A receipt takes one round trip to the destination's leader, and about one more for its commit. */
+    void checkTimeout(long nowMillis, long roundTripMillis) {
+        if (transmittedCount > receivedCount && nowMillis >= deadlineMillis + 2 * roundTripMillis) {
             startProbing();
         }
     }

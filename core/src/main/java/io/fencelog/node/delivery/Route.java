@@ -33,6 +33,7 @@ final class Route {
 
     private boolean flushRequested;
     private long flushRequestNanos;
+    private long roundTripMillis;
     private int probeCount;
     private long nextProbeMillis;
     private int relayId = NodeInfo.NO_NODE;
@@ -87,6 +88,7 @@ final class Route {
         if (remote && ((flushRequestNanos > dueNanos && !host.hasOpenFrame(targetId)) || host.isCongested(targetId))) {
             return false;
         }
+        roundTripMillis = remote ? host.getRoundTripMillis(targetId) : 0;
         for (PairSender sender = readySenders.poll(); sender != null; sender = readySenders.poll()) {
             if (targetId == NodeInfo.NO_NODE) {
                 sender.startProbing();
@@ -109,7 +111,7 @@ final class Route {
         trimBlockedShards = new ArrayList<>();
         List<Integer> probedShards = new ArrayList<>();
         for (PairSender sender : activeSenders) {
-            sender.checkTimeout(nowMillis);
+            sender.checkTimeout(nowMillis, roundTripMillis);
             sender.active = !sender.isIdle();
             if (sender.active && sender.blocksTrimOfFullDisk()) {
                 trimBlockedShards.add(sender.source.getShard());

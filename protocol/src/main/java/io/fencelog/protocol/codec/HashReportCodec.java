@@ -23,7 +23,7 @@ final class HashReportCodec {
                         .entryChecksum(vote.digest().entryChecksum())
                         .stateHash(vote.digest().stateHash())
                         .copied(MessageOutput.toFlag(vote.copied()))
-                        .soleVoter(MessageOutput.toFlag(vote.soleVoter())));
+                        .confirmed(MessageOutput.toFlag(vote.confirmed())));
     }
 
     static PeerMessage.HashReport decode(MessageInput input) {
@@ -35,7 +35,7 @@ final class HashReportCodec {
             group.next();
             StateDigest digest =
                     new StateDigest(group.entryIndex(), group.term(), group.entryChecksum(), group.stateHash());
-            votesByShard.put(group.shard(), new HashVote(digest, group.copied() != 0, group.soleVoter() != 0));
+            votesByShard.put(group.shard(), new HashVote(digest, group.copied() != 0, group.confirmed() != 0));
         }
         return new PeerMessage.HashReport(votesByShard);
     }

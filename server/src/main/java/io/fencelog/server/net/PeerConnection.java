@@ -11,6 +11,7 @@ import io.fencelog.server.security.Caller;
 import io.fencelog.server.security.CallerRole;
 import io.fencelog.server.security.LimitedLogger;
 import io.netty.channel.Channel;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -24,6 +25,12 @@ import org.slf4j.LoggerFactory;
  * count against the peer.
  */
 final class PeerConnection extends Connection {
+    /** Has no effect but its acknowledgement, which a Ping does not get. */
+    static final PeerMessage PROBE = new PeerMessage.Bundle(List.of());
+
+    /** A connection is probed after this fraction of the reset timeout without input. */
+    private static final int PROBES_PER_TIMEOUT = 8;
+
     private static final LimitedLogger LOG = new LimitedLogger(LoggerFactory.getLogger(PeerConnection.class)::info);
     private static final Message.Ping ACKNOWLEDGEMENT = new Message.Ping();
 
@@ -51,6 +58,7 @@ final class PeerConnection extends Connection {
     private boolean acknowledgementDue;
     private boolean awaitingInput;
     private int silentMillis;
+    private long inputAgeMillis;
     private int fullMillis;
 
     PeerConnection(PeerTransport transport, NodeLoop loop, @Nullable PeerLink dialedLink) {
@@ -94,7 +102,21 @@ final class PeerConnection extends Connection {
         }
     }
 
+    boolean hasPartialFrame() {
+        return isUsable() && getChannel().getInboundBytes() > 0;
+    }
+
+    /** Starts the reset timeout of an unused connection. Otherwise the broken connections to a peer time out one after another. */
+    void probeIfIdle() {
+        if (!awaitingInput
+                && inputAgeMillis * PROBES_PER_TIMEOUT >= transport.getOptions().resetTimeoutMillis()
+                && isUsable()) {
+            send(PROBE);
+        }
+    }
+
     void checkLiveness(int elapsedMillis) {
+        inputAgeMillis += elapsedMillis;
         if (acknowledgementDue) {
             acknowledgementDue = false;
             write(ACKNOWLEDGEMENT);
@@ -188,6 +210,8 @@ final class PeerConnection extends Connection {
             if (remoteHello != null && !refused) {
                 revocations.receiveEntries(received);
             }
+        } else if (admitted && PROBE.equals(message)) {
+            acknowledgementDue = true;
         } else if (admitted) {
             acknowledgementDue = true;
             Objects.requireNonNull(link).recordUse();
@@ -219,8 +243,9 @@ final class PeerConnection extends Connection {
     public void onReadComplete() {
         awaitingInput = false;
         silentMillis = 0;
+        inputAgeMillis = 0;
         // Part of a frame is progress too: on a slow link, a large frame takes longer than the timeout.
-        acknowledgementDue |= isUsable() && getChannel().getInboundBytes() > 0;
+        acknowledgementDue |= hasPartialFrame();
     }
 
     @Override

@@ -64,6 +64,19 @@ final class PeerLink {
         return connection == null ? 0 : connection.getChannel().getOutboundBytes();
     }
 
+    boolean isReceiving() {
+        return hasPartialFrame(dialed) || hasPartialFrame(accepted);
+    }
+
+    void probeIdleConnections() {
+        if (dialed != null) {
+            dialed.probeIfIdle();
+        }
+        if (accepted != null) {
+            accepted.probeIfIdle();
+        }
+    }
+
     void setAccepted(PeerConnection connection) {
         if (accepted != null) {
             accepted.close("the peer dialed again");
@@ -153,6 +166,10 @@ final class PeerLink {
             lastLoggedFailure = reason;
             LOG.info("cannot open the {} connection to node {}, retrying: {}", trafficClass, peerId, reason);
         }
+    }
+
+    private static boolean hasPartialFrame(@Nullable PeerConnection connection) {
+        return connection != null && connection.hasPartialFrame();
     }
 
     private static boolean isUsable(@Nullable PeerConnection connection) {

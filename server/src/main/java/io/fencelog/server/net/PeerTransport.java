@@ -84,11 +84,19 @@ public final class PeerTransport implements PeerNetwork {
     @Override
     public void send(int nodeId, TrafficClass trafficClass, PeerMessage message) {
         getLink(nodeId, trafficClass).send(message);
+        if (trafficClass == TrafficClass.CONTROL) {
+            getLinks(nodeId).values().forEach(PeerLink::probeIdleConnections);
+        }
     }
 
     @Override
     public boolean isCongested(int nodeId, TrafficClass trafficClass) {
         return getLink(nodeId, trafficClass).getOutboundBytes() >= options.getCongestionBytes();
+    }
+
+    @Override
+    public boolean isReceiving(int nodeId, TrafficClass trafficClass) {
+        return getLink(nodeId, trafficClass).isReceiving();
     }
 
     Sockets getSockets() {
