@@ -55,6 +55,9 @@ final class RunJob {
         node.context.snapshotWriter.submit(() -> executeStep(step), result -> {
             if (!isCancelled && result.progress() != Progress.UNFINISHED) {
                 runs.finishJob(this, result.run());
+            } else if (runs.isClosed() && result.run() != null) {
+                // The deletion of the replica may have listed its files before this run had its name.
+                node.context.deleter.deleteLater(result.run().name);
             }
             callback.accept(isCancelled ? Progress.FAILED : result.progress());
         });

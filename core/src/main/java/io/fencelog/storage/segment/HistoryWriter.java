@@ -231,10 +231,12 @@ final class HistoryWriter {
         finishRenames();
     }
 
-    /** Deletes every file of the replica, snapshots included. */
+    /** Deletes every file of the replica, snapshots included. The draft of a key run is left to its job, which may still write it. */
     void deleteAllFiles() throws IOException {
         List.copyOf(segments.values()).forEach(this::removeSegment);
-        FileName.listFiles(context.disk).stream().filter(replica::isOwnerOf).forEach(unusedFiles::add);
+        FileName.listFiles(context.disk).stream()
+                .filter(name -> replica.isOwnerOf(name) && name.kind() != FileName.Kind.KEYDRAFT)
+                .forEach(unusedFiles::add);
     }
 
     /** Quarantines a file, unless it was cut or removed since it was read. */
