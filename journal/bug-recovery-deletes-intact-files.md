@@ -4,7 +4,7 @@ A model found this by an independent test of cases that a review of the code sug
 
 Storage took an untrusted replica's data for redundant. Now `PreservedFiles` renames whatever leaves the log, with the generation of its history. `LeftoverFiles` deletes it once the replica is trusted and complete in that generation, and otherwise preserves it for the operator. `WriteBarrier` keeps later WAL records from becoming durable first. Preserving every such file at once would have made each repaired fault wait for an operator.
 
-The same path serves a failed comparison with a peer, a quarantine without space, the open segments of a lost WAL, and abandoned records and keys. Storage recognizes abandoned keys only in runs without an expiry horizon.
+The same path serves a failed comparison with a peer, a quarantine without space, the open segments of a lost WAL, and abandoned records and keys. Counting the entries of a run could not tell abandoned keys from expired ones, so runs and their chunks now carry a flag. Runs of earlier releases lack it.
 
 It costs disk space during a catch-up, a pause of the node's WAL for the renames and copies, and a status problem after such a recovery. Without any free space, a node with a damaged WAL does not start. WAL files of 0.4.0 are not freed while a file is set aside.
 

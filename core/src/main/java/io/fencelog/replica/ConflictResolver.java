@@ -99,7 +99,7 @@ final class ConflictResolver {
             callback.run();
             return;
         }
-        replica.getStore().prepareReset(PreservedFiles.NO_GENERATION, isPrepared -> {
+        replica.getStore().prepareReset(PreservedFiles.NO_GENERATION, 0, isPrepared -> {
             if (isPrepared && isUnchangedSince(answered)) {
                 callback.run();
             }
@@ -182,16 +182,16 @@ final class ConflictResolver {
         context.host().saveLostHistory(replica.getShard(), fromIndex, answered.commitIndex(), saved -> {
             resumeMillis = context.getNowMillis() + RETRY_MILLIS;
             if (saved && isUnchangedSince(answered) && trySaveTail()) {
-                resetReplica(answered, search.isPrefixShared());
+                resetReplica(answered, search);
             }
         });
     }
 
     /** The lost entries are in files. The shard may lack earlier records and keys too, so the other files are set aside. */
-    private void resetReplica(PendingFetch answered, boolean isPrefixShared) {
+    private void resetReplica(PendingFetch answered, LogComparison search) {
         resumeMillis = Long.MAX_VALUE;
-        long generation = isPrefixShared ? Generation.of(raft.getTerm()) : PreservedFiles.NO_GENERATION;
-        replica.getStore().prepareReset(generation, isPrepared -> {
+        long generation = search.isPrefixShared() ? Generation.of(raft.getTerm()) : PreservedFiles.NO_GENERATION;
+        replica.getStore().prepareReset(generation, search.getFirstConflictIndex() - 1, isPrepared -> {
             resumeMillis = context.getNowMillis() + RETRY_MILLIS;
             if (isPrepared && isUnchangedSince(answered) && trySaveTail()) {
                 context.host().resetReplica(replica);

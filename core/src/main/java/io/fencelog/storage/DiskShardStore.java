@@ -75,6 +75,7 @@ final class DiskShardStore implements ShardStore {
     private long recoveredGeneration;
 
     private long hardStateWriteId;
+    private @Nullable PrefixImporter prefixImporter;
     private OptionalLong resetGeneration = OptionalLong.empty();
     private boolean isDeleted;
 
@@ -215,20 +216,32 @@ final class DiskShardStore implements ShardStore {
         return history.hasAbandonedRecords() || keys.hasAbandonedKeys();
     }
 
+    boolean isInGeneration(long generation) {
+        return !isDeleted && Generation.of(log.getManifest().hardState().term()) == generation;
+    }
+
     /** Returns whether this replica is durably trusted in {@code generation}, and holds every retained record and key. */
     boolean isCompleteIn(long generation) {
-        HardState state = log.getManifest().hardState();
-        return state.trust().isTrusted()
-                && Generation.of(state.term()) == generation
+        return log.getManifest().hardState().trust().isTrusted()
+                && isInGeneration(generation)
                 && wal.getProgress().durableWriteId() >= hardStateWriteId
                 && history.isDurablyComplete()
                 && keys.getGaps().isEmpty();
     }
 
     @Override
-    public void prepareReset(long generation, Consumer<Boolean> callback) {
+    public void prepareReset(long generation, long sharedIndex, Consumer<Boolean> callback) {
         resetGeneration = OptionalLong.of(generation);
-        syncAppliedEntries(callback);
+        syncAppliedEntries(isSynced -> {
+            if (isSynced) {
+                history.sealPrefix(sharedIndex, prefix -> {
+                    prefixImporter = new PrefixImporter(prefix, generation);
+                    callback.accept(!isDeleted);
+                });
+            } else {
+                callback.accept(false);
+            }
+        });
     }
 
     @Override
@@ -481,6 +494,9 @@ final class DiskShardStore implements ShardStore {
     }
 
     void delete() {
+        if (prefixImporter != null) {
+            leftoverFiles.onReplicaReset(replica.shard(), prefixImporter);
+        }
         if (resetGeneration.isPresent()
                 || Generation.of(log.getManifest().hardState().term()) > history.getGeneration()) {
             setAsideAllFiles(resetGeneration.orElse(PreservedFiles.NO_GENERATION));

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -27,6 +28,7 @@ final class LeftoverFiles {
     private List<PreservedFiles.Leftover> leftovers = List.of();
     private List<String> preservedNames = List.of();
     private final Map<Integer, Long> removedGenerationsByShard = new HashMap<>();
+    private final Map<Integer, PrefixImporter> importersByShard = new TreeMap<>();
     private long listedChangeCount = -1;
     private long nextListMillis = Long.MIN_VALUE;
 
@@ -47,6 +49,10 @@ final class LeftoverFiles {
     /** Notes that a complete majority of {@code generation} has replaced the replica of {@code shard}. */
     void onReplicaRemoved(int shard, long generation) {
         removedGenerationsByShard.put(shard, generation);
+    }
+
+    void onReplicaReset(int shard, PrefixImporter importer) {
+        importersByShard.put(shard, importer);
     }
 
     List<String> getPreservedNames() {
@@ -82,7 +88,19 @@ final class LeftoverFiles {
         context.segmentWriter.submit(context.disk::listFiles, names -> {
             setDirectoryListing(names);
             leftovers.forEach(this::deleteOrPreserve);
+            startImports();
             nextListMillis = context.time.getMonotonicMillis() + LIST_INTERVAL_MILLIS;
+        });
+    }
+
+    private void startImports() {
+        Map<String, String> currentNames = new HashMap<>();
+        leftovers.forEach(file -> currentNames.put(file.originalName(), file.name()));
+        importersByShard.forEach((shard, importer) -> {
+            DiskShardStore successor = shards.get(shard);
+            if (successor != null) {
+                importer.startImport(successor, currentNames);
+            }
         });
     }
 

@@ -41,9 +41,10 @@ public interface ShardStore extends RaftStore {
 
     /**
      * Fsyncs the applied entries, and makes a later deletion of this replica set its files aside until its successor is complete
-     * in {@code generation}. {@code callback} may run at once, and receives false if space ran out.
+     * in {@code generation}. The successor imports the entries through {@code sharedIndex} that it lacks.
+     * {@code callback} may run at once, and receives false if space ran out.
      */
-    void prepareReset(long generation, Consumer<Boolean> callback);
+    void prepareReset(long generation, long sharedIndex, Consumer<Boolean> callback);
 
     /** Returns whether an operator has given up records or keys that the shard would still retain. */
     boolean hasAbandonedData();

@@ -141,6 +141,29 @@ class PreservedFilesTest {
     }
 
     @Test
+    void mergedRunOfPeerShowsAbandonmentDespiteExpiryHorizon() throws IOException {
+        StorageFixture donor = StorageFixture.createWithEntries(1);
+        KeyIndex donorKeys = donor.getStore().getKeyIndex();
+        donorKeys.setHorizonMillis(1);
+        donorKeys.skipTo(1);
+        donor.<Boolean>awaitResult(callback -> donorKeys.getTransfer().abandonGaps(1, callback));
+        for (int runCount = 0; runCount < 4; runCount++) {
+            donorKeys.addKey(new KeyId(5, 0, runCount), KeyLookup.Settled.FENCE);
+            donor.saveSnapshot(1);
+        }
+        donor.runUntil(() -> donorKeys.getUsage().runCount() <= 2);
+
+        KeyIndex keys = node.getStore().getKeyIndex();
+        damageFile("keys", 0);
+        node.runUntil(() -> !keys.getGaps().isEmpty());
+        byte[] chunk = donor.awaitResult(callback ->
+                donorKeys.getTransfer().exportChunk(keys.getGaps().get(0), (bytes, next) -> callback.accept(bytes)));
+        node.<Boolean>awaitResult(callback -> keys.getTransfer().importChunk(chunk, callback));
+        assertThat(keys.getGaps()).isEmpty();
+        node.runUntil(() -> !node.listFiles("preserved_keys").isEmpty());
+    }
+
+    @Test
     void damagedSegmentWaitsForSpaceForItsRename() throws IOException {
         node.disk.setHook((operation, name) -> {
             if (operation == MemoryDisk.Operation.RENAME && name.startsWith("segment")) {
@@ -156,7 +179,7 @@ class PreservedFilesTest {
     void resetKeepsFilesUntilSuccessorIsTrustedAndComplete() throws IOException {
         StorageFixture donor = createNode();
         donor.saveSnapshot(200);
-        node.getStore().prepareReset(0, isPrepared -> node.storage.deleteShard(0));
+        node.getStore().prepareReset(0, 0, isPrepared -> node.storage.deleteShard(0));
         node.runUntil(() -> node.storage.getShards().isEmpty());
         node.storage.createShard(0);
         node.installSnapshotFrom(donor);

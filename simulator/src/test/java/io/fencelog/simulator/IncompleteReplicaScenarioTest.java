@@ -9,6 +9,7 @@ import io.fencelog.protocol.KeyCursor;
 import io.fencelog.replica.Replica;
 import io.fencelog.replica.state.SnapshotRequirements;
 import io.fencelog.storage.DirectoryInspector;
+import io.fencelog.storage.ShardStore;
 import io.fencelog.storage.Storage;
 import io.fencelog.storage.disk.MemoryDisk;
 import java.io.IOException;
@@ -86,18 +87,19 @@ class IncompleteReplicaScenarioTest {
     }
 
     @Test
-    void returningNodeKeepsTheSegmentsThatItsShardLacks() {
+    void returningNodeRestoresTheRecordsThatItsShardLacks() {
         stopNodes(1);
         commitKeysAndSaveSnapshots(5);
         stopNodes(2, 3, 4, 5);
         deleteFiles(1, listFiles(1, "segment_0_").get(0));
-        String segmentName = listFiles(2, "segment_0_").get(0);
+
         startGeneration(Set.of(2, 3, 4, 5));
+        ShardStore survivor = getStorage(1).getShards().get(SHARD);
+        assertThat(survivor.getGaps()).isNotEmpty();
         cluster.getNode(2).start();
         simulation.pollUntil(
                 "history-saved", () -> !listFiles(2, "lost-history_0_").isEmpty());
-        events.runFor(10_000);
-        assertThat(listFiles(2, "")).anyMatch(name -> name.contains(segmentName));
+        simulation.pollUntil("records-fetched", () -> survivor.getGaps().isEmpty());
     }
 
     private void commitKeysAndSaveSnapshots(int keyCount) {

@@ -13,16 +13,24 @@ import org.jspecify.annotations.Nullable;
  * Sorted index entries in the form that peers and backups exchange.
  *
  * <pre>
- * int64 fromOrdinal, int64 endOrdinal, int64 horizonMillis, int8 isLast, afterId, lastId, entries, int32 CRC32C
+ * int64 fromOrdinal, int64 endOrdinal, int64 horizonMillis, int8 flags (1: isLast, 2: hasAbandonedKeys), afterId, lastId, entries, int32 CRC32C
  * </pre>
  *
  * @param start the range, which may end before the requested one, and the ID after which this chunk starts
  * @param lastId the chunk has every entry of the range through this ID, except those below {@code horizonMillis}
  * @param isLast whether the range has no further entry
+ * @param hasAbandonedKeys whether an operator may have given up keys of the range
  */
-public record KeyChunk(KeyCursor start, KeyId lastId, boolean isLast, long horizonMillis, byte[] entries) {
+public record KeyChunk(
+        KeyCursor start, KeyId lastId, boolean isLast, long horizonMillis, byte[] entries, boolean hasAbandonedKeys) {
+    private static final int LAST_FLAG = 1;
+    private static final int ABANDONED_FLAG = 2;
     private static final int IDS_FIELD = 3 * Long.BYTES + 1;
     private static final int ENTRIES_FIELD = IDS_FIELD + 2 * KeyEntries.ID_BYTES;
+
+    public KeyChunk(KeyCursor start, KeyId lastId, boolean isLast, long horizonMillis, byte[] entries) {
+        this(start, lastId, isLast, horizonMillis, entries, false);
+    }
 
     /** Reverses {@link #encode}. */
     public static KeyChunk decode(byte[] bytes) throws DamagedFileException {
@@ -39,19 +47,21 @@ public record KeyChunk(KeyCursor start, KeyId lastId, boolean isLast, long horiz
         }
         KeyCursor start = new KeyCursor(input.getLong(), input.getLong(), KeyEntries.decodeId(bytes, IDS_FIELD));
         long horizonMillis = input.getLong();
+        int flags = input.get();
         return new KeyChunk(
                 start,
                 KeyEntries.decodeId(bytes, IDS_FIELD + KeyEntries.ID_BYTES),
-                input.get() != 0,
+                (flags & LAST_FLAG) != 0,
                 horizonMillis,
-                Arrays.copyOfRange(bytes, ENTRIES_FIELD, endIndex));
+                Arrays.copyOfRange(bytes, ENTRIES_FIELD, endIndex),
+                (flags & ABANDONED_FLAG) != 0);
     }
 
     public byte[] encode() {
         byte[] bytes = new byte[ENTRIES_FIELD + entries.length + Integer.BYTES];
         ByteBuffer output =
                 LittleEndian.wrap(bytes).putLong(start.fromOrdinal()).putLong(start.endOrdinal());
-        output.putLong(horizonMillis).put((byte) (isLast ? 1 : 0));
+        output.putLong(horizonMillis).put((byte) ((isLast ? LAST_FLAG : 0) | (hasAbandonedKeys ? ABANDONED_FLAG : 0)));
         output.put(KeyEntries.encodeId(start.after()))
                 .put(KeyEntries.encodeId(lastId))
                 .put(entries);
@@ -91,6 +101,7 @@ public record KeyChunk(KeyCursor start, KeyId lastId, boolean isLast, long horiz
                 lastId,
                 isLast,
                 horizonMillis,
-                KeyEntries.selectEntries(entries, index -> KeyEntries.getOrdinal(entries, index) < endOrdinal));
+                KeyEntries.selectEntries(entries, index -> KeyEntries.getOrdinal(entries, index) < endOrdinal),
+                hasAbandonedKeys);
     }
 }

@@ -92,9 +92,11 @@ public final class KeyRun {
         return name.fields().get(FROM_ORDINAL_FIELD + 1);
     }
 
-    /** Returns whether an ordinal of this run has no entry for another reason than expiry. */
+    /** Returns whether an ordinal of this run may have no entry for another reason than expiry. */
     boolean lacksKeys() {
-        return footer.horizonMillis() == 0 && footer.entryCount() < endOrdinal - fromOrdinal;
+        // The count reveals an abandonment before directory format 5.
+        return footer.hasAbandonedKeys()
+                || (footer.horizonMillis() == 0 && footer.entryCount() < endOrdinal - fromOrdinal);
     }
 
     /** Returns the first group whose last ID is not below {@code id}, or the number of groups. */

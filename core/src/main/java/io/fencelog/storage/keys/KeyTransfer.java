@@ -119,7 +119,7 @@ public final class KeyTransfer {
             return;
         }
         KeyCursor range = new KeyCursor(gap.fromOrdinal(), Math.min(gap.endOrdinal(), endOrdinal), KeyId.MIN);
-        importChunk(new KeyChunk(range, KeyId.MIN, true, 0, NO_CHUNK).encode(), isStored -> {
+        importChunk(new KeyChunk(range, KeyId.MIN, true, 0, NO_CHUNK, true).encode(), isStored -> {
             if (isStored) {
                 abandonGaps(endOrdinal, callback);
             } else {
@@ -165,6 +165,9 @@ public final class KeyTransfer {
 
     private static boolean writeChunk(KeyChunk chunk, RunWriter writer) throws IOException {
         writer.raiseHorizon(chunk.horizonMillis());
+        if (chunk.hasAbandonedKeys()) {
+            writer.markAbandonedKeys();
+        }
         byte[] entries = chunk.entries();
         for (int position = 0; position < entries.length; position += KeyEntries.getLength(entries, position)) {
             writer.addEntry(entries, position);
@@ -177,7 +180,7 @@ public final class KeyTransfer {
         byte[] firstId = KeyEntries.encodeId(new KeyId(after.timeMillis(), after.highBits(), after.lowBits() + 1));
         int group = run.findGroup(firstId);
         if (group == run.footer.groupCount()) {
-            return new KeyChunk(start, after, true, run.footer.horizonMillis(), NO_CHUNK);
+            return new KeyChunk(start, after, true, run.footer.horizonMillis(), NO_CHUNK, run.lacksKeys());
         }
         byte[] entries = run.readEntries(node.context.disk, group);
         byte[] selected = KeyEntries.selectEntries(entries, index -> {
@@ -191,6 +194,7 @@ public final class KeyTransfer {
                 run.getLastId(group),
                 group + 1 == run.footer.groupCount(),
                 run.footer.horizonMillis(),
-                selected);
+                selected,
+                run.lacksKeys());
     }
 }

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
  * @param seed the key of the filters' hash function
  * @param untimedCount the entries whose keys have no time; the times of the others are in the given range
  * @param horizonMillis keys with a lower time may have been dropped
+ * @param hasAbandonedKeys whether an operator has given up keys of this run, or of a run from which it was copied
  */
 record RunFooter(
         long seed,
@@ -20,8 +21,9 @@ record RunFooter(
         long untimedCount,
         long minTimeMillis,
         long maxTimeMillis,
-        long horizonMillis) {
-    private static final int BYTES = Integer.BYTES + 6 * Long.BYTES;
+        long horizonMillis,
+        boolean hasAbandonedKeys) {
+    private static final int BYTES = Integer.BYTES + 6 * Long.BYTES + 1;
 
     static RunFooter decode(FileHeader header, byte[] bytes) throws DamagedFileException {
         ByteBuffer input = LittleEndian.wrap(bytes);
@@ -34,7 +36,9 @@ record RunFooter(
                 input.getLong(),
                 input.getLong(),
                 input.getLong(),
-                input.getLong());
+                input.getLong(),
+                // Footers before directory format 5 end here.
+                input.hasRemaining() && input.get() != 0);
     }
 
     byte[] encode(FileHeader header) {
@@ -42,6 +46,7 @@ record RunFooter(
         ByteBuffer output = LittleEndian.wrap(bytes).put(header.encode());
         output.putLong(seed).putInt(groupCount).putLong(entryCount).putLong(untimedCount);
         output.putLong(minTimeMillis).putLong(maxTimeMillis).putLong(horizonMillis);
+        output.put((byte) (hasAbandonedKeys ? 1 : 0));
         return bytes;
     }
 

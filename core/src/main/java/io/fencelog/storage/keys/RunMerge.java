@@ -78,6 +78,9 @@ final class RunMerge implements RunJob.Step {
     @Override
     public boolean addEntries(RunWriter writer) throws IOException {
         writer.raiseHorizon(horizonMillis);
+        if (unopenedSources.stream().anyMatch(KeyRun::lacksKeys)) {
+            writer.markAbandonedKeys();
+        }
         while (!unopenedSources.isEmpty()) {
             enqueueSource(new Source(unopenedSources.remove()));
         }

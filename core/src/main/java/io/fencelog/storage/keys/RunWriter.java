@@ -39,6 +39,7 @@ final class RunWriter {
     private long untimedCount;
     private long minTimeMillis = Long.MAX_VALUE;
     private long horizonMillis;
+    private boolean hasAbandonedKeys;
 
     /** The run starts with up to {@code retainableFilterBytes} of its filters in memory. */
     RunWriter(StorageContext context, ReplicaId replica, long seed, long retainableFilterBytes) throws IOException {
@@ -50,6 +51,10 @@ final class RunWriter {
         entryPagesPerGroup = Math.min(MAX_ENTRY_PAGES_PER_GROUP, context.options.ioBytes() / Disk.PAGE_BYTES);
         groupHashes = new long[entryPagesPerGroup * RunPages.CONTENT_BYTES / KeyEntries.FIXED_BYTES];
         file = context.openFiles.openFile(draftName, Disk.Mode.WRITE_DIRECT);
+    }
+
+    void markAbandonedKeys() {
+        hasAbandonedKeys = true;
     }
 
     /** Drops the expired ones among later entries, and records that the run may lack such entries. */
@@ -107,7 +112,8 @@ final class RunWriter {
                 untimedCount,
                 minTimeMillis,
                 KeyEntries.getTimeMillis(lastId, 0),
-                horizonMillis);
+                horizonMillis,
+                hasAbandonedKeys);
         addPages(ByteBuffer.wrap(rows));
         addPages(ByteBuffer.wrap(footer.encode(context.header)));
         writeBuffer();

@@ -196,6 +196,13 @@ public final class ShardHistory {
         }
     }
 
+    /** Seals the open segments. {@code callback} receives the entries through {@code lastIndex}. */
+    public void sealPrefix(long lastIndex, Consumer<SharedPrefix> callback) {
+        tasks.changeFiles(
+                writer::sealSegments,
+                () -> callback.accept(new SharedPrefix(resources, replica, catalog.getReadableSegments(), lastIndex)));
+    }
+
     public boolean hasUnquarantinedFiles() {
         return quarantine.isPending();
     }
