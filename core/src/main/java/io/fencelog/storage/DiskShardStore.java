@@ -38,6 +38,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -198,11 +199,7 @@ final class DiskShardStore implements ShardStore {
             log.saveManifest(next.withHardState(stored.hardState()));
             return;
         }
-        List<LogEntry> entries = log.getTail().stream()
-                .filter(entry -> entry.index() > next.syncPoint().index())
-                .toList();
-        context.writeBarrier.runBeforeLaterWrites(
-                context.snapshotWriter, () -> lostHistory.setAsideEntries(replica.shard(), entries));
+        setAsideTail(entry -> entry.index() > next.syncPoint().index());
         log.reset(next.withHardState(stored.hardState()));
     }
 
@@ -444,6 +441,12 @@ final class DiskShardStore implements ShardStore {
             throw new InvariantViolationError("installReceivedSnapshot: shard=%d, index=%d is below appliedIndex=%d"
                     .formatted(replica.shard(), file.base().index(), history.getAppliedIndex()));
         }
+        HardState state = log.getManifest().hardState();
+        if (!state.trust().isTrusted()) {
+            // An untrusted replica resolves only the entries of an earlier generation.
+            setAsideTail(entry -> entry.index() > history.getAppliedIndex()
+                    && Generation.of(entry.term()) == Generation.of(state.term()));
+        }
         history.beginInstall();
         history.setGeneration(Generation.of(file.base().term()));
         // The caller has fsynced the committed entries in segments, so only their second copy and uncommitted ones go.
@@ -512,9 +515,7 @@ final class DiskShardStore implements ShardStore {
     private void setAsideAllFiles(long generation) {
         prepareAppend();
         // Before a reset, the applied entries are fsynced, and the others are saved.
-        List<LogEntry> tail = resetGeneration.isPresent() ? List.of() : log.getTail();
-        context.writeBarrier.runBeforeLaterWrites(
-                context.snapshotWriter, () -> lostHistory.setAsideEntries(replica.shard(), tail));
+        setAsideTail(entry -> resetGeneration.isEmpty());
         context.writeBarrier.runBeforeLaterWrites(
                 context.segmentWriter,
                 () -> context.preservedFiles.setAside(
@@ -522,6 +523,15 @@ final class DiskShardStore implements ShardStore {
                                 .filter(name -> replica.isOwnerOf(name) && name.kind() != FileName.Kind.KEYDRAFT)
                                 .toList(),
                         generation));
+    }
+
+    /** {@code filter} selects consecutive entries. */
+    private void setAsideTail(Predicate<LogEntry> filter) {
+        List<LogEntry> entries = log.getTail().stream().filter(filter).toList();
+        if (!entries.isEmpty()) {
+            context.writeBarrier.runBeforeLaterWrites(
+                    context.snapshotWriter, () -> lostHistory.setAsideEntries(replica.shard(), entries));
+        }
     }
 
     private void onHistorySynced(SyncPoint syncPoint) {

@@ -164,6 +164,16 @@ class PreservedFilesTest {
     }
 
     @Test
+    void untrustedReplicaKeepsItsTailAcrossSnapshotInstall() throws IOException {
+        StorageFixture donor = createNode();
+        donor.applyEntries(201, 210);
+        donor.saveSnapshot(210);
+        node.getStore().saveHardState(new HardState(1, StorageFixture.NODE_ID, DiskTrust.COPIED));
+        node.installSnapshotFrom(donor);
+        assertThat(findMissingIndexes(node.disk, LAST_INDEX)).isEmpty();
+    }
+
+    @Test
     void damagedSegmentWaitsForSpaceForItsRename() throws IOException {
         node.disk.setHook((operation, name) -> {
             if (operation == MemoryDisk.Operation.RENAME && name.startsWith("segment")) {
