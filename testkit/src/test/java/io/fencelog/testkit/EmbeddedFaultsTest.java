@@ -13,6 +13,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each fault method directly follows the event that its node's published status does not show yet. */
 @Timeout(180)
@@ -37,9 +39,12 @@ class EmbeddedFaultsTest {
         cluster.close();
     }
 
-    @Test
-    void recoversDirectlyAfterTheCrashOfTheLeader() throws Exception {
-        cluster.crashNode(cluster.crashLeader(0) % 3 + 1);
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void recoversDirectlyAfterTheCrashOfAMajority(boolean leaderSurvives) throws Exception {
+        int leaderId = cluster.awaitLeader(0);
+        cluster.crashNode(leaderId % 3 + 1);
+        cluster.crashNode(leaderSurvives ? (leaderId + 1) % 3 + 1 : leaderId);
         assertThat(cluster.recoverUnsafely()).isPositive();
     }
 
@@ -62,9 +67,9 @@ class EmbeddedFaultsTest {
     /** The preferred leader may take the shard back at any time, so the test compares terms instead of node IDs. */
     @Test
     void awaitLeaderReturnsNoLeaderFromBeforeATransfer() {
-        for (int round = 0; round < 3; round++) {
+        for (int round = 0; round < 10; round++) {
             long term =
-                    IntStream.rangeClosed(1, 3).mapToLong(this::getTerm).min().orElseThrow();
+                    IntStream.rangeClosed(1, 3).mapToLong(this::getTerm).max().orElseThrow();
             int leaderId = cluster.awaitLeader(0);
             new ClusterAdmin(transport).transferLeader(0, leaderId % 3 + 1).join();
             assertThat(getTerm(cluster.awaitLeader(0))).isGreaterThan(term);
