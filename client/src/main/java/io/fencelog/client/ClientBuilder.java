@@ -121,7 +121,8 @@ public final class ClientBuilder {
     }
 
     /**
-     * Limits the memory of a transport's unsettled appends, each counted as its key, its payload and 256 bytes. The
+     * Limits the memory of a transport's unsettled appends, each counted as its key, its payload and 256 bytes, and about 550
+     * more with an idempotency key. The
      * default is 256 MiB, or a quarter of the heap if that is less.
      */
     public ClientBuilder maxBufferedBytes(long byteCount) {
