@@ -82,6 +82,12 @@ final class Enrollment {
     }
 
     List<String> findProblems() {
+        List<Integer> refusingIds = findFoundingBlockers();
+        if (!refusingIds.isEmpty()) {
+            return List.of("no cluster is founded while nodes " + refusingIds
+                    + " run an instance with the same settings; stop them if their data is obsolete, and otherwise start this"
+                    + " node on an empty dataDirectory without init");
+        }
         return pending
                 ? List.of("the node is not enrolled yet, which needs a majority of the nodes "
                         + metadataStore.getMetadata().getPlacement(ClusterMetadata.METADATA_SHARD))
@@ -160,6 +166,17 @@ final class Enrollment {
         }
     }
 
+    /** Returns the nodes that show that {@code init} may have run again. A new instance would answer never for their commits. */
+    private List<Integer> findFoundingBlockers() {
+        if (admission.getIdentity().cluster().instanceId() != 0) {
+            return List.of();
+        }
+        return metadataStore.getMetadata().nodes().stream()
+                .map(NodeInfo::id)
+                .filter(admission::isRefusedByRunningInstance)
+                .toList();
+    }
+
     /** The terms of a restored shard start in a later generation. */
     private boolean isInFoundingTerm(Replica replica) {
         return replica.getTerm()
@@ -186,7 +203,9 @@ final class Enrollment {
                 directoryIds.put(nodeId, directoryId);
             }
         }
-        if (!directoryIds.isEmpty() && proposalInterval.tryRestart(clock.getNowMillis())) {
+        if (!directoryIds.isEmpty()
+                && findFoundingBlockers().isEmpty()
+                && proposalInterval.tryRestart(clock.getNowMillis())) {
             // The node's copy has the instance ID even if an unsafe recovery removed it from the metadata shard.
             long storedId = ClusterIdentity.of(metadataStore.getMetadata()).instanceId();
             long instanceId = storedId != 0 ? storedId : random.nextLong(1, Long.MAX_VALUE);

@@ -40,6 +40,7 @@ public final class PeerAdmission {
 
     private final NodeInfo configuredAddress;
     private final TimeSource time;
+    private final InstanceSelection instanceSelection;
 
     /** Includes removed nodes, as the transport's table does. Only these nodes have entries in the other maps. */
     private final Map<Integer, NodeInfo> addresses = new HashMap<>();
@@ -63,6 +64,7 @@ public final class PeerAdmission {
     public PeerAdmission(int nodeId, NodeIdentity identity, ClusterMetadata seedMetadata, TimeSource time) {
         this.identity = identity;
         this.time = time;
+        instanceSelection = new InstanceSelection(seedMetadata.nodes().size() - 1, time);
         configuredAddress = seedMetadata.findNode(nodeId).orElseThrow();
         metadata = seedMetadata;
         directoryIds.put(nodeId, identity.directoryId());
@@ -119,6 +121,7 @@ public final class PeerAdmission {
 
     /** Records the Hello with which a registered address answered. Returns whether it came from a new boot. */
     public boolean recordAnswer(Message.Hello answer) {
+        recordPeerCluster(answer.nodeId(), answer.identity().cluster());
         if (answer.identity().cluster().instanceId() != 0
                 && !identity.cluster().conflictsWith(answer.identity().cluster())) {
             peerIdsWithInstanceId.add(answer.nodeId());
@@ -170,6 +173,13 @@ public final class PeerAdmission {
      * does not list is new, removed or a copy, so it only exchanges metadata.
      */
     public @Nullable PeerMessage filterMessage(int senderId, PeerMessage message) {
+        if (metadata.version() == 0 && message instanceof Message.Topology topology) {
+            ClusterIdentity offered = ClusterIdentity.of(topology.metadata());
+            recordPeerCluster(senderId, offered);
+            if (!instanceSelection.isSelected(offered)) {
+                return null;
+            }
+        }
         if (memberIds.contains(senderId)) {
             return message;
         }
@@ -207,6 +217,12 @@ public final class PeerAdmission {
     /** Returns the metadata for a peer that may have missed a change of this node's address, or null if none would accept it. */
     public Message.@Nullable Topology createMetadataOffer() {
         return identity.cluster().instanceId() == 0 ? null : new Message.Topology(metadata);
+    }
+
+    private void recordPeerCluster(int nodeId, ClusterIdentity cluster) {
+        if (metadata.version() == 0 && nodeId != configuredAddress.id() && addresses.containsKey(nodeId)) {
+            instanceSelection.recordAnswer(nodeId, cluster);
+        }
     }
 
     private boolean isOfKnownGeneration(long metadataVersion) {
@@ -264,7 +280,7 @@ public final class PeerAdmission {
         if (addressProblem != null) {
             return List.of(addressProblem);
         }
-        List<String> problems = new ArrayList<>();
+        List<String> problems = new ArrayList<>(metadata.version() == 0 ? instanceSelection.findProblems() : List.of());
         refusals.forEach((nodeId, refusal) -> {
             if (isRecent(refusal) && !isPeerAlive.test(nodeId)) {
                 problems.add("the connection to node " + nodeId + " is refused: " + refusal.reason());

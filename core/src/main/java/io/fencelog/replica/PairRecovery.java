@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -164,7 +165,8 @@ final class PairRecovery {
             MessageRange range = MessageReader.limitRange(orphans.get(0));
             return new MessageReader(otherShard, other.lostGeneration(), this::callShard)
                     .readRecords(replica.getShard(), range)
-                    .thenCompose(records -> storeKeys(range, records));
+                    .handle((records, failure) -> failure == null ? storeKeys(range, records) : awaitRecords(failure))
+                    .thenCompose(Function.identity());
         }
         // An administrator may have made up for a skipped message, with a record that names no request.
         for (MessageRange range : removeExamined(other.findSkippedOrphans(own))) {
@@ -185,6 +187,13 @@ final class PairRecovery {
         }
         replica.requestFlush();
         return CompletableFuture.completedFuture(StepResult.FINISHED);
+    }
+
+    /** The other shard answers, so it will fetch the records, or report them as lost. Until then its orphans must not be skipped. */
+    private static CompletableFuture<StepResult> awaitRecords(Throwable readFailure) {
+        return Futures.unwrapFailure(readFailure) instanceof FencelogException
+                ? CompletableFuture.completedFuture(StepResult.WAITING)
+                : CompletableFuture.failedFuture(readFailure);
     }
 
     private List<MessageRange> removeExamined(List<MessageRange> ranges) {

@@ -7,6 +7,7 @@ import io.fencelog.protocol.ChunkRequest.FetchSnapshot;
 import io.fencelog.protocol.Generation;
 import io.fencelog.raft.LogBase;
 import io.fencelog.replica.StateVerifier.Confirmation;
+import io.fencelog.replica.state.CommittedTerms;
 import io.fencelog.storage.ShardStore;
 import io.fencelog.storage.file.DiskWork;
 import io.fencelog.storage.keys.KeyIndex;
@@ -200,7 +201,9 @@ final class SnapshotReceiver extends ChunkReceiver {
     /** A donor that no longer stores this replica's last committed index passes the comparison of digests. */
     private boolean isOfAnotherHistory() {
         LogBase committed = replica.getCommittedPrefix();
-        return Objects.requireNonNull(loadedState).state.getTerms().excludesEntry(committed.index(), committed.term());
+        CommittedTerms donorTerms = Objects.requireNonNull(loadedState).state.getTerms();
+        return donorTerms.excludesEntry(committed.index(), committed.term())
+                || donorTerms.hasOtherLeaderThan(replica.getState().getTerms());
     }
 
     private boolean isObsolete() {
@@ -211,8 +214,10 @@ final class SnapshotReceiver extends ChunkReceiver {
 
     /** An untrusted replica counts as a fault until it has fetched all records and keys, so it need not resolve its tail, unless a generation has started without a majority. */
     private boolean tryApplyTail() {
-        return ((!isTrusted() && !replica.isAwaitingGeneration())
-                        || Objects.requireNonNull(tail).tryResolveTail())
+        TailResolver resolver = Objects.requireNonNull(tail);
+        return ((isTrusted() || replica.isAwaitingGeneration())
+                        ? resolver.tryResolveTail()
+                        : resolver.trySaveForkedTail())
                 && replica.getAppliedIndex() == getCommitIndex();
     }
 

@@ -63,8 +63,7 @@ final class TailResolver {
         survey = null;
         commitThrough(findLastIndex(terms::isCommitted));
         long commitIndex = log.getCommitIndex();
-        if (findLastIndex(entry -> terms.hasTermAfter(commitIndex, entry.term())) > commitIndex) {
-            // This log holds a later entry of a term without the committed ones, so that term had two leaders.
+        if (hasReusedTermAfter(commitIndex)) {
             return saver.trySaveForkedEntries(commitIndex + 1);
         }
         long undecidedIndex = findLastUndecidedIndex();
@@ -80,6 +79,19 @@ final class TailResolver {
         long index = firstDiscardable == null ? undecidedIndex : (commitIndex + undecidedIndex + 1) / 2;
         pending = new PendingDigest(replica, context, donorId, index, false);
         return false;
+    }
+
+    /** Like {@link #tryResolveTail}, but commits nothing, and saves the entries only if they are of another history. */
+    boolean trySaveForkedTail() {
+        long commitIndex = log.getCommitIndex();
+        boolean isForked = findLastIndex(terms::hasOtherLeaderThan) > commitIndex
+                || hasReusedTermAfter(findLastIndex(terms::isCommitted));
+        return !isForked || saver.trySaveForkedEntries(commitIndex + 1);
+    }
+
+    /** If this log holds a later entry of a term without the committed ones, that term had two leaders. */
+    private boolean hasReusedTermAfter(long matchIndex) {
+        return findLastIndex(entry -> terms.hasTermAfter(matchIndex, entry.term())) > matchIndex;
     }
 
     /** Returns for how long the donor has not answered, or 0. */

@@ -3,6 +3,8 @@ package io.fencelog.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.RequestId;
+import io.fencelog.ledger.LedgerOperation;
+import io.fencelog.protocol.Command;
 import io.fencelog.replica.Replica;
 import io.fencelog.simulator.ForkedHistory.Outage;
 import io.fencelog.simulator.ForkedHistory.Plan;
@@ -107,6 +109,32 @@ class ForkedTailScenarioTest {
         restartHolders(source);
 
         checkSavedExactly(lostIds);
+    }
+
+    /** Only the snapshot's table of terms can show the fork. */
+    @ParameterizedTest
+    @CsvSource({"true, false", "false, true"})
+    void reusedTermIsDetectedWithoutDigests(boolean isTrimmed, boolean isHolderUntrusted) {
+        List<RequestId> lostIds = forkWithoutCommitMarks(300, () -> {
+            fork.restartNodes(List.of(1, 2, 3), 1);
+            return fork.commitRecords("first", 9);
+        });
+        if (isHolderUntrusted) {
+            holder.replaceDirectory(holder.disk.getFiles().copy(false));
+        }
+        if (isTrimmed) {
+            fork.restartNodes(List.of(3, 4, 5), 1);
+            fork.sendCall(
+                    new Command.SetCheckpoint(LedgerOperation.Credit.RELAY_CONSUMER, Command.SetCheckpoint.DELETE));
+            fork.sendCall(new Command.Trim(303));
+            cluster.getNodes().subList(2, 5).forEach(peer -> getReplica(peer).saveSnapshot());
+            events.runFor(10_000);
+        }
+
+        restartHolders(Source.LEADER_AFTER_RESTART);
+
+        assertThat(ForkedHistory.reportsLoss(holder)).isTrue();
+        assertThat(ForkedHistory.readLostIds(holder)).containsAll(lostIds);
     }
 
     /** No holder crashes. The leader is the node that is rolled back, and its last commit notice is lost. */

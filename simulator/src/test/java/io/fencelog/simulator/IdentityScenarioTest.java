@@ -69,6 +69,9 @@ class IdentityScenarioTest extends Scenario {
         Simulation founding = createClusterWithDirectory(getForeignNodes().createEarlierDirectory(3));
 
         assertProblem(founding.cluster.getNode(1), "init was run again, or one directory is from another cluster");
+        founding.context.events().runFor(10_000);
+        assertThat(founding.cluster.findLeader(SHARD)).isEmpty();
+        founding.cluster.getNode(3).substitute.crash(SimulatedNode.CrashMode.KILL);
         founding.waitUntil(
                 "founders-serve", () -> founding.cluster.findLeader(SHARD).isPresent());
         founding.checkWritesResume();

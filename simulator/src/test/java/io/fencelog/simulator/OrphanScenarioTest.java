@@ -26,6 +26,7 @@ import io.fencelog.protocol.admin.MetadataChange;
 import io.fencelog.replica.OrphanStatus;
 import io.fencelog.replica.Replica;
 import io.fencelog.replica.state.RecoveryStage;
+import io.fencelog.storage.segment.HistoryGap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -176,6 +177,43 @@ class OrphanScenarioTest {
         recoverFromSurvivors(SOURCE);
 
         assertSearchWaits(new OrphanStatus(0, 0, List.of(), List.of(DESTINATION)));
+        assertSkipAllowsOnlyReplays();
+    }
+
+    @Test
+    void missingRecordsOfTheDestinationCannotBeSkippedUntilTheyAreAbandoned() {
+        stopSurvivor(SOURCE);
+        commitTransfer(SOURCE, 1);
+        awaitBalance(DESTINATION, 1);
+        for (int index = 0; index < 300; index++) {
+            commitOperation(new LedgerOperation.Deposit(getAccount(DESTINATION), 1));
+        }
+        List<SimulatedNode> nodes =
+                getPlacement(DESTINATION).stream().map(cluster::getNode).toList();
+        nodes.forEach(node -> node.findReplica(DESTINATION).orElseThrow().saveSnapshot());
+        simulation.context.events().runFor(1000);
+        for (SimulatedNode node : nodes) {
+            node.crash(SimulatedNode.CrashMode.KILL);
+            node.disk
+                    .getFiles()
+                    .retainFiles(node.disk.getFiles().listFiles().stream()
+                            .filter(name -> !name.startsWith("segment_" + DESTINATION + "_"))
+                            .toList());
+        }
+        nodes.forEach(SimulatedNode::start);
+        simulation.context.events().runFor(3000);
+
+        recoverFromSurvivors(SOURCE);
+
+        assertSearchWaits(new OrphanStatus(0, 0, List.of(DESTINATION), List.of()));
+        assertThat(skipOrphans()).isInstanceOf(Reply.Failure.class);
+        for (HistoryGap gap : getLeader(DESTINATION).getStatus().lostRecords()) {
+            checker.recordAbandonedGap(DESTINATION, gap);
+            callShard(
+                    DESTINATION,
+                    new Command.AbandonRecords(gap.fromIndex(), gap.toIndex(), gap.fromOffset(), gap.endOffset()));
+        }
+        assertSearchWaits(new OrphanStatus(0, 1, List.of(), List.of()));
         assertSkipAllowsOnlyReplays();
     }
 

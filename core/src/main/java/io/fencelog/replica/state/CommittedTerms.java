@@ -1,15 +1,22 @@
 package io.fencelog.replica.state;
 
 import io.fencelog.api.StateMachine;
+import io.fencelog.protocol.LittleEndian;
 import io.fencelog.protocol.LogEntry;
 import java.io.DataInput;
 import java.io.IOException;
 import java.util.Collections;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.agrona.collections.LongArrayList;
 
 /**
  * The last committed index of each term, and the hash of all results through it. It outlives the entries, so the receiver
  * of a snapshot can tell which of its own entries committed, and whether it stored the same results, even if no peer stores them.
+ *
+ * <p>From format 4 on, it also has the boot ID of each term's leader, which differs if two histories have used one term.
  *
  * <p>Snapshots before format 3 lack this table, which then begins with the term of such a snapshot. Replicas may
  * therefore begin at different terms, and the table is no part of the state hash.
@@ -18,6 +25,34 @@ public final class CommittedTerms {
     private final LongArrayList terms = new LongArrayList();
     private final LongArrayList lastIndexes = new LongArrayList();
     private final LongArrayList resultsHashes = new LongArrayList();
+    private final SortedMap<Long, Long> leaderBootIdsByTerm = new TreeMap<>();
+
+    /** Notes the leader of the committed {@code entry}, if that names it. */
+    void recordLeader(LogEntry entry) {
+        findLeaderBootId(entry).ifPresent(bootId -> leaderBootIdsByTerm.putIfAbsent(entry.term(), bootId));
+    }
+
+    /** Returns whether {@code entry} names another leader than the committed entries of its term. */
+    public boolean hasOtherLeaderThan(LogEntry entry) {
+        OptionalLong bootId = findLeaderBootId(entry);
+        return bootId.isPresent() && hasOtherLeader(entry.term(), bootId.getAsLong());
+    }
+
+    /** Returns whether the tables name different leaders for one term. */
+    public boolean hasOtherLeaderThan(CommittedTerms other) {
+        return other.leaderBootIdsByTerm.entrySet().stream()
+                .anyMatch(row -> hasOtherLeader(row.getKey(), row.getValue()));
+    }
+
+    private boolean hasOtherLeader(long term, long bootId) {
+        return leaderBootIdsByTerm.getOrDefault(term, bootId) != bootId;
+    }
+
+    private static OptionalLong findLeaderBootId(LogEntry entry) {
+        return entry.kind() == LogEntry.Kind.BARRIER && entry.data().length == Long.BYTES
+                ? OptionalLong.of(LittleEndian.wrap(entry.data()).getLong())
+                : OptionalLong.empty();
+    }
 
     /** Adds a committed entry, which does not precede any that was added before. */
     void addEntry(long index, long term, long resultsHash) {
@@ -79,6 +114,19 @@ public final class CommittedTerms {
             fields[3 + 3 * row] = resultsHashes.getLong(row);
         }
         return StateMachine.Snapshot.ofLongs(fields);
+    }
+
+    StateMachine.Snapshot snapshotLeaders() {
+        LongStream rows = leaderBootIdsByTerm.entrySet().stream()
+                .flatMapToLong(row -> LongStream.of(row.getKey(), row.getValue()));
+        return StateMachine.Snapshot.ofLongs(LongStream.concat(LongStream.of(leaderBootIdsByTerm.size()), rows)
+                .toArray());
+    }
+
+    void restoreLeaders(DataInput input) throws IOException {
+        for (long remaining = input.readLong(); remaining > 0; remaining--) {
+            leaderBootIdsByTerm.put(input.readLong(), input.readLong());
+        }
     }
 
     /** Replaces the table with a stored one. */

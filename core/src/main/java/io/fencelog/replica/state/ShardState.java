@@ -152,6 +152,7 @@ public final class ShardState {
         if (state.getFormatVersion() >= ReplicatedFormat.V4) {
             state.orphans.restore(input);
             state.machineVersions.restore(input);
+            state.terms.restoreLeaders(input);
         }
         freshMachine.restore(stream);
         state.machineBytes = freshMachine.getHeapBytes();
@@ -178,7 +179,8 @@ public final class ShardState {
                 getFormatVersion() >= ReplicatedFormat.V3 ? terms.snapshot() : StateMachine.Snapshot.ofLongs(),
                 output -> output.write(abandonedBytes),
                 getFormatVersion() >= ReplicatedFormat.V4
-                        ? StateMachine.Snapshot.concat(orphans.snapshot(), machineVersions.snapshot())
+                        ? StateMachine.Snapshot.concat(
+                                orphans.snapshot(), machineVersions.snapshot(), terms.snapshotLeaders())
                         : StateMachine.Snapshot.ofLongs(),
                 machine.snapshot());
     }
@@ -221,6 +223,7 @@ public final class ShardState {
             }
         }
         recordLastEntry(entry.index(), entry.term());
+        terms.recordLeader(entry);
         machineBytes = machine.getHeapBytes();
         lastSentBytes = view.getEntrySentBytes();
         view.setOutbox(null);
