@@ -245,7 +245,7 @@ def check_delayed_changes(analysis: Analysis) -> Iterator[str]:
 
 
 def check_write_availability(analysis: Analysis) -> Iterator[str]:
-    """While a majority answers status and is connected, each shard commits a new write at least every 5 s."""
+    """While a majority has been started and is connected, each shard commits a new write at least every 5 s."""
     outages = analysis.history.select_intervals("outage")
     commit_times = defaultdict(list)
     for call in analysis.history.select_successes("write"):

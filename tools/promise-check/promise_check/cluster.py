@@ -36,6 +36,12 @@ def read_process_state(pid: int) -> str:
     return "" if state.startswith("Z") and "l" not in state else state[:1]
 
 
+def read_start_time(pid: int) -> float:
+    """Returns when the process started, on the clock of `time.monotonic`."""
+    start_ticks = int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[19])
+    return time.monotonic() - time.clock_gettime(time.CLOCK_BOOTTIME) + start_ticks / os.sysconf("SC_CLK_TCK")
+
+
 def is_started(status: Json) -> bool:
     """Returns whether a node has no problem but closed shards, which it reports after a restore."""
     return "problems" in status and all("keys reconcile" in problem for problem in status["problems"])
@@ -106,6 +112,17 @@ class Cluster:
             yield
         finally:
             self.history.intervals.append(Interval(kind, list(nodes), start, time.monotonic()))
+
+    @contextmanager
+    def record_restart_outage(self, nodes: list[int]) -> Iterator[None]:
+        """Records an outage that ends when the last process of `nodes` starts, so start-up counts toward the 5 s."""
+        start = time.monotonic()
+        end = inf
+        try:
+            yield
+            end = max(read_start_time(pid) for pid in self._read_pids(nodes))
+        finally:
+            self.history.intervals.append(Interval("outage", [], start, min(end, time.monotonic())))
 
     @contextmanager
     def stop_nodes(self, nodes: list[int], stop_signal: signal.Signals = signal.SIGKILL) -> Iterator[None]:
@@ -200,8 +217,11 @@ class Cluster:
     def _get_path(self, node: int, name: str) -> Path:
         return self.directory / f"node-{node}" / name
 
+    def _read_pids(self, nodes: list[int]) -> list[int]:
+        return [int(self._get_path(node, "pid").read_text()) for node in nodes]
+
     def _send_signal(self, nodes: list[int], signal_number: signal.Signals) -> list[int]:
-        pids = [int(self._get_path(node, "pid").read_text()) for node in nodes]
+        pids = self._read_pids(nodes)
         for node, pid in zip(nodes, pids, strict=True):
             if not read_process_state(pid):
                 raise RuntimeError(f"node={node} exited unexpectedly; see its server.log")

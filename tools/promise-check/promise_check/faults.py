@@ -54,7 +54,7 @@ class FaultInjector:
         wait_until("two backups have succeeded", lambda: len(cluster.history.select_successes("backup")) >= 2)
         cluster.wait_until_healthy()
         print("upgrade_nodes", file=sys.stderr)
-        with cluster.record_interval("outage"), cluster.stop_nodes(cluster.nodes, signal.SIGTERM):
+        with cluster.record_restart_outage(cluster.nodes), cluster.stop_nodes(cluster.nodes, signal.SIGTERM):
             cluster.switch_release()
 
     def inject_heavy_load_faults(self) -> None:
@@ -84,11 +84,11 @@ class FaultInjector:
             time.sleep(self._random.choice([0.3, 10]))
 
     def kill_all(self, nodes: list[int]) -> None:
-        with self._cluster.record_interval("outage"), self._cluster.stop_nodes(nodes):
+        with self._cluster.record_restart_outage(nodes), self._cluster.stop_nodes(nodes):
             pass
 
     def kill_majority(self, nodes: list[int]) -> None:
-        with self._cluster.record_interval("outage"), self._cluster.stop_nodes(nodes[:3]):
+        with self._cluster.record_restart_outage(nodes[:3]), self._cluster.stop_nodes(nodes[:3]):
             self._expect_refusals(nodes[3:], 2)
 
     def pause_majority(self, nodes: list[int]) -> None:
@@ -160,7 +160,7 @@ class FaultInjector:
         cluster.wait_until_healthy()
         if restore:
             self._back_up_nodes(nodes[2:3])
-        with cluster.record_interval("outage"), ExitStack() as partition:
+        with cluster.record_restart_outage(nodes[:2]), ExitStack() as partition:
             partition.enter_context(self._isolate_nodes(nodes[3:]))
             time.sleep(2)
             with cluster.stop_nodes(nodes[:2]):

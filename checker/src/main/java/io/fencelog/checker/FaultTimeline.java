@@ -34,6 +34,16 @@ final class FaultTimeline {
         return getPossibleMillis(nodeId, Set.of(FaultEffect.DOWN), NodeFault::endMicros);
     }
 
+    /** Returns when any node was certainly impaired. */
+    BitSet getCertainImpairment() {
+        BitSet millis = new BitSet();
+        faults.stream()
+                .map(NodeFault::nodeId)
+                .distinct()
+                .forEach(nodeId -> millis.or(getCertainMillis(nodeId, Set.of(FaultEffect.IMPAIRED))));
+        return millis;
+    }
+
     /** Returns when the node certainly reached no peer. */
     BitSet getCertainIsolation(int nodeId) {
         return getCertainMillis(nodeId, DISCONNECTING);

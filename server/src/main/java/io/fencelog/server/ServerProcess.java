@@ -18,6 +18,9 @@ import org.slf4j.LoggerFactory;
 
 /** Runs one node as the owner of this process. */
 public final class ServerProcess {
+    /** Marks the line that a process writes before it halts. */
+    public static final String FATAL_ERROR_MARKER = " FATAL error on thread ";
+
     /** Bounds a shutdown that waits for a hung disk. Stopping early loses nothing that was acknowledged. */
     private static final int SHUTDOWN_TIMEOUT_SECONDS = 10;
 
@@ -89,8 +92,8 @@ public final class ServerProcess {
     /** Writes to standard error, because the asynchronous log would lose the cause. Runs no shutdown hook. */
     private static void haltProcess(Throwable cause) {
         try {
-            System.err.println(Instant.now() + " FATAL error on thread "
-                    + Thread.currentThread().getName() + "; halting");
+            System.err.println(
+                    Instant.now() + FATAL_ERROR_MARKER + Thread.currentThread().getName() + "; halting");
             cause.printStackTrace();
         } finally {
             Runtime.getRuntime().halt(1);

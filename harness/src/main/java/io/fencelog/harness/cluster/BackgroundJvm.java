@@ -1,5 +1,6 @@
 package io.fencelog.harness.cluster;
 
+import io.fencelog.server.ServerProcess;
 import io.fencelog.testkit.Polling;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,11 +12,17 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** A JVM that outlives its starter. Any process finds it again through the {@code pid} file in its directory. */
 public final class BackgroundJvm {
     private static final Duration PROCESS_TIMEOUT = Duration.ofSeconds(60);
     private static final int LOG_TAIL_LINES = 5;
+    private static final List<String> CRASH_MARKERS = List.of(
+            ServerProcess.FATAL_ERROR_MARKER,
+            "Terminating due to java.lang.OutOfMemoryError",
+            "# A fatal error has been detected",
+            "# There is insufficient memory");
 
     private final Path directory;
 
@@ -98,6 +105,20 @@ public final class BackgroundJvm {
                     + String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINES), lines.size())));
         } catch (IOException e) {
             throw new UncheckedIOException(directory.getFileName() + " is not running: " + e, e);
+        }
+    }
+
+    /** Returns the number of log lines in which the server or its JVM announced a crash. */
+    public long countCrashes() {
+        if (Files.notExists(getLogFile())) {
+            return 0;
+        }
+        // A kill can cut a line within a UTF-8 sequence.
+        try (Stream<String> lines = Files.lines(getLogFile(), StandardCharsets.ISO_8859_1)) {
+            return lines.filter(line -> CRASH_MARKERS.stream().anyMatch(line::contains))
+                    .count();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read " + getLogFile() + ": " + e, e);
         }
     }
 

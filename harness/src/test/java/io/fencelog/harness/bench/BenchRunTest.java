@@ -25,7 +25,10 @@ import io.fencelog.harness.cluster.LocalCluster;
 import io.fencelog.ledger.client.LedgerClient;
 import io.fencelog.testkit.Polling;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -180,6 +183,22 @@ class BenchRunTest {
         BenchResult withFaults = runWithOutsideKill(
                 run -> run.injectFault(new Fault(0, Fault.Action.SLOW_DISK, FaultTarget.parse("node:1"), 0, 1, 0)));
         assertThat(withFaults.check().violationCounts()).containsOnlyKeys(Promise.STATUS_AVAILABILITY);
+    }
+
+    @Test
+    void treatsCrashAsViolationInRunWithoutFaults() {
+        BenchResult result = runWithOutsideKill(run -> {
+            try {
+                Files.writeString(
+                        directory.resolve("cluster/node-3/server.log"),
+                        "Terminating due to java.lang.OutOfMemoryError: Java heap space\n",
+                        StandardOpenOption.APPEND);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+
+        assertThat(result.check().violationCounts()).containsOnlyKeys(Promise.STATUS_AVAILABILITY);
     }
 
     @Test

@@ -27,6 +27,7 @@ public final class OutageTracker {
     private final Map<Integer, Long> lastAnswerMicrosByNode = new HashMap<>();
     private final Map<Integer, Long> impairedMicrosByNode = new HashMap<>();
     private final Map<Integer, Long> lastDownMicrosByNode = new HashMap<>();
+    private final Map<Integer, Long> initialCrashCountsByNode = new HashMap<>();
     private final List<Event.NodeFault> outages = new ArrayList<>();
 
     OutageTracker(RunContext context) {
@@ -57,6 +58,7 @@ public final class OutageTracker {
     }
 
     synchronized void onAnswer(int nodeId) {
+        initialCrashCountsByNode.computeIfAbsent(nodeId, this::countCrashes);
         long nowMicros = context.clock.getMicros();
         long beginMicros = Objects.requireNonNullElse(lastAnswerMicrosByNode.put(nodeId, nowMicros), 0L);
         Long lastDownMicros = lastDownMicrosByNode.remove(nodeId);
@@ -71,11 +73,12 @@ public final class OutageTracker {
     /**
      * Records the outages as faults and returns them. A run that injects faults assumes that nobody else does, so there
      * a node that exits by itself stays a violation, and only a node that was down from the start is exempt.
+     * A local node that has logged a crash during the run is treated so in any run.
      */
     synchronized List<BenchResult.FaultSpan> recordOutages(boolean faultsInjected) {
         List.copyOf(lastDownMicrosByNode.keySet()).forEach(this::onAnswer);
         List.copyOf(impairedMicrosByNode.keySet()).forEach(this::endImpairment);
-        outages.removeIf(outage -> faultsInjected && outage.beginMicros() > 0);
+        outages.removeIf(outage -> (faultsInjected || hasCrashed(outage.nodeId())) && outage.beginMicros() > 0);
         outages.forEach(context.recorder::recordEvent);
         return outages.stream()
                 .map(outage -> new BenchResult.FaultSpan(
@@ -84,6 +87,15 @@ public final class OutageTracker {
                         Math.max(0, context.clock.toSecond(outage.beginMicros())),
                         context.clock.toSecond(outage.endMicros())))
                 .toList();
+    }
+
+    private boolean hasCrashed(int nodeId) {
+        return countCrashes(nodeId) > initialCrashCountsByNode.getOrDefault(nodeId, 0L);
+    }
+
+    private long countCrashes(int nodeId) {
+        LocalCluster cluster = context.target.localCluster();
+        return cluster == null ? 0 : cluster.getProcess(nodeId).countCrashes();
     }
 
     private void endImpairment(int nodeId) {
