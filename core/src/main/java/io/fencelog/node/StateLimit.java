@@ -43,8 +43,8 @@ final class StateLimit {
     }
 
     void update(Set<Integer> peerIds) {
-        long sessionBytes = 0;
-        long totalBytes = 0;
+        long sessionBytes = estimateUnopenedSessionBytes();
+        long totalBytes = sessionBytes;
         long largestBytes = 0;
         for (Replica replica : replicas.getAll()) {
             long replicaBytes = replica.getState().getSessionBytes()
@@ -68,6 +68,19 @@ final class StateLimit {
                 refusalMasksByNode.put(peerId, heartbeat.refusedGrowthMask());
             }
         }
+    }
+
+    /**
+     * No limit refuses an Open, so a granted client ID counts on every shard at once. A hash spreads the IDs over their home
+     * shards, which makes this node's grants a sample of all.
+     */
+    private long estimateUnopenedSessionBytes() {
+        long unopenedBytes = 0;
+        for (Replica replica : replicas.getAll()) {
+            unopenedBytes += replica.getState().getGrantedSessionBytes()
+                    - replica.getState().getLatestSessionBytes();
+        }
+        return Math.max(0, unopenedBytes);
     }
 
     long getStateBytes() {

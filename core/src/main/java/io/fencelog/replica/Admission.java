@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Bounds the memory and the disk space that the writes of all shards of a node occupy. */
 public final class Admission {
+    final ResultBudget results;
+
     private final Storage storage;
     private final DiskCheck diskCheck;
     private final long maxBytes;
@@ -29,6 +31,7 @@ public final class Admission {
     public Admission(Storage storage, Tuning tuning, DiskCheck diskCheck) {
         this.diskCheck = diskCheck;
         this.storage = storage;
+        results = new ResultBudget(storage, tuning);
         maxBytes = tuning.maxUncommittedBytes();
         maxBacklogBytes = tuning.getMaxBacklogBytes();
         stallMillis = 2L * tuning.quorumTimeoutMillis();
@@ -58,9 +61,11 @@ public final class Admission {
         return reason == null ? null : new Reply.Failure(ErrorCode.DISK_FULL, reason);
     }
 
-    /** Like {@link #findDiskRefusal}, but also claims {@code bytes} on this node's disk. */
+    /** Claims {@code bytes} for a delivery, unless {@link #findDiskRefusal} or the memory for uncommitted writes forbids it. */
     boolean tryClaimSpace(Membership membership, ReserveLevel level, long bytes) {
-        return diskCheck.findRefusal(membership, level) == null && storage.tryClaimSpace(level, bytes);
+        return uncommittedBytes <= 3 * Math.max(maxBytes, Limits.MAX_SENT_BYTES_PER_RECORD)
+                && diskCheck.findRefusal(membership, level) == null
+                && storage.tryClaimSpace(level, bytes);
     }
 
     /** Returns whether a follower must drop entries, which its leader sends again later. */

@@ -1,6 +1,7 @@
 package io.fencelog.replica;
 
 import io.fencelog.api.internal.MachineFailures;
+import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.EntrySlice;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.raft.HardState;
@@ -78,7 +79,9 @@ final class Applier {
         return task == null
                 && failure == null
                 && applied.getIndex() < log.getCommitIndex()
-                && !(batch.hasLargeResults && context.admission().isStorageSaturated());
+                && !(batch.hasLargeResults && context.admission().isStorageSaturated())
+                && (shard == ClusterMetadata.METADATA_SHARD
+                        || context.admission().results.hasRoom());
     }
 
     /** Applies entries on the event loop: at least one if {@link #canApply}, and further ones until {@code isOver}. */
@@ -107,7 +110,10 @@ final class Applier {
             isRecalled = false;
             task = workers.queueTask(() -> {
                 state.setLent(false);
-                batch.applyTo(state, false, () -> isRecalled);
+                if (context.admission().results.hasRoomForWorker()) {
+                    batch.applyTo(state, false, () -> isRecalled);
+                    context.admission().results.addWorkerBytes(batch.oversizedResultBytes);
+                }
                 state.setLent(true);
             });
         }
@@ -120,6 +126,7 @@ final class Applier {
             task.join();
             task = null;
             applied.state.setLent(false);
+            context.admission().results.addWorkerBytes(-batch.oversizedResultBytes);
             storeResults();
             batch.clear();
         }
@@ -221,6 +228,7 @@ final class Applier {
     }
 
     private void storeResults() {
+        context.admission().results.addBacklogBytes(batch.oversizedResultBytes);
         indexResults();
         for (int index = 0; index < batch.results.size(); index++) {
             store.appendApplied(batch.results.get(index));

@@ -20,11 +20,17 @@ final class ApplyBatch {
     /** A limit on entries does not bound their results, which may be far larger than the records. */
     private static final int MAX_EXCESS_RESULT_BYTES = 1 << 20;
 
+    /** No limit on entries accounts for results or spilled messages that exceed their entry by this much. */
+    private static final int MIN_OVERSIZED_RESULT_BYTES = 64 << 10;
+
     List<EntrySlice> entries = List.of();
     final List<AppliedEntry> results = new ArrayList<>();
 
     /** The size of the applied entries or of their messages, with {@link #MIN_OPERATION_BYTES} as a floor. */
     long replayBytes;
+
+    /** The size of the results that exceed their entries by {@link #MIN_OVERSIZED_RESULT_BYTES}. */
+    long oversizedResultBytes;
 
     /** Whether the last applied records were smaller than their results. It outlasts {@link #clear}. */
     boolean hasLargeResults;
@@ -52,6 +58,7 @@ final class ApplyBatch {
                     int excessBytes = result.results().length - entry.data().length;
                     hasLargeResults = excessBytes > 0;
                     excessResultBytes += excessBytes;
+                    oversizedResultBytes += excessBytes >= MIN_OVERSIZED_RESULT_BYTES ? excessBytes : 0;
                 }
                 results.add(result);
                 replyEndIndexes.addInt(replies.size());
@@ -78,6 +85,7 @@ final class ApplyBatch {
         replies.clear();
         replyEndIndexes.clear();
         replayBytes = 0;
+        oversizedResultBytes = 0;
         exception = null;
     }
 }

@@ -20,6 +20,10 @@ public enum CallClass {
 
     private static final int VERDICT_BYTES = 64;
     private static final int RECORD_BYTES = 256;
+
+    /** Its sessions on 40 shards. This keeps a burst from passing the state limit between two measurements. */
+    private static final int NEW_CLIENT_ID_BYTES = 2 << 10;
+
     private static final int MAX_REPLY_BYTES = 1 << 20;
 
     public static CallClass of(Request request) {
@@ -54,6 +58,8 @@ public enum CallClass {
             replyBytes = (long) RecordBatch.peekRecordCount(append.batch()) * VERDICT_BYTES;
         } else if (request instanceof Command.Resolve resolve) {
             replyBytes = (long) resolve.count() * VERDICT_BYTES;
+        } else if (request instanceof Command.GrantEpoch grant && grant.expectedEpoch() == 0) {
+            replyBytes = NEW_CLIENT_ID_BYTES;
         } else if (request instanceof Request.Read read) {
             replyBytes = Math.min(read.maxBytes(), (long) read.maxRecords() * RECORD_BYTES);
         }

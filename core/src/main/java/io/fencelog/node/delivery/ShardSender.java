@@ -69,7 +69,7 @@ final class ShardSender {
     }
 
     void tick(long nowMillis) {
-        long intervalMillis = outbox.getBacklogBytes() >= LARGE_BACKLOG_BYTES
+        long intervalMillis = outbox.getBacklogBytes() >= Math.min(LARGE_BACKLOG_BYTES, outbox.getMaxBacklogBytes() / 2)
                 ? LARGE_BACKLOG_INTERVAL_MILLIS
                 : ACKNOWLEDGEMENT_INTERVAL_MILLIS;
         if (nowMillis - acknowledgementMillis >= intervalMillis) {

@@ -138,6 +138,11 @@ public final class MessageQueue {
         lastEndIndex = keptBytes;
     }
 
+    void trimCapacity() {
+        records = Arrays.copyOf(records, lastEndIndex);
+        rows = Arrays.copyOf(rows, messageCount * COLUMN_COUNT);
+    }
+
     /** Returns the index in {@link #records} of the new message. */
     private int addRow(int recordBytes) {
         int startIndex = lastEndIndex;

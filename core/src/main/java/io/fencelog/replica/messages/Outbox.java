@@ -46,6 +46,9 @@ public final class Outbox {
     /** Above this backlog of all pairs, chunks are spilled at any age. */
     private static final long SPILL_BACKLOG_BYTES = 4 << 20;
 
+    /** From format 4 on, also above the shard's equal share of this, because one node may hold every shard. */
+    private static final long CLUSTER_BACKLOG_BYTES = 16 << 20;
+
     /** All that an entry can send, so that the backlog on the heap stops growing. */
     private static final int MAX_SPILL_BYTES_PER_ENTRY =
             MAX_SENT_BYTES_BEFORE_DELIVERY + Limits.MAX_SENT_BYTES_PER_RECORD;
@@ -69,6 +72,7 @@ public final class Outbox {
     private long generation;
     private long contentHash;
     private long backlogBytes;
+    private boolean sharesBacklogLimit;
 
     /** The destinations of the messages since {@link #drainRecentDestinations}. Not part of the replicated state. */
     private final BitSet recentDestinations = new BitSet();
@@ -140,6 +144,17 @@ public final class Outbox {
         }
     }
 
+    public void setFormatVersion(int formatVersion) {
+        sharesBacklogLimit = formatVersion >= ReplicatedFormat.V4;
+    }
+
+    /** Returns the {@link #getBacklogBytes} above which messages are spilled at any age. */
+    public long getMaxBacklogBytes() {
+        return sharesBacklogLimit
+                ? Math.min(SPILL_BACKLOG_BYTES, CLUSTER_BACKLOG_BYTES / shardCount)
+                : SPILL_BACKLOG_BYTES;
+    }
+
     /** Returns the heap that acknowledgements would free. */
     public long getBacklogBytes() {
         return backlogBytes;
@@ -169,6 +184,7 @@ public final class Outbox {
                 results.writeBytes(pair.spill(MAX_CHUNK_BYTES, entry.firstOffset(), results.size()));
                 backlogBytes += pair.getBacklogBytes();
             }
+            pair.getQueue().trimCapacity();
         }
         spillCandidates.clear();
         return new AppliedEntry(
@@ -256,7 +272,7 @@ public final class Outbox {
 
     private boolean isSpillDue(OutboundPair pair, long timestampMillis) {
         return pair.getQueuedBytes() >= Math.min(FULL_CHUNK_BYTES, FIRST_CHUNK_BYTES * (pair.getChunkCount() + 1))
-                && (backlogBytes > SPILL_BACKLOG_BYTES
+                && (backlogBytes > getMaxBacklogBytes()
                         || timestampMillis - pair.getFirstQueuedMillis() >= SPILL_AGE_MILLIS);
     }
 

@@ -8,8 +8,13 @@ public final class ClientIdCounts {
     /** The text before the first dot, or else the leading letters unless all of them are hexadecimal digits. */
     private static final Pattern IDENTITY = Pattern.compile("[^.]*+(?=\\.)|(?i:[a-f]*+[g-z][a-z]*+)");
 
+    /** A row of {@link SessionTable} without its client ID. */
+    private static final int SESSION_ROW_BYTES = 20;
+
     private final RowTable countsByIdentity = new RowTable(1);
     private final RowKey key = new RowKey();
+
+    private long sessionBytesPerShard;
 
     ClientIdCounts() {}
 
@@ -27,7 +32,13 @@ public final class ClientIdCounts {
         return row == RowTable.NONE ? 0 : countsByIdentity.get(row);
     }
 
+    /** Returns the heap that one shard needs for a session of each of these client IDs. */
+    public long getSessionBytesPerShard() {
+        return sessionBytesPerShard;
+    }
+
     void addClientId(String clientId) {
+        sessionBytesPerShard += SESSION_ROW_BYTES + clientId.length();
         long row = countsByIdentity.findRow(key.setName(getIdentity(clientId)));
         if (row == RowTable.NONE) {
             row = countsByIdentity.addRow(key);

@@ -204,6 +204,10 @@ final class SessionTable {
         latest.prefetchRows(lookupCount);
     }
 
+    long getLatestHeapBytes() {
+        return latest.getHeapBytes();
+    }
+
     long getHeapBytes() {
         return latest.getHeapBytes() + superseded.getHeapBytes();
     }

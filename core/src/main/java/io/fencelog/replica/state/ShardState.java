@@ -55,6 +55,7 @@ public final class ShardState {
     }
 
     private final boolean isDataShard;
+    private final int shardCount;
     private final StateMachine machine;
     private final MigrationHooks migration;
     private final Versions versions;
@@ -104,6 +105,7 @@ public final class ShardState {
     /** Creates the state of an empty log. {@link StateMachine#initialize} must have been called. */
     public ShardState(int shard, int shardCount, StateMachine machine) {
         isDataShard = shard != ClusterMetadata.METADATA_SHARD;
+        this.shardCount = shardCount;
         this.machine = machine;
         migration = MigrationHooks.of(machine);
         prefetcher = new RecordPrefetcher(machine, view);
@@ -127,6 +129,7 @@ public final class ShardState {
         state.grants.restore(input);
         if (state.hasMessages()) {
             state.messages.getInbox().setFormatVersion(state.getFormatVersion());
+            state.messages.getOutbox().setFormatVersion(state.getFormatVersion());
             state.messages.restore(input);
             state.view.setFormatVersion(state.getFormatVersion());
         }
@@ -290,6 +293,16 @@ public final class ShardState {
     /** Returns the heap size of the sessions and grants. */
     public long getSessionBytes() {
         return sessions.getHeapBytes() + grants.getHeapBytes();
+    }
+
+    /** Returns the heap for a session on every shard of each client ID whose home is this shard. */
+    public long getGrantedSessionBytes() {
+        return getClientIdCounts().getSessionBytesPerShard() * shardCount;
+    }
+
+    /** Returns the part of {@link #getSessionBytes} that holds the latest session of each client ID. */
+    public long getLatestSessionBytes() {
+        return sessions.getLatestHeapBytes();
     }
 
     /** See {@link StateMachine#getHeapBytes}. */
@@ -683,6 +696,7 @@ public final class ShardState {
         }
         retention.raiseFormat(getFormatVersion());
         messages.getInbox().setFormatVersion(getFormatVersion());
+        messages.getOutbox().setFormatVersion(getFormatVersion());
         keys.raiseFormat(getFormatVersion());
         if (previousFormatVersion == ReplicatedFormat.V2 && normalizesKeys()) {
             caseSensitiveKeyCount = keys.getCount();
