@@ -16,11 +16,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs {@code init} on mounts in a private mount namespace, which needs root. */
+/** Runs commands on mounts in a private mount namespace, which needs root. */
 @Timeout(120)
 class MountedDirectoryTest {
     private static final String MOUNT_OVERLAY =
             "mkdir lower layers/upper layers/work; mount -t overlay none -o lowerdir=lower,upperdir=layers/upper,workdir=layers/work volume";
+
+    private static final String MAIN = " \"$0/bin/java\" -Dfencelog.log.level=INFO -cp \"$1\" " + Main.class.getName();
+    private static final String INIT =
+            MAIN + " init --node 1 --data \"${data:-$PWD/volume/data}\" --config \"$PWD/cluster.yaml\"";
+    private static final String START_SERVER = MAIN
+            + " server --node 1 --config cluster.yaml >log 2>&1 & server=$!; trap 'kill -9 $server; wait' EXIT; until grep -qs 'started in' log; do kill -0 $server; sleep 0.1; done;";
 
     @TempDir
     Path directory;
@@ -50,6 +56,31 @@ class MountedDirectoryTest {
     }
 
     @Test
+    void directoryInALowerLayerIsACopyAtItsFirstStart() throws Exception {
+
+        assertThat(runInNamespace(formatExt4Mount(256, "layers") + INIT + "; mv volume image-layer; mkdir volume; "
+                        + MOUNT_OVERLAY.replace("lowerdir=lower", "lowerdir=image-layer") + "; " + START_SERVER
+                        + "cat log"))
+                .contains("trust=COPIED");
+    }
+
+    @Test
+    void secondServerChangesNothingAfterTheLockFileWasDeleted() throws Exception {
+        String secondServer = "cp volume/data/identity* layers; " + MAIN
+                + " server --node 1 --config cluster.yaml || for file in layers/*; do cmp $file volume/data/${file#*/}; done; echo unchanged";
+
+        assertThat(runInNamespace(INIT + "; " + START_SERVER + "rm volume/data/lock; " + secondServer))
+                .contains("unchanged");
+    }
+
+    @Test
+    void explainsATemporaryDirectoryThatIsNotExecutable() throws Exception {
+        assertThat(runInit("mount -t tmpfs -o noexec none layers; JAVA_TOOL_OPTIONS=-Djna.tmpdir=$PWD/layers"))
+                .contains("mounted noexec")
+                .doesNotContain("\tat ");
+    }
+
+    @Test
     void refusesTmpfsOverAnotherMount() throws Exception {
         assertThat(runInit(formatExt4Mount(256, "volume") + "mount -t tmpfs none volume;"))
                 .contains("is on tmpfs");
@@ -76,8 +107,7 @@ class MountedDirectoryTest {
     }
 
     private String runInit(String commandPrefix) throws Exception {
-        return runInNamespace(commandPrefix + " \"$0/bin/java\" -cp \"$1\" " + Main.class.getName()
-                + " init --node 1 --data \"${data:-$PWD/volume/data}\" --config \"$PWD/cluster.yaml\"");
+        return runInNamespace(commandPrefix + INIT);
     }
 
     /** Returns the standard output and error of {@code script}. */

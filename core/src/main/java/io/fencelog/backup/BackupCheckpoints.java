@@ -1,6 +1,7 @@
 package io.fencelog.backup;
 
 import io.fencelog.api.Limits;
+import io.fencelog.replica.CheckpointQuota;
 import java.util.HexFormat;
 
 /**
@@ -11,7 +12,7 @@ public final class BackupCheckpoints {
     /** The owner of a directory whose checkpoint only administrators may change. */
     public static final String NO_OWNER = "";
 
-    private static final String PREFIX = "fencelog-backup.";
+    private static final String PREFIX = CheckpointQuota.BACKUP_PREFIX;
     private static final int ID_LENGTH = 2 * Long.BYTES;
 
     private BackupCheckpoints() {}

@@ -6,11 +6,15 @@ import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.replica.state.ShardState;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Proposes a leader's checkpoint changes, and refuses those that a later change has made stale. The log gets only
@@ -26,6 +30,9 @@ final class CheckpointRequests {
 
     /** Has a key for exactly the consumers with an unapplied change. */
     private final Map<String, Queue<WaitingChange>> waitingByConsumer = new LinkedHashMap<>();
+
+    /** The consumers whose unapplied change adds a checkpoint. */
+    private final Set<String> addedConsumers = new HashSet<>();
 
     private record WaitingChange(Command.SetCheckpoint change, Consumer<Reply> callback) {}
 
@@ -62,13 +69,17 @@ final class CheckpointRequests {
         while (!waiting.isEmpty()) {
             WaitingChange next = waiting.remove();
             // A refusal by ProposalQueue.add would recurse once for each waiting change.
-            Reply.Failure refusal = proposals.findDiskRefusal(next.change());
+            Reply.Failure refusal = findRefusal(next.change());
             if (state.isStale(next.change())) {
                 answerStaleChange(next.change(), next.callback());
             } else if (refusal != null) {
                 next.callback().accept(refusal);
             } else {
+                if (addsCheckpoint(next.change())) {
+                    addedConsumers.add(consumer);
+                }
                 proposals.add(next.change(), reply -> {
+                    addedConsumers.remove(consumer);
                     next.callback().accept(reply);
                     proposeNext(consumer, waiting);
                 });
@@ -76,6 +87,20 @@ final class CheckpointRequests {
             }
         }
         waitingByConsumer.remove(consumer);
+    }
+
+    private boolean addsCheckpoint(Command.SetCheckpoint change) {
+        return !change.isDeletion() && !state.describe().checkpoints().containsKey(change.consumer());
+    }
+
+    private Reply.@Nullable Failure findRefusal(Command.SetCheckpoint change) {
+        Reply.Failure refusal = proposals.findDiskRefusal(change);
+        return refusal == null && addsCheckpoint(change)
+                ? CheckpointQuota.findRefusal(
+                        change.consumer(),
+                        Stream.concat(state.describe().checkpoints().keySet().stream(), addedConsumers.stream())
+                                .toList())
+                : refusal;
     }
 
     /** A change is stale after its own first attempt too, so it succeeds if a linearizable read finds its offset. */

@@ -27,21 +27,29 @@ final class GrowthFilter {
         String refusal = host.findStateRefusal(
                 replica, grant.expectedEpoch() == 0 ? StateGrowth.NEW_CLIENT_ID : StateGrowth.NEW_EPOCH);
         if (refusal == null && grant.expectedEpoch() == 0) {
-            refusal = findQuotaRefusal(ClientIdCounts.getIdentity(grant.clientId()));
+            refusal = findQuotaRefusal(grant.clientId());
         }
         return refusal == null ? null : new Reply.Failure(ErrorCode.STATE_FULL, refusal);
     }
 
     /** A hash spreads client IDs evenly over their home shards, so each shard enforces its share of the quota. */
-    private @Nullable String findQuotaRefusal(String identity) {
+    private @Nullable String findQuotaRefusal(String clientId) {
+        ClientIdCounts counts = replica.getState().getClientIdCounts();
+        String identity = ClientIdCounts.getIdentity(clientId);
+        int shardCount = host.getMetadata().shardCount();
         long quota = host.getClientIdQuota();
-        return replica.getState().getClientIdCounts().getCount(identity)
-                                * host.getMetadata().shardCount()
-                        < quota
-                ? null
-                : "identity=\"" + identity + "\" has reached its quota of about " + quota
-                        + " client IDs, which are never deleted;"
-                        + " reuse one client ID per process, and identify payments with idempotency keys";
+        String cause;
+        if (counts.getCount(identity) * shardCount >= quota) {
+            cause = "identity=\"" + identity + "\" has reached its quota of about " + quota + " client IDs";
+        } else if (clientId.indexOf('.') < 0 && counts.getUndottedCount() * shardCount >= quota * 3 / 2) {
+            // Random IDs have many identities, and evade the quota of each.
+            cause = "new client IDs need the form NAME.NUMBER, because there are about " + quota * 3 / 2
+                    + " without a dot";
+        } else {
+            return null;
+        }
+        return cause
+                + ", which are never deleted; reuse one client ID per process, and identify payments with idempotency keys";
     }
 
     /**

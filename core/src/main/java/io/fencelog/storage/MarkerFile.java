@@ -37,7 +37,7 @@ final class MarkerFile {
     private final StorageContext context;
     private final WriteAheadLog wal;
     private final int generation;
-    private final boolean isMissing;
+
     private long inodeId;
 
     /** The other markers of a restored directory. They are evidence until the lowered trust is durable. */
@@ -66,14 +66,13 @@ final class MarkerFile {
                 .max(Comparator.comparingLong(FileName::getFileId))
                 .orElse(FIRST_NAME);
         surplusNames = new ArrayList<>(stored);
-        isMissing = !surplusNames.remove(name);
+        surplusNames.remove(name);
     }
 
     /** Creates the marker if none is stored, and reads its inode. Blocks; the caller syncs the directory. */
     void openFile() throws IOException {
-        if (isMissing) {
-            createFile(context.disk, name);
-        }
+        // On an overlay, this gives a stored marker the inode that its first rename would.
+        createFile(context.disk, name);
         InodeStatus inode = context.disk.readInodeStatus(name.toString());
         inode.checkBirthTime(context.disk.toString());
         inodeId = computeInodeId(inode, inode.birthNanos());

@@ -4,9 +4,12 @@ import io.fencelog.server.config.ClusterConfig;
 import io.fencelog.server.config.NodeConfig;
 import io.fencelog.storage.disk.LinuxFiles;
 import io.fencelog.storage.disk.LocalDisk;
+import io.fencelog.storage.file.FileName;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +22,7 @@ public final class FileSystemCheck {
 
     /** A test cluster, which is one with {@link ClusterConfig#faultInjection}, may be in memory. */
     public static void checkDataDirectory(ClusterConfig config, NodeConfig node) throws IOException {
+        LinuxFiles.loadLibrary();
         Path existing = findExistingAncestor(node.dataDirectory().toAbsolutePath());
         String volatileName = config.faultInjection() ? null : findVolatileName(existing);
         if (volatileName != null) {
@@ -27,6 +31,19 @@ public final class FileSystemCheck {
                             .formatted(node.dataDirectory(), node.id(), volatileName));
         }
         LinuxFiles.readInodeStatus(existing).checkBirthTime(node.dataDirectory().toString());
+        if (Files.isDirectory(node.dataDirectory()) && LinuxFiles.readFileSystemType(existing) == OVERLAY_TYPE) {
+            copyUpMarkers(existing);
+        }
+    }
+
+    /** Every container of an image starts from the same lower layer, so that is a copy. Its marker shows this once it is copied up. */
+    private static void copyUpMarkers(Path directory) throws IOException {
+        for (FileName name : FileName.listFiles(new LocalDisk(directory))) {
+            if (name.kind() == FileName.Kind.MARKER) {
+                FileChannel.open(directory.resolve(name.toString()), StandardOpenOption.WRITE)
+                        .close();
+            }
+        }
     }
 
     /** An overlay hides the type of its upper layer, whose path a container cannot reach. A node must start on a full one too. */

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.Sharding;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.Reply;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** One party's use of the state that all share. */
@@ -21,5 +24,19 @@ class ClientQuotaScenarioTest extends Scenario {
         events.runFor(200);
 
         assertThat(getStatus(1).stateBytes() - initialBytes).isGreaterThan(200L * shardCount * 64);
+    }
+
+    @Test
+    void identityWithManyCheckpointsLeavesSomeForBackupsAndOtherIdentities() {
+        List<Reply> replies = new ArrayList<>();
+        cluster.getNode(1).getProcess().submit(node -> {
+            for (int index = 0; index < 1100; index++) {
+                getReplica(1).serve(new Command.SetCheckpoint("reports.job-" + index, 0), replies::add);
+            }
+        });
+        simulation.waitUntil("checkpoints-answered", () -> replies.size() == 1100);
+
+        callWithRetries(new Command.SetCheckpoint("fencelog-backup.0123456789abcdef", 0), SHARD);
+        callWithRetries(new Command.SetCheckpoint("billing", 0), SHARD);
     }
 }

@@ -16,6 +16,8 @@ public final class ClientIdCounts {
 
     private long sessionBytesPerShard;
 
+    private long undottedCount;
+
     ClientIdCounts() {}
 
     /**
@@ -32,12 +34,18 @@ public final class ClientIdCounts {
         return row == RowTable.NONE ? 0 : countsByIdentity.get(row);
     }
 
+    /** Returns the number of client IDs without a dot, whose identity is a guess. */
+    public long getUndottedCount() {
+        return undottedCount;
+    }
+
     /** Returns the heap that one shard needs for a session of each of these client IDs. */
     public long getSessionBytesPerShard() {
         return sessionBytesPerShard;
     }
 
     void addClientId(String clientId) {
+        undottedCount += clientId.indexOf('.') < 0 ? 1 : 0;
         sessionBytesPerShard += SESSION_ROW_BYTES + clientId.length();
         long row = countsByIdentity.findRow(key.setName(getIdentity(clientId)));
         if (row == RowTable.NONE) {

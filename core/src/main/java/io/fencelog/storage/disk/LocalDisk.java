@@ -46,11 +46,25 @@ public final class LocalDisk implements Disk {
             throw createLockedError();
         }
         try {
-            FileChannel channel = openLockedChannel();
-            return () -> {
-                channel.close();
-                LOCKED_DIRECTORIES.remove(realPath);
-            };
+            // The directory's lock outlasts a deletion of the file. The file's lock excludes earlier releases and other
+            // hosts.
+            Closeable directoryLock = LinuxFiles.tryLockDirectory(realPath);
+            if (directoryLock == null) {
+                throw createLockedError();
+            }
+            try {
+                FileChannel channel = openLockedChannel();
+                return () -> {
+                    if (channel.isOpen()) {
+                        channel.close();
+                        directoryLock.close();
+                        LOCKED_DIRECTORIES.remove(realPath);
+                    }
+                };
+            } catch (IOException e) {
+                directoryLock.close();
+                throw e;
+            }
         } catch (IOException e) {
             LOCKED_DIRECTORIES.remove(realPath);
             throw e;

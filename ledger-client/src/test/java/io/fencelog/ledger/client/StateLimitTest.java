@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.PrimitiveIterator;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
@@ -86,6 +87,23 @@ class StateLimitTest {
                         new LedgerClient(transport.connectClient(clientId).join());
                 assertThat(ledger.deposit(7, 1).join()).isInstanceOf(LedgerOutcome.Posted.class);
             }
+        }
+    }
+
+    @Test
+    void randomClientIdsLeaveRoomForOtherIdentities() throws IOException {
+        try (EmbeddedCluster cluster = startCluster();
+                FencelogTransport transport =
+                        FencelogClient.builder().servers(cluster.getServers()).connectTransport()) {
+            SplittableRandom random = new SplittableRandom(1);
+            fillUntilRefused(
+                    "new client IDs",
+                    unused -> transport.connectClient(
+                            new String(random.ints(20, 'g', 'z').toArray(), 0, 20)));
+
+            LedgerClient ledger =
+                    new LedgerClient(transport.connectClient("engine.1").join());
+            assertThat(ledger.deposit(7, 1).join()).isInstanceOf(LedgerOutcome.Posted.class);
         }
     }
 

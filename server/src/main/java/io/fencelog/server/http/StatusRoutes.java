@@ -31,7 +31,9 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,8 +50,6 @@ final class StatusRoutes {
     private final MetricsExporter exporter;
     private final ClusterStatusFetcher clusterStatus;
     private final Executor metricsThread;
-    /** The scrape that has not started yet. Requests share it, so the metrics thread has at most one queued task. */
-    private final AtomicReference<@Nullable CompletableFuture<Response>> queuedScrape = new AtomicReference<>();
 
     StatusRoutes(
             NodeService service,
@@ -64,10 +64,14 @@ final class StatusRoutes {
         this.metricsThread = metricsThread;
     }
 
-    /** Returns the routes that the probe port serves too, to anyone. */
+    /** Returns the routes that the probe port serves, to anyone. */
     List<Route> getProbeRoutes() {
+        return createMonitoringRoutes(MetricsExporter::scrapeAnonymizedMetrics);
+    }
+
+    private List<Route> createMonitoringRoutes(Function<MetricsExporter, byte[]> scraper) {
         return List.of(
-                Route.of("GET /metrics", exchange -> scrapeMetrics()),
+                createMetricsRoute(scraper),
                 Route.of("GET /livez", exchange -> completedFuture(Response.ofJson(Map.of("live", true)))),
                 Route.of("GET /readyz", exchange -> completedFuture(checkReadiness())));
     }
@@ -84,7 +88,8 @@ final class StatusRoutes {
                 createFileRoute("/status.js", "status.js", "text/javascript"),
                 createFileRoute("/status.css", "status.css", "text/css"),
                 createFileRoute("/openapi.yaml", "openapi.yaml", "application/yaml"));
-        return Stream.concat(getProbeRoutes().stream(), otherRoutes).toList();
+        return Stream.concat(createMonitoringRoutes(MetricsExporter::scrapeMetrics).stream(), otherRoutes)
+                .toList();
     }
 
     /** Renders a report with replicas, which a starting node does not have yet. */
@@ -170,15 +175,19 @@ final class StatusRoutes {
                 service.getNodeConfig().dataDirectory().toAbsolutePath().toString()));
     }
 
-    private CompletableFuture<Response> scrapeMetrics() {
-        CompletableFuture<Response> scrape = new CompletableFuture<>();
-        CompletableFuture<Response> queued = queuedScrape.compareAndExchange(null, scrape);
-        return queued == null ? scrape.completeAsync(this::renderMetrics, metricsThread) : queued;
-    }
-
-    private Response renderMetrics() {
-        queuedScrape.set(null);
-        return Response.ofContent(MetricsExporter.CONTENT_TYPE, exporter.scrapeMetrics());
+    private Route createMetricsRoute(Function<MetricsExporter, byte[]> scraper) {
+        // Requests share the scrape that has not started yet, so the metrics thread has at most one queued task per
+        // port.
+        AtomicReference<@Nullable CompletableFuture<Response>> queuedScrape = new AtomicReference<>();
+        Supplier<Response> renderer = () -> {
+            queuedScrape.set(null);
+            return Response.ofContent(MetricsExporter.CONTENT_TYPE, scraper.apply(exporter));
+        };
+        return Route.of("GET /metrics", exchange -> {
+            CompletableFuture<Response> scrape = new CompletableFuture<>();
+            CompletableFuture<Response> queued = queuedScrape.compareAndExchange(null, scrape);
+            return queued == null ? scrape.completeAsync(renderer, metricsThread) : queued;
+        });
     }
 
     private Response checkReadiness() {

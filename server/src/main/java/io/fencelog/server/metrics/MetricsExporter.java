@@ -1,6 +1,8 @@
 package io.fencelog.server.metrics;
 
+import io.fencelog.protocol.ClusterIdentity;
 import io.fencelog.protocol.TimeSource;
+import io.fencelog.replica.CheckpointQuota;
 import io.fencelog.server.service.NodeService;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -13,8 +15,11 @@ import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.UUID;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 
 /** Renders all metrics of one node in the Prometheus text format. Thread-safe. */
 public final class MetricsExporter {
@@ -22,6 +27,13 @@ public final class MetricsExporter {
 
     private static final int DISK_SAMPLE_INTERVAL_SECONDS = 10;
 
+    /** Alerts recognize a backup by its prefix, so that stays. */
+    private static final Pattern CONSUMER_LABEL =
+            Pattern.compile("(consumer=\"(?:" + Pattern.quote(CheckpointQuota.BACKUP_PREFIX) + ")?)([^\"]*)");
+
+    private static final int PSEUDONYM_LENGTH = 13;
+
+    private final NodeService service;
     private final PrometheusRegistry registry = new PrometheusRegistry();
     private final PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
     private final Counter httpResponses = Counter.builder()
@@ -33,6 +45,7 @@ public final class MetricsExporter {
 
     /** Samples free space on {@code diskSampler} until that is shut down, so that a hung disk delays no scrape. */
     public MetricsExporter(NodeService service, NodeMetrics metrics, ScheduledExecutorService diskSampler) {
+        this.service = service;
         DiskSpaceTrend diskSpace = new DiskSpaceTrend();
         File dataDirectory = service.getNodeConfig().dataDirectory().toFile();
         diskSampler.scheduleWithFixedDelay(
@@ -65,5 +78,18 @@ public final class MetricsExporter {
             throw new UncheckedIOException(e);
         }
         return output.toByteArray();
+    }
+
+    /** Replaces each consumer's name by a hash that is equal on all nodes. It is salted with the instance ID, which no metric shows. */
+    public byte[] scrapeAnonymizedMetrics() {
+        long instanceId =
+                ClusterIdentity.of(service.getStatus().node().metadata()).instanceId();
+        return CONSUMER_LABEL
+                .matcher(new String(scrapeMetrics(), StandardCharsets.UTF_8))
+                .replaceAll(label -> label.group(1)
+                        + UUID.nameUUIDFromBytes((instanceId + label.group()).getBytes(StandardCharsets.UTF_8))
+                                .toString()
+                                .substring(0, PSEUDONYM_LENGTH))
+                .getBytes(StandardCharsets.UTF_8);
     }
 }

@@ -3,6 +3,7 @@ package io.fencelog.server.net;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.Limits;
 import io.fencelog.node.ClientConnection;
+import io.fencelog.protocol.BackupRequest;
 import io.fencelog.protocol.CallClass;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Message;
@@ -15,6 +16,7 @@ import io.fencelog.server.config.Limit;
 import io.fencelog.server.security.AccessPolicy;
 import io.fencelog.server.security.AuditLog;
 import io.fencelog.server.security.Caller;
+import io.fencelog.server.security.CallerRole;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -31,6 +33,7 @@ public final class CallAuthorizer {
     private final BooleanSupplier lacksRevocations;
 
     private final TimeSource time;
+    private final HoldQuota holdQuota;
     private final int maxNewSessionsPerSecond;
     private final Map<String, Integer> newSessionsByIdentity = new HashMap<>();
     private long currentSecond;
@@ -42,6 +45,7 @@ public final class CallAuthorizer {
         this.auditLog = auditLog;
         this.loop = loop;
         this.time = time;
+        holdQuota = new HoldQuota(time, config.shards());
         maxNewSessionsPerSecond = config.getLimit(Limit.MAX_NEW_SESSIONS_PER_SECOND);
     }
 
@@ -51,7 +55,7 @@ public final class CallAuthorizer {
         String action = null;
         try {
             action = AccessPolicy.describeAdministrativeAction(caller, call.request());
-            refusal = findRefusal(caller, call.request());
+            refusal = findRefusal(caller, call.shard(), call.request());
         } catch (IllegalArgumentException e) {
             refusal = new Reply.Failure(ErrorCode.INVALID_REQUEST, String.valueOf(e.getMessage()));
         }
@@ -90,7 +94,7 @@ public final class CallAuthorizer {
         return new Reply.Failure(ErrorCode.OVERLOADED, subject + " reached limits." + limit.getKey() + "=" + value);
     }
 
-    private Reply.@Nullable Failure findRefusal(Caller caller, Request request) {
+    private Reply.@Nullable Failure findRefusal(Caller caller, int shard, Request request) {
         if (lacksRevocations.getAsBoolean()) {
             return new Reply.Failure(
                     ErrorCode.UNAVAILABLE,
@@ -102,6 +106,9 @@ public final class CallAuthorizer {
         }
         if (request instanceof Command.Administer administer) {
             checkNewHost(MetadataChange.decode(administer.change()));
+        }
+        if (request instanceof BackupRequest.HoldMessages hold && caller.role() == CallerRole.CONSUMER) {
+            return holdQuota.chargeHold(caller.identity(), shard, hold);
         }
         if (request instanceof Command.GrantEpoch && countNewSession(caller) > maxNewSessionsPerSecond) {
             return createOverloadFailure(

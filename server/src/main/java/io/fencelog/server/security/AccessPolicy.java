@@ -5,13 +5,18 @@ import io.fencelog.protocol.BackupRequest;
 import io.fencelog.protocol.ChunkRequest.FetchSnapshot;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.CommandType;
+import io.fencelog.protocol.IdempotencyKey;
+import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.admin.MetadataChange;
+import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which requests a caller may send, and which of them are administrative actions. */
 public final class AccessPolicy {
+    private static final int MAX_LOGGED_KEY_BYTES = 256;
+
     private AccessPolicy() {}
 
     /**
@@ -68,17 +73,12 @@ public final class AccessPolicy {
         if (request instanceof Command.Administer administer) {
             return MetadataChange.decode(administer.change()).toString();
         }
-        if (request instanceof Command.Trim
-                || request instanceof Command.AbandonRecords
-                || request instanceof Command.ReconcileKeys
-                || request instanceof Command.AbandonKeys
-                || request instanceof Command.FinishOrphans
-                || request instanceof Request.TransferLeader) {
-            return request.toString();
+        if (request instanceof Request.Replay replay) {
+            return "Replay[" + describeReplayed(replay.request()) + "]";
         }
         String ownedName = findOwnedName(request);
         if (ownedName == null) {
-            return getName(request);
+            return request.toString();
         }
         boolean isForeignName = !caller.equals(Caller.UNAUTHENTICATED) && !caller.ownsName(ownedName);
         if (request instanceof Command.GrantEpoch grant && isForeignName) {
@@ -88,6 +88,27 @@ public final class AccessPolicy {
                 ? isForeignName || checkpoint.isDeletion()
                 : isForeignName && request instanceof Command.Close;
         return isAdministrative ? request.toString() : null;
+    }
+
+    private static String describeReplayed(Request request) {
+        IdempotencyKey key = request instanceof Command.Resolve resolve ? resolve.key() : null;
+        if (request instanceof Command.Append append && append.settlesKey()) {
+            append.checkFields();
+            RecordBatch batch = new RecordBatch().wrap(append.batch(), 0);
+            batch.next();
+            key = KeyedBatch.decodeKey(batch);
+        }
+        return key == null
+                ? request.toString()
+                : "%s[recordKeyHex=%s, idempotencyKey=%s]"
+                        .formatted(
+                                getName(request),
+                                HexFormat.of()
+                                        .formatHex(
+                                                key.recordKey(),
+                                                0,
+                                                Math.min(key.recordKey().length, MAX_LOGGED_KEY_BYTES)),
+                                key.text());
     }
 
     private static boolean isInternal(Request request) {

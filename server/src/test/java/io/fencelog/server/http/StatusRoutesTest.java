@@ -76,6 +76,18 @@ class StatusRoutesTest {
     }
 
     @Test
+    void hidesConsumerNamesOnTheProbePort() throws IOException {
+        node.publishStatus(ServerStatus.Phase.RUNNING, 0, List.of(createReplica(0, ReplicaRole.LEADER, 1)));
+
+        try (RawHttpConnection probe =
+                new RawHttpConnection(node.getNodeConfig().probePort())) {
+            assertThat(probe.fetchResponse("GET /metrics", "").body())
+                    .contains("fencelog_consumer_lag_records{consumer=")
+                    .doesNotContain("billing");
+        }
+    }
+
+    @Test
     void exportsCountersHistogramsAndConsumerLag() throws IOException {
         node.publishStatus(ServerStatus.Phase.RUNNING, 250, List.of(createReplica(0, ReplicaRole.LEADER, 1)));
         node.metrics.count(ReplicaMetrics.Event.NEVER_VERDICTS, 3);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fencelog.api.RequestId;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.IdempotencyKey;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.RecordBatch;
@@ -12,6 +13,7 @@ import io.fencelog.protocol.Request;
 import io.fencelog.protocol.SessionId;
 import io.fencelog.protocol.admin.MetadataChange;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -112,6 +114,23 @@ class AccessPolicyTest {
                         .contains("engine"));
         assertThat(AccessPolicy.describeAdministrativeAction(admin, new Command.GrantEpoch("operator", 1, "n")))
                 .isNull();
+    }
+
+    @Test
+    void describesEachActionWithItsParameters() {
+        Caller admin = new Caller("operator", CallerRole.ADMIN);
+        IdempotencyKey key = new IdempotencyKey(new byte[] {'7'}, "rent");
+        Request append = KeyedBatch.createAppend(key.getId(), key.recordKey(), new byte[] {1}, key.text());
+
+        assertThat(Stream.of(
+                                new Command.ResumeMessages(4),
+                                new Request.Replay(append),
+                                new Request.Replay(key.createResolve()))
+                        .map(request -> AccessPolicy.describeAdministrativeAction(admin, request)))
+                .containsExactly(
+                        "ResumeMessages[trimBeforeOffset=4]",
+                        "Replay[Append[recordKeyHex=37, idempotencyKey=rent]]",
+                        "Replay[Resolve[recordKeyHex=37, idempotencyKey=rent]]");
     }
 
     @Test

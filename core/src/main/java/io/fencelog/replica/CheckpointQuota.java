@@ -1,0 +1,40 @@
+package io.fencelog.replica;
+
+import io.fencelog.api.ErrorCode;
+import io.fencelog.protocol.Reply;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a shard's last checkpoints for the identities that have few, so that no identity can block a backup or another consumer. */
+public final class CheckpointQuota {
+    /** Starts the name of a backup's checkpoint, whose owner precedes its last dot. */
+    public static final String BACKUP_PREFIX = "fencelog-backup.";
+
+    /** Leaves 128 of a shard's checkpoints. */
+    private static final int UNRESERVED_COUNT = 896;
+
+    private static final int GUARANTEED_COUNT = 8;
+
+    private CheckpointQuota() {}
+
+    /** Returns why {@code consumer} may not be added to the shard's {@code consumers}, or null. */
+    static Reply.@Nullable Failure findRefusal(String consumer, List<String> consumers) {
+        String owner = getOwner(consumer);
+        if (consumers.size() < UNRESERVED_COUNT
+                || consumers.stream()
+                                .filter(name -> getOwner(name).equals(owner))
+                                .count()
+                        < GUARANTEED_COUNT) {
+            return null;
+        }
+        return new Reply.Failure(
+                ErrorCode.INVALID_REQUEST,
+                "consumer=%s is refused: the shard has %d checkpoints, and the remaining ones are reserved for identities with fewer than %d; delete unused ones of %s"
+                        .formatted(consumer, consumers.size(), GUARANTEED_COUNT, owner));
+    }
+
+    private static String getOwner(String consumer) {
+        int endIndex = consumer.startsWith(BACKUP_PREFIX) ? consumer.lastIndexOf('.') : consumer.indexOf('.');
+        return endIndex < 0 ? consumer : consumer.substring(0, endIndex);
+    }
+}
