@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * unknown when an entry is proposed, so apply waits instead. It waits only for the disk, never for a later entry.
  */
 final class ResultBudget {
-    private static final long MIN_LIMIT_BYTES = 16 << 20;
+    private static final long MIN_LIMIT_BYTES = 8 << 20;
 
     private final Storage storage;
     private final long maxBytes;
@@ -22,7 +22,7 @@ final class ResultBudget {
 
     ResultBudget(Storage storage, Tuning tuning) {
         this.storage = storage;
-        maxBytes = Math.max(MIN_LIMIT_BYTES, tuning.maxUncommittedBytes());
+        maxBytes = Math.max(MIN_LIMIT_BYTES, tuning.maxUncommittedBytes() / 2);
     }
 
     /** Returns whether a batch may start. A full disk may take nothing until a trim is applied, so nothing waits for it. */

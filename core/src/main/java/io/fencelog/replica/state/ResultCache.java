@@ -24,6 +24,9 @@ final class ResultCache {
     private static final int RECORD_COUNT_FIELD = 16;
     private static final int HEADER_BYTES = 20;
 
+    /** Smaller results of {@link #lastUsed} are part of a replica's fixed overhead. */
+    private static final int MIN_COUNTED_COPY_BYTES = 16 << 10;
+
     private final EntryList rows = new EntryList();
     private final LongFunction<LogEntry> log;
 
@@ -100,7 +103,10 @@ final class ResultCache {
     /** Omits the headers, which the log's overhead per entry covers. */
     long getByteCount() {
         long headerBytes = (getEndPosition() - getStartPosition()) * HEADER_BYTES;
-        return rows.getBytesBetween(rows.getBaseIndex(), rows.getLastIndex()) - headerBytes;
+        int copyBytes = lastUsed == null ? 0 : lastUsed.results().length;
+        return rows.getBytesBetween(rows.getBaseIndex(), rows.getLastIndex())
+                - headerBytes
+                + (copyBytes < MIN_COUNTED_COPY_BYTES ? 0 : copyBytes);
     }
 
     private long getLongField(long position, int field) {
