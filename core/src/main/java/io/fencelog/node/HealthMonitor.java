@@ -87,7 +87,7 @@ final class HealthMonitor {
     }
 
     boolean isSlowerThanPeers() {
-        return slowness.getProblem() != null;
+        return slowness.isConfirmed();
     }
 
     boolean isStopping() {

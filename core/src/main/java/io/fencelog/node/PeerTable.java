@@ -187,6 +187,11 @@ final class PeerTable implements Peers {
     }
 
     @Override
+    public boolean isBulkReceiving(int nodeId) {
+        return network.isReceiving(nodeId, TrafficClass.BULK);
+    }
+
+    @Override
     public long getSilenceMillis(int nodeId) {
         return clock.getAsLong() - getPeer(nodeId).messageMillis;
     }

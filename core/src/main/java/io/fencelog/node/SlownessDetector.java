@@ -52,6 +52,8 @@ final class SlownessDetector {
     private long meanPeerDelayMicros;
     private int delayedPeriodBits;
     private @Nullable String problem;
+    private long problemStartMillis;
+    private boolean confirmed;
 
     /** {@code liveHeartbeats} returns the last heartbeat of a peer, or null unless the peer is alive. */
     SlownessDetector(
@@ -69,6 +71,11 @@ final class SlownessDetector {
     @Nullable
     String getProblem() {
         return problem;
+    }
+
+    /** Returns whether the problem has outlasted the delay of the peers' reports, which may show that they are as slow. */
+    boolean isConfirmed() {
+        return confirmed;
     }
 
     LinkTiming createTiming(int peerId) {
@@ -100,11 +107,16 @@ final class SlownessDetector {
         String finding = comparePeriod(peerIds, ownHealth == Health.NORMAL ? Health.NORMAL : Health.WARMING_UP);
         loop.startPeriod();
         if (finding != null && problem == null) {
+            problemStartMillis = nowMillis;
             LOG.warn("{}; moving its leaders and clients to other nodes", finding);
         } else if (finding == null && problem != null) {
             LOG.info("the node is no longer slower than its peers");
         }
         problem = finding;
+        confirmed = problem != null
+                && (reportedDelayMicros < SEVERE_DELAY_MICROS
+                        || ((delayedPeriodBits & 1) != 0
+                                && 1000 * (nowMillis - problemStartMillis) >= reportedDelayMicros));
     }
 
     private @Nullable String comparePeriod(Collection<Integer> peerIds, Health minPeerHealth) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies entries into a recovering replica's log, from the peers whose answers to its probes are ahead of that log. */
 final class LogCopier {
-    /** A chunk is overdue once its donor answers a probe that was sent this long after the fetch, however slow the link. */
+    /** A chunk is overdue once its donor answers a probe that was sent this long after the fetch, plus {@link #queuedMillis}. */
     private static final long CHUNK_TIMEOUT_MILLIS = 1000;
 
     /** A donor is known to hold entries that this replica lacks, so it gets more time than another silent peer. */
@@ -43,6 +43,10 @@ final class LogCopier {
     /** When the timeout of the pending fetch began. */
     private long fetchMillis;
 
+    /** For how long since {@code fetchMillis} the donor's connection has delivered data, behind which the chunk may be queued. */
+    private long queuedMillis;
+
+    private long checkMillis;
     private int abandonedCount;
 
     /** An answer that waits for {@link RaftOwner#verifyDonor} or {@link RaftOwner#trySaveForkedEntries}. */
@@ -80,7 +84,11 @@ final class LogCopier {
             return;
         }
         long answerAgeMillis = probes.getAnswerAgeMillis(donorId);
-        if (getWaitedMillis() - answerAgeMillis >= CHUNK_TIMEOUT_MILLIS) {
+        if (context.getPeers().isBulkReceiving(donorId)) {
+            queuedMillis += context.getNowMillis() - checkMillis;
+        }
+        checkMillis = context.getNowMillis();
+        if (getWaitedMillis() - queuedMillis - answerAgeMillis >= CHUNK_TIMEOUT_MILLIS) {
             abandonDonor();
         } else if (answerAgeMillis >= DONOR_TIMEOUT_MILLIS
                 || expectedIndex < log.getCommitIndex()
@@ -128,13 +136,13 @@ final class LogCopier {
             if (deferredChunk == null) {
                 fetchAfter(expectedIndex, fetch.lastIndex(), fetch.lastTerm(), 1);
             } else {
-                fetchMillis = context.getNowMillis();
+                restartTimeout(0);
             }
         } else if (chunk.snapshotRequired()) {
             context.owner().fetchSnapshot(donorId, true);
             // The fetch stays pending until the next probe repeats it, because another donor would restart the
             // transfer.
-            fetchMillis = context.getNowMillis() + PeerProbes.INTERVAL_MILLIS;
+            restartTimeout(PeerProbes.INTERVAL_MILLIS);
         } else if (chunk.entries().isEmpty() || chunk.previousIndex() < log.getCommitIndex()) {
             abandonDonor();
         } else if (!log.canCompareChecksum(chunk.previousIndex(), chunk.previousChecksum())
@@ -169,7 +177,7 @@ final class LogCopier {
         long copiedIndex = chunk.previousIndex() + chunk.entries().size();
         if (chunk.continued()) {
             expectedIndex = copiedIndex;
-            fetchMillis = context.getNowMillis();
+            restartTimeout(0);
         } else if (copiedIndex < fetch.lastIndex()) {
             int chunkCount = Math.min(MAX_CHUNK_COUNT, CHUNK_COUNT_FACTOR * fetch.chunkCount());
             fetchAfter(copiedIndex, fetch.lastIndex(), fetch.lastTerm(), chunkCount);
@@ -228,8 +236,14 @@ final class LogCopier {
         pending = new RaftMessage.LogFetch(
                 context.shard(), context.getTerm(), nonce, previousIndex, lastIndex, lastTerm, chunkCount);
         expectedIndex = previousIndex;
-        fetchMillis = context.getNowMillis();
+        restartTimeout(0);
         context.send(donorId, pending);
+    }
+
+    private void restartTimeout(long delayMillis) {
+        checkMillis = context.getNowMillis();
+        fetchMillis = checkMillis + delayMillis;
+        queuedMillis = 0;
     }
 
     private long getWaitedMillis() {

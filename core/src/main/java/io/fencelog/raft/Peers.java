@@ -12,6 +12,9 @@ public interface Peers {
     /** Like {@link #isCongested}, for the connection that carries each {@link RaftMessage.LogChunk}. */
     boolean isBulkCongested(int nodeId);
 
+    /** Returns whether part of a message has arrived on that connection, so that later ones wait for bandwidth. */
+    boolean isBulkReceiving(int nodeId);
+
     /** Returns the time since the last message of any shard from {@code nodeId}. */
     long getSilenceMillis(int nodeId);
 

@@ -218,6 +218,11 @@ final class RaftGroup {
         }
 
         @Override
+        public boolean isBulkReceiving(int nodeId) {
+            return false;
+        }
+
+        @Override
         public long getSilenceMillis(int peerId) {
             return 0;
         }

@@ -57,6 +57,17 @@ class LongRoundTripScenarioTest extends Scenario {
     }
 
     @Test
+    void delayThatRisesOnAllLinksMovesNoLeader() {
+        long term = getReplica(1).getTerm();
+
+        network.raiseDelayGradually(Packet::isBetweenNodes, 700, 300);
+        events.runFor(4000);
+
+        assertThat(getReplica(1).isServing()).isTrue();
+        assertThat(getReplica(1).getTerm()).isEqualTo(term);
+    }
+
+    @Test
     void forwardedCallOutlastsTwoLongRoundTrips() {
         network.raiseDelayGradually(Packet::isBetweenNodes, 400, 8000);
         events.runFor(10_000);

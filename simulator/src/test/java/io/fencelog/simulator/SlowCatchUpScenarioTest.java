@@ -33,6 +33,21 @@ class SlowCatchUpScenarioTest extends Scenario {
     }
 
     @Test
+    void recoveringMemberOfABareMajorityCopiesTheLogOverASlowLink() {
+        startCluster(Profile.createForBacklogs(1));
+        crashNodes(List.of(5));
+        commitLargePayments(60);
+        crashNodes(List.of(3, 4));
+        simulation.waitUntil("leader-steps-down", () -> !getReplica(1).isLeading());
+
+        network.limitBulkBandwidth(BYTES_PER_SECOND);
+        startNodes(List.of(5));
+
+        simulation.pollUntil("node-5-recovers", () -> !getReplica(5).isRecovering());
+        simulation.checkWritesResume();
+    }
+
+    @Test
     void followerThatReachesOnlyItsLeaderInstallsTheSnapshot() {
         crashNodes(List.of(5));
         commitPayments(300);
