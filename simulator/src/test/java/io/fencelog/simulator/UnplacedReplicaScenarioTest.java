@@ -76,14 +76,12 @@ class UnplacedReplicaScenarioTest extends KeyScenario {
         assertThat(getReplica(4).isHistoryComplete()).isTrue();
     }
 
+    /** After 100 entries, the base of the old log lies beyond the end of the new one. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void replacedNodeSavesTheEntriesThatAGenerationLost(boolean hasSnapshotBeyondTheNewLog) {
+    @ValueSource(ints = {3, 100})
+    void replacedNodeSavesTheEntriesThatAGenerationLost(int lostCount) {
         crashNodes(List.of(1));
-        commitPayments(100);
-        if (hasSnapshotBeyondTheNewLog) {
-            saveSnapshot(2);
-        }
+        commitPayments(lostCount);
         events.runFor(500);
         crashNodes(List.of(2, 3));
         startNodes(List.of(1));
@@ -99,7 +97,8 @@ class UnplacedReplicaScenarioTest extends KeyScenario {
         events.runFor(1000);
         awaitDeletion(2);
 
-        assertThat(getStorage(2).getLostHistory().getFiles()).anyMatch(file -> file.toIndex() - file.fromIndex() >= 99);
+        assertThat(getStorage(2).getLostHistory().getFiles())
+                .anyMatch(file -> file.toIndex() - file.fromIndex() + 1 >= lostCount);
     }
 
     @Test

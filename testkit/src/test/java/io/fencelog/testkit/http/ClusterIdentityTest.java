@@ -98,6 +98,14 @@ class ClusterIdentityTest {
         cluster.startNode(1);
         awaitProblem(cluster.getService(1), "init was run again");
         cluster.startNode(2);
+        awaitProblem(cluster.getService(2), "no cluster is founded while nodes [3]");
+        cluster.crashNode(3);
+        JsonClient.of(cluster, 1)
+                .callUntil(
+                        "GET /v1/shards/" + committedId.shard(),
+                        "",
+                        reply -> reply.body().has("endOffset"));
+        cluster.startNode(3);
 
         awaitProblem(cluster.getService(3), "belong to different clusters");
         JsonClient node = JsonClient.of(cluster, 1);
