@@ -114,9 +114,8 @@ final class SlownessDetector {
         }
         problem = finding;
         confirmed = problem != null
-                && (reportedDelayMicros < SEVERE_DELAY_MICROS
-                        || ((delayedPeriodBits & 1) != 0
-                                && 1000 * (nowMillis - problemStartMillis) >= reportedDelayMicros));
+                && 1000 * (nowMillis - problemStartMillis) >= reportedDelayMicros
+                && (reportedDelayMicros < SEVERE_DELAY_MICROS || (delayedPeriodBits & 1) != 0);
     }
 
     private @Nullable String comparePeriod(Collection<Integer> peerIds, Health minPeerHealth) {
