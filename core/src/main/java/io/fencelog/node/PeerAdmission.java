@@ -109,6 +109,10 @@ public final class PeerAdmission {
         return Optional.ofNullable(addresses.get(nodeId));
     }
 
+    public boolean isMember(int nodeId) {
+        return memberIds.contains(nodeId);
+    }
+
     /** Returns why this process may be a copy and must serve no client, or null. */
     public @Nullable String getAddressProblem() {
         return addressProblem;

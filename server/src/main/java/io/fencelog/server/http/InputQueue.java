@@ -12,11 +12,14 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes a connection's input to the codec one request at a time. One read can hold thousands of pipelined requests, which
+ * Passes a connection's input to the codec about one request at a time. One read can hold thousands of pipelined requests, which
  * would otherwise all run before any other connection of the thread, and after their connection has reached its limits.
  */
 final class InputQueue extends ChannelDuplexHandler {
     private static final long TIME_SLICE_NANOS = 100_000;
+
+    /** A body can consist of empty lines, so each part is at least as long as its request so far, up to this length. */
+    private static final int MAX_UNSEARCHED_BYTES = 1024;
 
     private final BufferBudget budget;
 
@@ -26,6 +29,7 @@ final class InputQueue extends ChannelDuplexHandler {
     private @Nullable ChannelHandlerContext ownContext;
     private long queuedBytes;
     private long chargedBytes;
+    private int unsearchedBytes;
     private boolean isPaused;
     private boolean hasDispatchedInSlice;
 
@@ -45,6 +49,7 @@ final class InputQueue extends ChannelDuplexHandler {
     /** A slice ends only after a request, so a connection that does not pipeline never waits here. */
     void onRequestDispatched() {
         hasDispatchedInSlice = true;
+        unsearchedBytes = 0;
     }
 
     @Override
@@ -96,6 +101,7 @@ final class InputQueue extends ChannelDuplexHandler {
                 && !(hasDispatchedInSlice && System.nanoTime() - startNanos > TIME_SLICE_NANOS)) {
             if (events.element() instanceof ByteBuf bytes) {
                 ByteBuf part = bytes.readRetainedSlice(findEndOfEmptyLine(bytes) - bytes.readerIndex());
+                unsearchedBytes = Math.min(MAX_UNSEARCHED_BYTES, unsearchedBytes + part.readableBytes());
                 if (!bytes.isReadable()) {
                     queuedBytes -= bytes.capacity();
                     ReferenceCountUtil.release(events.remove());
@@ -134,8 +140,8 @@ final class InputQueue extends ChannelDuplexHandler {
     }
 
     /** Returns the index after the next empty line, which may end the headers of a request, or else the writer index. */
-    private static int findEndOfEmptyLine(ByteBuf bytes) {
-        int lineIndex = bytes.readerIndex();
+    private int findEndOfEmptyLine(ByteBuf bytes) {
+        int lineIndex = Math.min(bytes.readerIndex() + unsearchedBytes, bytes.writerIndex());
         while (true) {
             int lineFeedIndex = bytes.indexOf(lineIndex, bytes.writerIndex(), (byte) '\n');
             if (lineFeedIndex < 0) {

@@ -206,10 +206,7 @@ final class PeerConnection extends Connection {
             return;
         }
         if (message instanceof PeerMessage.Revocations received) {
-            // The certificate of a node suffices, so these are not the first message of an address check.
-            if (remoteHello != null && !refused) {
-                revocations.receiveEntries(received);
-            }
+            revocations.receiveEntries(received);
         } else if (admitted && PROBE.equals(message)) {
             acknowledgementDue = true;
         } else if (admitted) {
@@ -217,6 +214,11 @@ final class PeerConnection extends Connection {
             Objects.requireNonNull(link).recordUse();
             PeerMessage accepted = transport.getAdmission().filterMessage(link.getPeerId(), peerMessage);
             if (accepted != null) {
+                if (transport.getAdmission().isMember(link.getPeerId())
+                        || (accepted instanceof Message.Topology
+                                && transport.getSockets().lacksRevocations())) {
+                    revocations.applyReceivedEntries();
+                }
                 transport.getInput().onPeerMessage(link.getPeerId(), accepted);
             }
         } else if (awaitingAddressCheck) {

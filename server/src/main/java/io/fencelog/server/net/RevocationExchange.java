@@ -2,6 +2,7 @@ package io.fencelog.server.net;
 
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.transport.RevocationSet;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -13,6 +14,7 @@ final class RevocationExchange {
 
     private final RevocationSet revocations;
     private final Connection connection;
+    private final List<String> receivedEntries = new ArrayList<>();
     private int sentCount;
 
     RevocationExchange(RevocationSet revocations, Connection connection) {
@@ -29,11 +31,20 @@ final class RevocationExchange {
         }
     }
 
+    /** The sender may be a copy of the cluster, so the entries wait for {@link #applyReceivedEntries}. */
     void receiveEntries(PeerMessage.Revocations message) {
+        message.lines().lines().forEach(receivedEntries::add);
+    }
+
+    void applyReceivedEntries() {
+        if (receivedEntries.isEmpty()) {
+            return;
+        }
         try {
-            revocations.addEntries(message.lines().lines().toList());
+            revocations.addEntries(receivedEntries);
         } catch (IllegalArgumentException e) {
             connection.close(String.valueOf(e.getMessage()));
         }
+        receivedEntries.clear();
     }
 }

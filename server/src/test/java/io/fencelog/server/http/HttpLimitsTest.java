@@ -162,6 +162,33 @@ class HttpLimitsTest {
         }
     }
 
+    @Test
+    void passesBodyOfEmptyLinesInFewParts() throws Exception {
+        int bodyBytes = 100_000;
+        try (StubNodeService node = new StubNodeService(Map.of())) {
+            EmbeddedChannel channel = node.openEmbeddedChannel();
+            List<Integer> partLengths = new ArrayList<>();
+            channel.pipeline()
+                    .addAfter(
+                            channel.pipeline().context(InputQueue.class).name(),
+                            null,
+                            new ChannelInboundHandlerAdapter() {
+                                @Override
+                                public void channelRead(ChannelHandlerContext context, Object bytes) {
+                                    partLengths.add(((ByteBuf) bytes).readableBytes());
+                                    context.fireChannelRead(bytes);
+                                }
+                            });
+
+            channel.writeInbound(encodeText(
+                    "GET /livez HTTP/1.1\r\nContent-Length: " + bodyBytes + "\r\n\r\n{}" + "\n".repeat(bodyBytes - 2)));
+
+            assertThat(partLengths.size()).isLessThan(bodyBytes / 500);
+            assertThat(channel.outboundMessages()).isNotEmpty();
+            channel.finishAndReleaseAll();
+        }
+    }
+
     private static ByteBuf encodeText(String text) {
         return Unpooled.copiedBuffer(text, StandardCharsets.US_ASCII);
     }

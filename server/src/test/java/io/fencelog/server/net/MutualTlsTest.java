@@ -209,6 +209,24 @@ class MutualTlsTest {
     }
 
     @Test
+    void takesRevocationsOnlyFromMembers() throws Exception {
+        TlsContexts otherTls = TlsContexts.load(issueNode(authority, "node-2", VALID));
+        otherTls.getRevocations().addEntries(List.of("A issuer"));
+        try (TestNode other = new TestNode(2, otherTls)) {
+            node.setPeerAddress(1, node.peerAddress);
+            other.setPeerAddress(1, node.peerAddress);
+            other.sendToPeer(1, new PeerMessage.TopologyPoll(5));
+            TestNode.takeNext(node.peerMessages);
+            assertThat(nodeTls.getRevocations().getEntries()).isEmpty();
+
+            node.setPeerAddress(2, other.peerAddress);
+            other.sendToPeer(1, new PeerMessage.TopologyPoll(5));
+            TestNode.takeNext(node.peerMessages);
+            assertThat(nodeTls.getRevocations().getEntries()).containsExactly("A issuer");
+        }
+    }
+
+    @Test
     void refusesTruncatedRevocationList() throws IOException {
         authority.revokeCertificate(BigInteger.TEN);
         String contents = Files.readString(nodeFiles.crl());
