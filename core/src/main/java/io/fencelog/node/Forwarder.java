@@ -76,7 +76,8 @@ final class Forwarder {
         ForwardedCall call = calls.remove(reply.callId());
         if (call != null) {
             recordRoundTrip(call.targetId());
-            if (reply.reply() instanceof Reply.Failure failure && failure.code() == ErrorCode.NO_QUORUM) {
+            if (reply.reply() instanceof Reply.Failure failure
+                    && (failure.code() == ErrorCode.NO_QUORUM || failure.code() == ErrorCode.SHARD_HALTED)) {
                 directory.suspectLeader(call.shard());
             }
             call.callback().accept(reply.reply());
