@@ -226,6 +226,11 @@ final class PeerTable implements Peers {
         return peer.connected && clock.getAsLong() - peer.messageMillis <= getFailureTimeoutMillis(peer);
     }
 
+    @Override
+    public boolean isReadingWal(int nodeId) {
+        return network.isReadingWal(nodeId);
+    }
+
     private Peer getPeer(int nodeId) {
         Peer peer = peers.get(nodeId);
         if (peer == null) {

@@ -29,4 +29,7 @@ public interface Peers {
 
     /** Returns whether {@code nodeId} sent a message within its failure timeout, and has not disconnected since. */
     boolean isAlive(int nodeId);
+
+    /** Returns whether {@code nodeId} runs, but can send no message until it has read its WAL. */
+    boolean isReadingWal(int nodeId);
 }

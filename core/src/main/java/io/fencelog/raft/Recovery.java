@@ -331,7 +331,8 @@ final class Recovery {
 
     /**
      * Silence counts only while a majority is in contact, because otherwise the fault may be this replica's own. A voter
-     * that reports that it is loading is not silent.
+     * that reports that it is loading is not silent. One that still reads its WAL cannot answer, so only a bare majority
+     * waits for it: any larger set of answers outlasts one old disk.
      */
     private boolean isFaulty(int voterId, Membership membership) {
         int peerCount = membership.getMajority() - (membership.voters().contains(context.getNodeId()) ? 1 : 0);
@@ -342,6 +343,8 @@ final class Recovery {
         return probes.getAnswerAgeMillis(voterId) >= timeoutMillis
                 && probes.getContactMillis(membership.voters(), peerCount) >= timeoutMillis
                 && probes.getLoadingAgeMillis(voterId) >= timeoutMillis
+                && !(context.getPeers().isReadingWal(voterId)
+                        && getVoterStates(membership).size() <= peerCount)
                 && (probes.countContactsOlderThan(membership.voters(), BARE_MAJORITY_WAIT_MILLIS) >= peerCount
                         || !isUnverifiedBareMajority(membership, peerCount));
     }
@@ -351,12 +354,16 @@ final class Recovery {
      * or this log is suspect. Any other restart omits the longer wait, because a chain of restarts would add those up.
      */
     private boolean isUnverifiedBareMajority(Membership membership, int peerCount) {
-        List<RaftMessage.SenderState> states = probes.getAnswers().entrySet().stream()
+        List<RaftMessage.SenderState> states = getVoterStates(membership);
+        return states.size() <= peerCount
+                && (probes.isOwnLogSuspect() || !states.contains(RaftMessage.SenderState.RECOVERED));
+    }
+
+    private List<RaftMessage.SenderState> getVoterStates(Membership membership) {
+        return probes.getAnswers().entrySet().stream()
                 .filter(answer -> membership.voters().contains(answer.getKey()))
                 .map(answer -> answer.getValue().senderState())
                 .toList();
-        return states.size() <= peerCount
-                && (probes.isOwnLogSuspect() || !states.contains(RaftMessage.SenderState.RECOVERED));
     }
 
     /** Returns this log's membership, unless a peer has committed a later one. */

@@ -13,4 +13,9 @@ public interface PeerNetwork {
 
     /** Returns whether part of a message from {@code nodeId} has arrived, so that its later messages wait for bandwidth. */
     boolean isReceiving(int nodeId, TrafficClass trafficClass);
+
+    /** Returns whether {@code nodeId} has just rejected a connection because it is reading its WAL. False where that read takes no time. */
+    default boolean isReadingWal(int nodeId) {
+        return false;
+    }
 }

@@ -89,6 +89,7 @@ final class RaftGroup {
         Raft raft;
         int durableCount;
         boolean diskHung;
+        boolean readingWal;
         private final int nodeId;
 
         Member(int nodeId) {
@@ -245,6 +246,11 @@ final class RaftGroup {
         @Override
         public long getObservedDiskPosition(int peerId) {
             return 0;
+        }
+
+        @Override
+        public boolean isReadingWal(int peerId) {
+            return get(peerId).readingWal;
         }
 
         @Override

@@ -115,6 +115,7 @@ final class NodeRuntime implements NodeService {
     void bindPorts(InetAddress address) throws IOException {
         clients.listen(new InetSocketAddress(address, nodeConfig.listen().clientPort()));
         peers.listen(new InetSocketAddress(address, nodeConfig.listen().peerPort()));
+        loop.executeGuarded(peers::startReportingWalRead);
     }
 
     /** Recovers the node and blocks until it runs. Meanwhile the loop only polls the peers: storage posts no callback before the first tick. */

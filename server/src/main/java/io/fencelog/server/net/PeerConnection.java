@@ -28,6 +28,9 @@ final class PeerConnection extends Connection {
     /** Has no effect but its acknowledgement, which a Ping does not get. */
     static final PeerMessage PROBE = new PeerMessage.Bundle(List.of());
 
+    /** Part of the wire protocol: the dialer compares it. */
+    static final String WAL_READ_REASON = "the node is reading its write-ahead log";
+
     /** A connection is probed after this fraction of the reset timeout without input. */
     private static final int PROBES_PER_TIMEOUT = 8;
 
@@ -139,6 +142,7 @@ final class PeerConnection extends Connection {
         if (caller == null) {
             return;
         }
+        String startupRefusal = transport.findStartupRefusal();
         if (caller.role() != CallerRole.NODE) {
             getChannel()
                     .reject(
@@ -147,11 +151,16 @@ final class PeerConnection extends Connection {
                                     .formatted(caller.identity(), caller.role()));
         } else if (hello.nodeId() <= NodeInfo.NO_NODE) {
             getChannel().reject(ErrorCode.INVALID_REQUEST, "this is a peer port; connect to the node's clientPort");
+        } else if (startupRefusal != null) {
+            getChannel().reject(ErrorCode.UNAVAILABLE, startupRefusal);
         } else if (link != null && hello.nodeId() != link.getPeerId()) {
             close("expected nodeId=%d, found %d".formatted(link.getPeerId(), hello.nodeId()));
         } else {
             if (dialed) {
                 transport.recordAnswer(hello);
+            } else {
+                // The socket may have been accepted before the storage was open.
+                getChannel().updateIdentity(transport.getAdmission().getIdentity());
             }
             remoteHello = hello;
             checkAdmission();
@@ -168,6 +177,8 @@ final class PeerConnection extends Connection {
     public void onRejected(ErrorCode code, String reason) {
         if (code == ErrorCode.FORBIDDEN) {
             recordRefusal(reason);
+        } else if (link != null && code == ErrorCode.UNAVAILABLE && reason.equals(WAL_READ_REASON)) {
+            transport.recordWalReadReport(link.getPeerId());
         }
     }
 
@@ -255,7 +266,7 @@ final class PeerConnection extends Connection {
         transport.removeConnection(this);
         if (link != null) {
             link.onClosed(this, reason);
-        } else if (remoteHello == null || !remoteHello.addressCheck()) {
+        } else if (remoteHello == null ? !reason.equals(WAL_READ_REASON) : !remoteHello.addressCheck()) {
             LOG.logLine("refused a peer connection from " + getSocket().remoteAddress() + ": " + reason);
         }
     }

@@ -5,12 +5,14 @@ import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.NodeIdentity;
 import io.fencelog.protocol.PeerMessage;
+import io.fencelog.protocol.TimeSource;
 import io.fencelog.protocol.TrafficClass;
 import io.fencelog.protocol.transport.MessageChannel;
 import io.fencelog.replica.PeerNetwork;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +30,14 @@ public final class PeerTransport implements PeerNetwork {
     private static final int OWN_ADDRESS_RETRY_MILLIS = 1000;
     private static final int IDLE_CHECK_INTERVAL_MILLIS = 1000;
 
+    /** Covers the longest backoff between two dials, and the peer's start of its own connections. */
+    private static final int WAL_READ_REPORT_TIMEOUT_MILLIS = 2000;
+
+    /** A longer read of the WAL counts as a hung disk, for which no peer waits. */
+    private static final int MAX_WAL_READ_MILLIS = 60_000;
+
+    private final long startMillis = TimeSource.SYSTEM.getMonotonicMillis();
+    private final Map<Integer, Long> walReadReportMillisByNode = new HashMap<>();
     private final Sockets sockets;
     private final NodeInput input;
     private final Options options;
@@ -55,7 +65,12 @@ public final class PeerTransport implements PeerNetwork {
                 PORT_NAME, address, MessageChannel.MAX_FRAME_BYTES, () -> new PeerConnection(this, loop, null));
     }
 
-    /** Precedes every other call on the event loop. */
+    /** Rejects each connection until {@link #setAdmission}, in a way that tells the peer that this node is not down. */
+    public void startReportingWalRead() {
+        sockets.startAccepting(PORT_NAME);
+    }
+
+    /** Precedes every other call on the event loop, except {@link #startReportingWalRead}. */
     public void setAdmission(PeerAdmission peerAdmission) {
         admission = peerAdmission;
         sockets.setIdentitySource(peerAdmission::getIdentity);
@@ -97,6 +112,28 @@ public final class PeerTransport implements PeerNetwork {
     @Override
     public boolean isReceiving(int nodeId, TrafficClass trafficClass) {
         return getLink(nodeId, trafficClass).isReceiving();
+    }
+
+    @Override
+    public boolean isReadingWal(int nodeId) {
+        Long reportMillis = walReadReportMillisByNode.get(nodeId);
+        return reportMillis != null
+                && TimeSource.SYSTEM.getMonotonicMillis() - reportMillis < WAL_READ_REPORT_TIMEOUT_MILLIS;
+    }
+
+    void recordWalReadReport(int nodeId) {
+        walReadReportMillisByNode.put(nodeId, TimeSource.SYSTEM.getMonotonicMillis());
+    }
+
+    /** Returns why this node has no identity yet, or null once its storage is open. */
+    @Nullable
+    String findStartupRefusal() {
+        if (admission != null) {
+            return null;
+        }
+        return TimeSource.SYSTEM.getMonotonicMillis() - startMillis < MAX_WAL_READ_MILLIS
+                ? PeerConnection.WAL_READ_REASON
+                : "the node has not read its write-ahead log within " + MAX_WAL_READ_MILLIS + " ms";
     }
 
     Sockets getSockets() {
