@@ -41,20 +41,45 @@ final class KeptPrefix {
         return matchIndex;
     }
 
-    /** Returns the last index that {@code nodeId} can have acknowledged to the leader of {@code term}, or 0. */
-    private static long findAcknowledgedIndex(int nodeId, long term, List<Survivor> survivors) {
+    /** Returns the last index that {@code nodeId} can have acknowledged to the leader of {@code term}, or 0.
+     * Entries that are only assumed to be late count through {@code uncontestedIndex}. */
+    private static long findAcknowledgedIndex(int nodeId, long term, long uncontestedIndex, List<Survivor> survivors) {
         return survivors.stream()
                 .filter(survivor -> survivor.nodeId() == nodeId)
                 .flatMap(survivor -> survivor.log().runs().stream())
-                .filter(run -> run.term() == term && !run.late())
-                .mapToLong(LogRun::lastIndex)
+                .filter(run -> run.term() == term && (!run.late() || run.lateAssumed()))
+                .mapToLong(run -> run.late() ? Math.min(run.lastIndex(), uncontestedIndex) : run.lastIndex())
                 .max()
                 .orElse(0);
     }
 
+    /**
+     * Returns the last index of the term of {@code run} that every log with a later term holds, or 0 if a voter's log is
+     * unknown. If a majority holds such an entry, no voter without it can be elected, so it was never replaced.
+     */
+    private static long findUncontestedIndex(LogRun run, List<Survivor> survivors) {
+        List<Integer> surveyedIds = survivors.stream()
+                .filter(survivor -> survivor.log().lastIndex() > 0)
+                .map(Survivor::nodeId)
+                .toList();
+        if (!surveyedIds.containsAll(run.voters())) {
+            return 0;
+        }
+        return survivors.stream()
+                .filter(survivor -> survivor.log().lastTerm() > run.term())
+                .mapToLong(survivor -> survivor.log().runs().stream()
+                        .filter(other -> other.term() == run.term())
+                        .mapToLong(LogRun::lastIndex)
+                        .max()
+                        .orElse(0))
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
     private static long findMajorityIndex(LogRun run, List<Survivor> survivors) {
+        long uncontestedIndex = findUncontestedIndex(run, survivors);
         long[] indexes = run.voters().stream()
-                .mapToLong(nodeId -> findAcknowledgedIndex(nodeId, run.term(), survivors))
+                .mapToLong(nodeId -> findAcknowledgedIndex(nodeId, run.term(), uncontestedIndex, survivors))
                 .sorted()
                 .toArray();
         return indexes.length == 0 ? 0 : indexes[(indexes.length - 1) / 2];

@@ -15,7 +15,10 @@ public record HardState(long term, int votedFor, DiskTrust trust, List<LateSuffi
     public static final HardState EMPTY = new HardState(0, NodeInfo.NO_NODE, DiskTrust.LOST);
 
     /** The replica stored the entries of {@code term} from {@code firstIndex} on in a later term, so their leader never counted it. */
-    public record LateSuffix(long term, long firstIndex) {}
+    public record LateSuffix(long term, long firstIndex) {
+        /** The {@code firstIndex} of a term of which any entry may be late. */
+        static final long UNKNOWN_INDEX = 0;
+    }
 
     public HardState(long term, int votedFor, DiskTrust trust) {
         this(term, votedFor, trust, List.of());
@@ -31,8 +34,9 @@ public record HardState(long term, int votedFor, DiskTrust trust, List<LateSuffi
 
     /** For a {@code tail} that a release without such marks stored: any entry of an earlier term may have arrived late. */
     public HardState withEarlierTermsLate(List<LogEntry> tail) {
-        Stream<LateSuffix> added =
-                tail.stream().filter(entry -> entry.term() < term).map(entry -> new LateSuffix(entry.term(), 1));
+        Stream<LateSuffix> added = tail.stream()
+                .filter(entry -> entry.term() < term)
+                .map(entry -> new LateSuffix(entry.term(), LateSuffix.UNKNOWN_INDEX));
         return new HardState(
                 term,
                 votedFor,

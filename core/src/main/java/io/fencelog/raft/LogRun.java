@@ -6,5 +6,10 @@ import java.util.List;
  * Consecutive entries through {@code lastIndex} that have one {@code term}, and at which the same {@code voters} are in effect.
  *
  * @param late whether the replica stored them in a later term
+ * @param lateAssumed whether {@code late} is set only because the release that stored them did not record it
  */
-public record LogRun(long term, long lastIndex, List<Integer> voters, boolean late) {}
+public record LogRun(long term, long lastIndex, List<Integer> voters, boolean late, boolean lateAssumed) {
+    public LogRun(long term, long lastIndex, List<Integer> voters, boolean late) {
+        this(term, lastIndex, voters, late, false);
+    }
+}

@@ -246,7 +246,12 @@ public final class RaftLog {
             boolean late = index >= firstLateIndex;
             index = findLastIndexWithTermAtMost(
                     (late ? endIndex : Math.min(endIndex, firstLateIndex)) - 1, getTerm(index));
-            runs.add(new LogRun(getTerm(index), index, getMembershipAt(index).voters(), late));
+            runs.add(new LogRun(
+                    getTerm(index),
+                    index,
+                    getMembershipAt(index).voters(),
+                    late,
+                    firstLateIndex == HardState.LateSuffix.UNKNOWN_INDEX));
         }
         return new LogStatus(state.trust().isTrusted(), getLastTerm(), getLastIndex(), runs);
     }

@@ -63,6 +63,22 @@ class KeptPrefixTest {
     }
 
     @Test
+    void entriesAssumedLateCountIfNoVoterCanReplaceThem() {
+        LogRun assumedLate = new LogRun(2, 10, THREE_VOTERS, true, true);
+        LogRun prefix = new LogRun(2, 7, THREE_VOTERS, true, true);
+        Survivor leader = createSurvivor(1, 5, assumedLate, new LogRun(4, 11, THREE_VOTERS, false));
+        Survivor follower = createSurvivor(2, 5, assumedLate);
+        Survivor conflicting = createSurvivor(3, 5, prefix, new LogRun(3, 8, THREE_VOTERS, false));
+
+        assertThat(findKeptIndex(leader, follower, createSurvivor(3, 5, prefix)))
+                .isEqualTo(10);
+        assertThat(findKeptIndex(leader, follower, conflicting)).isEqualTo(7);
+        assertThat(findKeptIndex(leader, follower)).isEqualTo(5);
+        assertThat(findKeptIndex(leader, follower, createSurvivor(3, 0, new LogRun(0, 0, List.of(), false))))
+                .isEqualTo(5);
+    }
+
+    @Test
     void learnerCompletesNoMajority() {
         assertThat(findKeptIndex(
                         createSurvivor(1, 5, new LogRun(2, 20, THREE_VOTERS, false)),

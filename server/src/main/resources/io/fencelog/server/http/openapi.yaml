@@ -1325,6 +1325,7 @@ components:
                   lastIndex: {type: integer, format: int64, minimum: 0}
                   voters: {type: array, items: {type: integer, format: int64, minimum: 1}}
                   late: {type: boolean, description: Whether the replica stored these entries in a later term}
+                  lateAssumed: {type: boolean, description: Whether late is set only because release 0.4.0 stored these entries}
         keys:
           type: object
           properties:
