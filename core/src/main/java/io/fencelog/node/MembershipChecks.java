@@ -54,6 +54,13 @@ public final class MembershipChecks {
                 shard -> shard == ClusterMetadata.METADATA_SHARD);
     }
 
+    /** Returns whether a move to {@code target} can cost a voter, so that {@link #findMoveBlockers} applies. */
+    public static boolean isDisruptiveMove(ClusterMetadata metadata, NodeInfo target) {
+        return metadata.findNode(target.id())
+                .filter(target::hasSameProtocolAddresses)
+                .isEmpty();
+    }
+
     private Optional<String> findDrainBlocker(int nodeId, ReplicaStatus leader) {
         return findStopBlocker(nodeId, leader)
                 .filter(reason -> countConnectedNodes(findHealthyVoters(leader))

@@ -33,7 +33,10 @@ public final class NodeChanges {
 
     /** Registers another address for a node, unless a shard depends on that node for its majority. */
     public void moveNode(NodeInfo node) throws InterruptedException {
-        checkNoBlockers("move", node.id(), watcher.probeCluster(readMetadata()).findMoveBlockers(node.id()));
+        ClusterMetadata metadata = readMetadata();
+        if (MembershipChecks.isDisruptiveMove(metadata, node)) {
+            checkNoBlockers("move", node.id(), watcher.probeCluster(metadata).findMoveBlockers(node.id()));
+        }
         Futures.await(admin.moveNode(node));
     }
 

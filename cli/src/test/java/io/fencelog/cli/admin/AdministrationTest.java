@@ -91,6 +91,30 @@ class AdministrationTest {
     }
 
     @Test
+    void moveCorrectsHttpPortsAtWhichNoNodeAnswers() throws Exception {
+        List<NodeInfo> nodes = changes.readMetadata().nodes();
+        for (NodeInfo node : nodes) {
+            NodeInfo spare = cluster.startNewNode().toNodeInfo();
+            admin.moveNode(new NodeInfo(
+                            node.id(),
+                            node.host(),
+                            node.clientPort(),
+                            spare.httpPort(),
+                            node.peerPort(),
+                            node.zone(),
+                            false))
+                    .join();
+        }
+        List.of(4, 5, 6).forEach(cluster::crashNode);
+
+        for (NodeInfo node : nodes) {
+            changes.moveNode(node);
+        }
+
+        assertThat(changes.readMetadata().nodes()).isEqualTo(nodes);
+    }
+
+    @Test
     void drainedNodeCanBeAddedAgain() throws Exception {
         NodeInfo first = changes.readMetadata().nodes().get(0);
         changes.addNode(cluster.startNewNode().toNodeInfo());

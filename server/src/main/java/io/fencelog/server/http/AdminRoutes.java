@@ -86,10 +86,13 @@ final class AdminRoutes {
 
     private CompletableFuture<Response> moveNode(Exchange exchange) {
         NodeInfo node = parseNode(getNodeId(exchange), exchange.body());
-        return checkNoBlockers(exchange, checks -> checks.findMoveBlockers(node.id()))
-                .thenComposeAsync(
-                        unused -> changeMetadata(exchange, version -> new MetadataChange.MoveNode(version, node)),
-                        exchange.gateway().getEventLoop());
+        CompletableFuture<Void> checked =
+                MembershipChecks.isDisruptiveMove(exchange.gateway().getLocalMetadata(), node)
+                        ? checkNoBlockers(exchange, checks -> checks.findMoveBlockers(node.id()))
+                        : CompletableFuture.allOf();
+        return checked.thenComposeAsync(
+                unused -> changeMetadata(exchange, version -> new MetadataChange.MoveNode(version, node)),
+                exchange.gateway().getEventLoop());
     }
 
     private static CompletableFuture<Response> drainNode(Exchange exchange) {
