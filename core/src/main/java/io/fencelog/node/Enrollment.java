@@ -137,7 +137,7 @@ final class Enrollment {
                 && replica.getState().getFormatVersion() >= ReplicatedFormat.V2
                 && replica.getMachine() instanceof MetadataMachine machine
                 && machine.getMetadata() != null) {
-            proposeEnrollment(replica, machine.getMetadata());
+            proposeEnrollment(replica, machine, machine.getMetadata());
             NodeInfo address = admission.findAddressToRegister();
             if (address != null && proposalInterval.tryRestart(clock.getNowMillis())) {
                 replica.propose(new Command.Administer(
@@ -188,7 +188,8 @@ final class Enrollment {
         storage.putNodeValue(NodeValue.STARTED_EMPTY, new byte[] {1});
     }
 
-    private void proposeEnrollment(Replica replica, ClusterMetadata metadata) {
+    /** An enrollment without directories only publishes the nodes that an earlier release or a recovery removed. */
+    private void proposeEnrollment(Replica replica, MetadataMachine machine, ClusterMetadata metadata) {
         if (metadata.version() != scannedVersion) {
             scannedVersion = metadata.version();
             unenrolledIds = metadata.nodes().stream()
@@ -203,7 +204,11 @@ final class Enrollment {
                 directoryIds.put(nodeId, directoryId);
             }
         }
-        if (!directoryIds.isEmpty()
+        boolean isPublicationDue = replica.getState().getFormatVersion() >= ReplicatedFormat.V4
+                && !replica.isAwaitingGeneration()
+                && metadata.version() >= metadataStore.getMetadata().version()
+                && machine.hasUnpublishedRetiredNode();
+        if ((isPublicationDue || !directoryIds.isEmpty())
                 && findFoundingBlockers().isEmpty()
                 && proposalInterval.tryRestart(clock.getNowMillis())) {
             // The node's copy has the instance ID even if an unsafe recovery removed it from the metadata shard.

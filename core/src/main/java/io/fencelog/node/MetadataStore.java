@@ -1,14 +1,10 @@
 package io.fencelog.node;
 
 import io.fencelog.protocol.ClusterMetadata;
-import io.fencelog.protocol.LittleEndian;
 import io.fencelog.protocol.codec.MetadataCodec;
 import io.fencelog.storage.NodeValue;
 import io.fencelog.storage.Storage;
-import java.nio.ByteBuffer;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
 
 /** This node's stored copy of the cluster's metadata. */
 final class MetadataStore {
@@ -34,28 +30,6 @@ final class MetadataStore {
         return stored.length == 0 ? Optional.empty() : Optional.of(MetadataCodec.decode(stored));
     }
 
-    /** Returns the IDs that any earlier copy of the metadata had, and its successor lacked. */
-    static Set<Integer> loadRemovedNodeIds(Storage storage) {
-        Set<Integer> nodeIds = new TreeSet<>();
-        for (ByteBuffer input = LittleEndian.wrap(storage.getNodeValue(NodeValue.REMOVED_NODE_IDS));
-                input.hasRemaining(); ) {
-            nodeIds.add(input.getInt());
-        }
-        return nodeIds;
-    }
-
-    private void saveRemovedNodeIds(ClusterMetadata newMetadata) {
-        Set<Integer> nodeIds = new TreeSet<>();
-        metadata.nodes().forEach(node -> nodeIds.add(node.id()));
-        newMetadata.nodes().forEach(node -> nodeIds.remove(node.id()));
-        if (metadata.version() > 0 && !nodeIds.isEmpty()) {
-            nodeIds.addAll(loadRemovedNodeIds(storage));
-            byte[] value = new byte[nodeIds.size() * Integer.BYTES];
-            nodeIds.forEach(LittleEndian.wrap(value)::putInt);
-            storage.putNodeValue(NodeValue.REMOVED_NODE_IDS, value);
-        }
-    }
-
     static void saveMetadata(Storage storage, ClusterMetadata metadata) {
         storage.putNodeValue(NodeValue.METADATA, MetadataCodec.encode(metadata));
     }
@@ -65,7 +39,6 @@ final class MetadataStore {
     }
 
     void setMetadata(ClusterMetadata newMetadata) {
-        saveRemovedNodeIds(newMetadata);
         metadata = newMetadata;
         saveMetadata(storage, newMetadata);
     }

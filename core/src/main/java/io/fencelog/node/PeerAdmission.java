@@ -81,7 +81,6 @@ public final class PeerAdmission {
                 storage.getDirectoryId(),
                 Enrollment.hasStartedEmpty(storage, metadata));
         PeerAdmission admission = new PeerAdmission(nodeId, identity, seedMetadata, time);
-        admission.registeredIds.addAll(MetadataStore.loadRemovedNodeIds(storage));
         admission.updateMetadata(metadata);
         return admission;
     }
@@ -191,7 +190,8 @@ public final class PeerAdmission {
             return filterMessage(senderId, new PeerMessage.TopologyPoll(heartbeat.metadataVersion()));
         }
         // Only the operator's configuration can vouch for a generation that this node has missed.
-        boolean isConfiguredNewNode = addresses.containsKey(senderId) && !registeredIds.contains(senderId);
+        boolean isConfiguredNewNode =
+                addresses.containsKey(senderId) && !registeredIds.contains(senderId) && !metadata.isRetired(senderId);
         boolean hasNoOtherSource = metadata.version() == 0 && addresses.size() == 1;
         boolean isAccepted = false;
         if (message instanceof PeerMessage.TopologyPoll poll && !StartupMonitor.STARTUP_POLL.equals(poll)) {
@@ -331,9 +331,7 @@ public final class PeerAdmission {
     }
 
     private boolean isConfigured(NodeInfo address) {
-        return address.host().equals(configuredAddress.host())
-                && address.clientPort() == configuredAddress.clientPort()
-                && address.peerPort() == configuredAddress.peerPort();
+        return address.hasSameProtocolAddresses(configuredAddress);
     }
 
     private boolean isRecent(Refusal refusal) {

@@ -9,7 +9,6 @@ public enum NodeValue {
     DISK_POSITIONS(2),
     COMMIT_MARKS(10),
     STARTED_EMPTY(13),
-    REMOVED_NODE_IDS(23),
     /** Written only to test that the disk responds. */
     DISK_PROBE(30),
     OUTVOTED_SHARDS(42),

@@ -32,6 +32,9 @@ public record ClusterMetadata(
     /** A reserved key of {@link #settings}: the time at which {@link Setting#KEY_RETENTION_MILLIS} last changed from 0. */
     public static final String KEY_CLOCK_START_KEY = "keyClockStartMillis";
 
+    /** With a node ID appended, a reserved key of {@link #settings} that marks that node as removed. */
+    public static final String RETIRED_NODE_KEY_PREFIX = "retiredNode.";
+
     /** In place of a shard, names the generation that all shards of a restored cluster start. */
     public static final int RESTORED_SHARDS = -2;
 
@@ -41,6 +44,10 @@ public record ClusterMetadata(
 
     public Optional<NodeInfo> findNode(int nodeId) {
         return nodes.stream().filter(node -> node.id() == nodeId).findFirst();
+    }
+
+    public boolean isRetired(int nodeId) {
+        return settings.containsKey(RETIRED_NODE_KEY_PREFIX + nodeId);
     }
 
     public ClusterMetadata withSettings(SortedMap<String, Long> newSettings) {

@@ -52,18 +52,35 @@ public final class MetadataMachine implements StateMachine {
     public byte[] apply(RecordView record) {
         boolean hadKeyRetention = metadata == null || metadata.getSetting(Setting.KEY_RETENTION_MILLIS) != 0;
         byte[] change = record.copyPayload();
+        long previousVersion = metadata == null ? 0 : metadata.version();
+        boolean isV4 = record instanceof MutableRecordView view && view.getFormatVersion() >= ReplicatedFormat.V4;
         MetadataResult result = applyChange(change);
         if (!hadKeyRetention
                 && metadata != null
                 && metadata.getSetting(Setting.KEY_RETENTION_MILLIS) != 0
                 && MetadataChange.decode(change) instanceof MetadataChange.SetSetting
-                && record instanceof MutableRecordView view
-                && view.getFormatVersion() >= ReplicatedFormat.V4) {
+                && isV4) {
             SortedMap<String, Long> settings = new TreeMap<>(metadata.settings());
             settings.put(ClusterMetadata.KEY_CLOCK_START_KEY, record.getTimestampMillis());
             setMetadata(metadata.withSettings(Collections.unmodifiableSortedMap(settings)));
         }
+        // Nodes already store a reinstated version, so its content must not change.
+        if (isV4
+                && metadata != null
+                && metadata.version() != previousVersion
+                && hasUnpublishedRetiredNode()
+                && !(MetadataChange.decode(change) instanceof MetadataChange.Reinstate)) {
+            SortedMap<String, Long> settings = new TreeMap<>(metadata.settings());
+            retiredNodeIds.forEach(nodeId -> settings.put(ClusterMetadata.RETIRED_NODE_KEY_PREFIX + nodeId, 1L));
+            setMetadata(metadata.withSettings(Collections.unmodifiableSortedMap(settings)));
+        }
         return result.encode();
+    }
+
+    /** Returns whether the metadata lacks the mark of a removed node. The next change under {@link ReplicatedFormat#V4} adds it. */
+    public boolean hasUnpublishedRetiredNode() {
+        ClusterMetadata current = metadata;
+        return current != null && !retiredNodeIds.stream().allMatch(current::isRetired);
     }
 
     /** Returns the encoded metadata, whatever {@code query} holds. */
