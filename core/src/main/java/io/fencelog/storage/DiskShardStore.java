@@ -213,6 +213,10 @@ final class DiskShardStore implements ShardStore {
         return history.hasAbandonedRecords() || keys.hasAbandonedKeys();
     }
 
+    long getRecoveredGeneration() {
+        return recoveredGeneration;
+    }
+
     boolean isInGeneration(long generation) {
         return !isDeleted && Generation.of(log.getManifest().hardState().term()) == generation;
     }

@@ -109,15 +109,32 @@ final class LeftoverFiles {
                 .<Collection<DiskShardStore>>map(
                         shard -> Stream.ofNullable(shards.get(shard)).toList())
                 .orElse(shards.values());
-        if (owners.isEmpty()
-                && findShard(file).map(removedGenerationsByShard::get).equals(Optional.of(file.generation()))) {
+        if (owners.isEmpty() && areOwnersReplaced(file)) {
             deleteFile(file);
-        } else if (owners.isEmpty() || owners.stream().anyMatch(store -> store.mayHaveLostDataOf(file.generation()))) {
+        } else if (owners.isEmpty()
+                || owners.stream().anyMatch(store -> store.mayHaveLostDataOf(findGeneration(file, store)))) {
             context.segmentWriter.execute(
                     () -> TaskRunner.tryRun(() -> preserveFile(file)), () -> lostHistory.refreshFiles(() -> {}));
-        } else if (owners.stream().allMatch(store -> store.isCompleteIn(file.generation()))) {
+        } else if (owners.stream().allMatch(store -> store.isCompleteIn(findGeneration(file, store)))) {
             deleteFile(file);
         }
+    }
+
+    /** The name of a WAL file has the highest generation of all shards, which the shard of {@code store} may never have had. */
+    private static long findGeneration(PreservedFiles.Leftover file, DiskShardStore store) {
+        return findShard(file).isPresent()
+                ? file.generation()
+                : Math.min(file.generation(), store.getRecoveredGeneration());
+    }
+
+    /** A replica that no complete majority has replaced leaves files to be preserved. */
+    private boolean areOwnersReplaced(PreservedFiles.Leftover file) {
+        if (findShard(file).isPresent()) {
+            return findShard(file).map(removedGenerationsByShard::get).equals(Optional.of(file.generation()));
+        }
+        return removedGenerationsByShard.values().stream().max(Long::compare).equals(Optional.of(file.generation()))
+                && preservedNames.isEmpty()
+                && leftovers.stream().noneMatch(other -> other.generation() == PreservedFiles.NO_GENERATION);
     }
 
     private void deleteFile(PreservedFiles.Leftover file) {

@@ -44,7 +44,7 @@ final class WalReplay implements WalReader.Listener {
     /** The logs just before the first damage. They are never mixed with later entries: a truncation may be missing. */
     private Map<Integer, ReplayedEntries> entriesBeforeDamage = new HashMap<>();
 
-    /** The entries before each damage, of which no later record removes any. */
+    /** The entries before each damage, until a later record resets or deletes their replica. */
     private final SortedMap<Integer, List<ReplayedEntries>> earlierPartsByShard = new TreeMap<>();
 
     @Override
@@ -156,6 +156,7 @@ final class WalReplay implements WalReader.Listener {
     private void removeShard(int shard) {
         manifests.remove(shard);
         entriesByShard.remove(shard);
+        earlierPartsByShard.remove(shard);
         entriesBeforeDamage.remove(shard);
     }
 }

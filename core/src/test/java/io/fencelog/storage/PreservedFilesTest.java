@@ -23,6 +23,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shard 0 has a snapshot at index 100, and 200 applied entries. Entries 201 to 203 are only in the WAL. */
 class PreservedFilesTest {
@@ -199,6 +200,70 @@ class PreservedFilesTest {
         node.fillGapsFrom(donor);
         node.runUntil(() -> node.listFiles("leftover_").isEmpty());
         assertThat(node.listFiles("preserved_")).isEmpty();
+    }
+
+    @Test
+    void damagedWalFileIsDeletedOnceShardsOfDifferentGenerationsAreComplete() throws IOException {
+        HardState recoveredState = new HardState(NEW_TERM, StorageFixture.NODE_ID, DiskTrust.INTACT);
+        node.waitUntilDurable(node.storage.createShard(1).saveHardState(recoveredState));
+        restartWithDamagedWal();
+        ShardStore recoveredStore = node.storage.getShards().get(1);
+        recoveredStore.recover((base, state) -> {}, entry -> {});
+        recoveredStore.saveHardState(recoveredState);
+        node.getStore().getKeyIndex().recover(1);
+        node.getStore().saveHardState(new HardState(2, StorageFixture.NODE_ID, DiskTrust.INTACT));
+        node.runUntil(() -> node.listFiles("leftover_").isEmpty());
+        assertThat(node.listFiles("preserved_")).isEmpty();
+    }
+
+    @Test
+    void damagedWalFileIsDeletedOnceEveryReplicaIsRemoved() throws IOException {
+        restartWithDamagedWal();
+        node.storage.deleteShard(0);
+        node.runUntil(() -> node.listFiles("leftover_").isEmpty());
+        assertThat(node.listFiles("preserved_")).isEmpty();
+    }
+
+    @Test
+    void damagedWalRevivesNoEntryOfRemovedReplica() throws IOException {
+        // Another shard's entry keeps the WAL from releasing the later records.
+        node.storage.createShard(1).appendEntry(node.createApplied(1, 1).entry());
+        for (long index = 204; index <= 206; index++) {
+            node.waitUntilDurable(
+                    node.getStore().appendEntry(node.createApplied(index, 1).entry()));
+        }
+        node.storage.deleteShard(0);
+        node.runUntil(() -> node.listFiles("snapshot").isEmpty());
+        node.stop();
+        damageFile("wal", 206);
+        node.open();
+        assertThat(node.listFiles("leftover_wal")).isNotEmpty();
+        assertThat(node.disk.listFiles()).noneMatch(name -> name.contains("lost-history"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void trimDeletesUnverifiedSegmentsOfItsOwnGenerationOnly(boolean isLaterGeneration) throws IOException {
+        StorageFixture donor = createNode();
+        donor.applyEntries(201, 210);
+        donor.awaitCallback(callback ->
+                StorageFixture.startSnapshot(donor.getStore(), 210, isLaterGeneration ? NEW_TERM : 1, callback));
+        node.stop();
+        damageFile("snapshot", 0);
+        node.start();
+        node.installSnapshotFrom(donor);
+        node.getStore().setTrimOffset(TestEntries.getEndOffset(205));
+        node.runUntil(() -> node.listFiles("segment").isEmpty());
+        node.runMillis(1000);
+        assertThat(node.getStore().getGaps()).isNotEmpty();
+        assertThat(findMissingIndexes(node.disk, 3)).hasSize(isLaterGeneration ? 0 : 3);
+    }
+
+    private void restartWithDamagedWal() throws IOException {
+        node.stop();
+        damageFile("wal", 202);
+        node.start();
+        assertThat(node.listFiles("leftover_wal")).isNotEmpty();
     }
 
     private Runnable failSnapshotReads() {

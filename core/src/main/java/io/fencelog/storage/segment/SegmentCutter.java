@@ -71,12 +71,22 @@ final class SegmentCutter {
         }
     }
 
-    /** Sets aside the segments through {@code lastIndex}, whose entries no log ties to the shard's history. */
-    void setAsidePrefix(long lastIndex) throws IOException {
+    /**
+     * Removes the segments through {@code lastIndex}, which end by the trim offset of {@code trimGeneration}. Those of an earlier
+     * generation may hold other records than that trim covers, so they are set aside.
+     */
+    void removeTrimmedPrefix(long lastIndex, long trimGeneration) throws IOException {
         Predicate<Extent> isPrefix = extent -> extent.lastIndex() <= lastIndex;
         Optional<Segment> last = history.findLastSegment(isPrefix);
-        if (last.isPresent()) {
-            history.setAsideSegments(isPrefix, readMinGeneration(last.get()));
+        if (last.isEmpty()) {
+            return;
+        }
+        long generation = readMinGeneration(last.get());
+        if (generation == trimGeneration) {
+            history.deleteSegments(isPrefix);
+            history.deleteUnusedFiles();
+        } else {
+            history.setAsideSegments(isPrefix, generation);
         }
     }
 
@@ -92,12 +102,13 @@ final class SegmentCutter {
     }
 
     /**
-     * Compares the last stored entry through {@code unverifiedIndex} with a peer's, and sets aside all segments
+     * Compares the last stored entry through {@code unverifiedIndex} with a peer's, and removes all segments
      * through that index if they differ, or end by {@code trimOffset}, before which no peer need keep entries. Returns
      * false if {@code peerEntries} lacks the entry to compare. Only a replica that has lost its log has such segments,
      * and it stays untrusted until it has fetched what they lack.
      */
-    boolean verifyPrefix(long unverifiedIndex, long trimOffset, List<AppliedEntry> peerEntries) throws IOException {
+    boolean verifyPrefix(long unverifiedIndex, long trimOffset, long trimGeneration, List<AppliedEntry> peerEntries)
+            throws IOException {
         Segment last = history.findLastSegment(extent -> extent.lastIndex() <= unverifiedIndex)
                 .orElse(null);
         if (last == null) {
@@ -105,7 +116,7 @@ final class SegmentCutter {
         }
         long index = last.extent().lastIndex();
         if (last.extent().endOffset() <= trimOffset) {
-            setAsidePrefix(index);
+            removeTrimmedPrefix(index, trimGeneration);
             return true;
         }
         List<AppliedEntry> expected = peerEntries.stream()
@@ -117,7 +128,7 @@ final class SegmentCutter {
         try {
             List<AppliedEntry> stored = List.of(history.createView().readEntry(last, index, true));
             if (!EntryBlocks.encode(replica.shard(), stored).equals(EntryBlocks.encode(replica.shard(), expected))) {
-                setAsidePrefix(index);
+                history.setAsideSegments(extent -> extent.lastIndex() <= index, readMinGeneration(last));
             }
             return true;
         } catch (DamagedSegmentException e) {

@@ -333,13 +333,14 @@ public final class ShardHistory {
         long trimOffset = catalog.findComparedExtent().isPresent() ? catalog.trimOffset : Long.MAX_VALUE;
         boolean isAbandonmentPending = !requestedAbandonedGaps.equals(catalog.abandonedGaps);
         hasImported = true;
+        long generation = catalog.generation;
         AtomicBoolean isVerified = new AtomicBoolean();
         tasks.changeFiles(
                 () -> {
                     try {
                         List<AppliedEntry> entries = HistoryChunk.decode(context.header, replica.shard(), chunk);
-                        isVerified.set(
-                                unverifiedIndex == 0 || cutter.verifyPrefix(unverifiedIndex, trimOffset, entries));
+                        isVerified.set(unverifiedIndex == 0
+                                || cutter.verifyPrefix(unverifiedIndex, trimOffset, generation, entries));
                         if (isVerified.get()) {
                             writer.importEntries(entries, gaps);
                         }
@@ -391,9 +392,10 @@ public final class ShardHistory {
                     .mapToLong(Extent::lastIndex)
                     .max()
                     .orElse(0);
+            long generation = catalog.generation;
             tasks.changeFiles(
                     () -> {
-                        cutter.setAsidePrefix(unverifiedIndex);
+                        cutter.removeTrimmedPrefix(unverifiedIndex, generation);
                         writer.deleteSegments(isTrimmed);
                     },
                     () -> {});
