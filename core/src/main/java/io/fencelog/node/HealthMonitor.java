@@ -86,6 +86,10 @@ final class HealthMonitor {
         return clock.getNowMillis() - majorityMillis;
     }
 
+    boolean shouldMoveLeaders() {
+        return !health.isReliable() && (stopping || diskProblem != null || !slowness.isAwaitingReports());
+    }
+
     boolean isSlowerThanPeers() {
         return slowness.isConfirmed();
     }

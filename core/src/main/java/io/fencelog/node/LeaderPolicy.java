@@ -47,7 +47,7 @@ final class LeaderPolicy {
         if (health.isStopping()) {
             stopMillis = Math.min(stopMillis, clock.getNowMillis());
         }
-        if (!health.getHealth().isReliable()) {
+        if (health.shouldMoveLeaders()) {
             // Peers that are impaired too, as on a shared slow disk, do not qualify, so leaders do not circulate.
             for (Replica replica : replicas.getAll()) {
                 // A shard that arrives during the shutdown may come from a peer that is stopping too.

@@ -78,6 +78,11 @@ final class SlownessDetector {
         return confirmed;
     }
 
+    /** Returns whether a long delay has yet to be confirmed. A needless transfer over such links would stall its shard for seconds. */
+    boolean isAwaitingReports() {
+        return problem != null && !confirmed && reportedDelayMicros >= SEVERE_DELAY_MICROS / 2;
+    }
+
     LinkTiming createTiming(int peerId) {
         return getLink(peerId).createTiming(time.getMonotonicNanos() / 1000, reportedDelayMicros, reportedLossCount);
     }

@@ -93,11 +93,17 @@ final class Candidate implements Role {
             deadlineMillis = Math.max(deadlineMillis, 3 * context.getNowMillis() - 2 * startMillis);
         } else if (majorityMillis != NO_MAJORITY && isPrecedenceWaitOver()) {
             roles.startElection(false);
-        } else if (majorityMillis == NO_MAJORITY && context.getNowMillis() >= deadlineMillis) {
+        } else if (majorityMillis == NO_MAJORITY && isTimedOut()) {
             roles.startPreVote(!preVote);
         } else if (context.getNowMillis() >= resendMillis) {
             requestVotes();
         }
+    }
+
+    /** The round trip may have risen since the deadline was set. */
+    private boolean isTimedOut() {
+        long nowMillis = context.getNowMillis();
+        return nowMillis >= deadlineMillis && nowMillis - startMillis >= context.getMajorityRoundTripMillis() * 5 / 4;
     }
 
     private void shortenDeadline() {

@@ -165,6 +165,7 @@ public final class Leader implements Role, Leadership {
     public boolean transferTo(int nodeId) {
         long nowMillis = context.getNowMillis();
         if (nowMillis < nextTransferMillis
+                || isTransferring()
                 || !isCaughtUp(nodeId)
                 || !log.getMembership().voters().contains(nodeId)) {
             return false;
@@ -178,9 +179,9 @@ public final class Leader implements Role, Leadership {
 
     @Override
     public void stepDownIfTransferFails(IntPredicate isHealthy) {
-        boolean canTransfer = context.getNowMillis() >= nextTransferMillis
-                && 2 * context.getMajorityRoundTripMillis() < context.node().quorumTimeoutMillis();
-        if (!isTransferring() && !canTransfer) {
+        boolean transferFailed = !isTransferring() && context.getNowMillis() < nextTransferMillis;
+        if (transferFailed
+                || 2 * context.getMajorityRoundTripMillis() >= context.node().quorumTimeoutMillis()) {
             stepDownDue |= getMajorityValue(
                             0,
                             follower -> follower.canStoreEntries() && isHealthy.test(follower.nodeId)
@@ -238,10 +239,7 @@ public final class Leader implements Role, Leadership {
         }
         // Proposals wait during a transfer, so a lost TimeoutNow is repeated in the next flush.
         timeoutNowSent = false;
-        if (transferTarget != null
-                && (nowMillis >= transferDeadlineMillis || !context.getPeers().isAlive(transferTarget.nodeId))) {
-            transferTarget = null;
-        }
+        expireTransfer(nowMillis);
         if (majorityBlocked && getMajorityValue(1, follower -> follower.isInContact() ? 1 : 0) == 0) {
             roles.stepDown("a majority of the voters stopped replying");
         } else if (stepDownDue) {
@@ -276,6 +274,17 @@ public final class Leader implements Role, Leadership {
                 && Math.min(transferTarget.getCountedIndex(), log.getCommitIndex()) == log.getLastIndex()) {
             timeoutNowSent = true;
             context.send(transferTarget.nodeId, new RaftMessage.TimeoutNow(context.shard(), context.getTerm()));
+        }
+    }
+
+    /** The target's last acknowledgement takes one round trip, and its VoteRequest another. An entry in between could defeat it. */
+    private void expireTransfer(long nowMillis) {
+        Progress target = transferTarget;
+        if (target == null || !context.getPeers().isAlive(target.nodeId)) {
+            transferTarget = null;
+        } else if (nowMillis >= transferDeadlineMillis + 2 * context.getMajorityRoundTripMillis()) {
+            transferTarget = null;
+            nextTransferMillis += nowMillis - transferDeadlineMillis;
         }
     }
 

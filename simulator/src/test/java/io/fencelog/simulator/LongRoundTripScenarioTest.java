@@ -3,6 +3,8 @@ package io.fencelog.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.Request;
+import io.fencelog.replica.ReplicaMetrics;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -57,7 +59,24 @@ class LongRoundTripScenarioTest extends Scenario {
     }
 
     @Test
-    void delayThatRisesOnAllLinksMovesNoLeader() {
+    void transferUnderLoadNeedsOneElectionWithAUniformDelay() {
+        network.raiseDelayGradually(Packet::isBetweenNodes, 300, 8000);
+        events.runFor(10_000);
+        long term = getReplica(1).getTerm();
+
+        var unused = sendCall(1, new Request.TransferLeader(3));
+        events.runFor(10);
+        sendLoad();
+
+        assertThat(getReplica(3).isServing()).isTrue();
+        assertThat(getReplica(3).getTerm()).isEqualTo(term + 1);
+        assertThat(getCount(ReplicaMetrics.Event.TRUNCATED_ENTRIES)).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, WARM_UP_MILLIS})
+    void delayThatRisesOnAllLinksMovesNoLeader(int uptimeMillis) {
+        events.runFor(uptimeMillis);
         long term = getReplica(1).getTerm();
 
         network.raiseDelayGradually(Packet::isBetweenNodes, 700, 300);
@@ -78,6 +97,10 @@ class LongRoundTripScenarioTest extends Scenario {
 
     private void raiseDelayUnderLoad(Predicate<Packet> links) {
         network.raiseDelayGradually(links, 1000, 2000);
+        sendLoad();
+    }
+
+    private void sendLoad() {
         for (int sequence = 1; sequence <= 4000 / PAYMENT_INTERVAL_MILLIS; sequence++) {
             var unused = sendAppend(1, sequence);
             events.runFor(PAYMENT_INTERVAL_MILLIS);
