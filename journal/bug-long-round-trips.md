@@ -8,6 +8,9 @@ first reply, a forwarded call failed, and a credit was sent four times in the si
 **Fix.** Heartbeats already measured each link's round trip. An election now waits one round trip longer, and the other three timeouts two. A sample counts for
 at most four times `quorumTimeoutMillis`. The detection of a silent peer is unchanged.
 
+**What failed.** That alone left stalls of up to 5.35 s. A leader transfer released its proposals before the election had reached the old leader, so its target could lose.
+A transfer now waits two round trips longer too. Three runs then stalled for 2.6 to 3.0 s.
+
 **Cost.** A fault that lets heartbeats pass and drops other messages is detected two round trips later. A failover and the first write take four to six
 round trips, so no timeout can keep the 5 s once a round trip approaches 1 s.
 
