@@ -41,17 +41,19 @@ final class HistoryScan {
                 : "it has reached index=" + nextIndex + " of " + toIndex;
     }
 
-    /** Starts to read one chunk, unless a read is in progress. */
-    void readNextChunk() {
+    /** Starts to read one chunk, unless a read is in progress. {@code continuation} runs once it is visited, in the same term. */
+    void readNextChunk(Runnable continuation) {
         if (isReading || isFinished() || hasFillableGap()) {
             return;
         }
         isReading = true;
+        long term = replica.getTerm();
         replica.getStore().exportHistory(nextIndex, toIndex, 0, context.tuning().chunkBytes(), exported -> {
             isReading = false;
             // An export passes over a segment that it found damaged.
-            if (replica.isServing() && !hasFillableGap()) {
+            if (replica.isServing() && replica.getTerm() == term && !hasFillableGap()) {
                 visitChunk(exported);
+                continuation.run();
             }
         });
     }

@@ -103,7 +103,7 @@ final class KeyAbandonment {
         if (gaps.isEmpty()) {
             job = null;
         } else if (!current.scan.isFinished()) {
-            current.scan.readNextChunk();
+            current.scan.readNextChunk(this::tick);
         } else if (findRefusal(current.command) == null) {
             current.isStepRunning = true;
             if (current.isLogged) {

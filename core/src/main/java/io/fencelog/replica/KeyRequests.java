@@ -41,6 +41,9 @@ final class KeyRequests {
     private final Map<KeyId, Attempt> reservations = new LinkedHashMap<>();
     private Reply.@Nullable Failure stopFailure;
 
+    /** An upper bound of the times of the keys of format 2. */
+    private long maxCaseSensitiveTimeMillis = Long.MAX_VALUE;
+
     KeyRequests(Replica replica, ReplicaContext context, ProposalQueue proposals, GrowthFilter growth) {
         this.replica = replica;
         this.context = context;
@@ -103,9 +106,19 @@ final class KeyRequests {
         List.copyOf(reservations.values()).forEach(attempt -> attempt.finish(failure));
     }
 
+    /** Every spelling of a key has the same time, so a key with a later time needs no {@link SpellingScan}. */
+    private long findMaxCaseSensitiveTimeMillis() {
+        if (maxCaseSensitiveTimeMillis == Long.MAX_VALUE && replica.hasAllKeys()) {
+            maxCaseSensitiveTimeMillis = index.findMaxTimeMillis();
+        }
+        return maxCaseSensitiveTimeMillis;
+    }
+
     private void findVerdict(KeySearch search, boolean checksMarkers, Consumer<KeyLookup> callback) {
         // Taken before the search, which misses a spelling that is stored meanwhile.
-        boolean lacksSpellings = search.spellingIds().size() > 1 && state.needsSpellingScan();
+        boolean lacksSpellings = search.spellingIds().size() > 1
+                && state.needsSpellingScan()
+                && search.id().timeMillis() <= findMaxCaseSensitiveTimeMillis();
         boolean mayHaveMarker = checksMarkers && state.getLostGeneration() != 0;
         search.findVerdict(this::searchIndex, lookup -> {
             if (lookup == KeyLookup.Missing.ABSENT && lacksSpellings) {

@@ -51,7 +51,7 @@ final class SpellingScan {
                 && scan.getNextIndex() > state.getKeys().getSpellingScanIndex()) {
             proposeProgress(scan.getNextIndex());
         } else {
-            scan.readNextChunk();
+            scan.readNextChunk(this::tick);
         }
     }
 
@@ -85,5 +85,6 @@ final class SpellingScan {
             isProposing = false;
             proposalMillis = context.getNowMillis();
         });
+        replica.requestFlush();
     }
 }

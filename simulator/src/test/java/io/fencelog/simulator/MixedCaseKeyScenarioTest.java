@@ -10,6 +10,9 @@ import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Reply;
 import java.util.List;
 import java.util.Locale;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -49,6 +52,53 @@ class MixedCaseKeyScenarioTest {
             assertThat(verdict.status()).isEqualTo(RecordVerdict.Status.DUPLICATE);
             assertThat(verdict.offset()).isEqualTo(300);
         }
+    }
+
+    @Test
+    void keyWithALaterTimeDoesNotWaitForTheScan() {
+        upgradeWithLongLog();
+        CompletableFuture<Reply> reply = checker.sendCall(
+                SHARD,
+                KeyedPayment.createOrdered(simulation.context, createDeposit()).createAppend());
+        simulation.context.events().runUntil(() -> reply.isDone() || !isScanning(), 10_000);
+
+        assertThat(isScanning()).isTrue();
+        assertThat(reply)
+                .isCompletedWithValueMatching(
+                        answer -> RecordVerdict.ofFirstRecord(answer).status() == RecordVerdict.Status.APPLIED);
+    }
+
+    @Test
+    void scanWaitsForNoTickBetweenItsReads() {
+        upgradeWithLongLog();
+        assertThat(simulation.context.events().runUntil(() -> !isScanning(), 300))
+                .isTrue();
+    }
+
+    private void upgradeWithLongLog() {
+        operator.awaitConvergence();
+        Random random = new Random(1);
+        for (int count = 0; count < 150; count++) {
+            Payment deposit = createDeposit();
+            byte[] payload = new byte[200_000];
+            random.nextBytes(payload);
+            System.arraycopy(deposit.payload(), 0, payload, 0, deposit.payload().length);
+            String key = "large-" + count;
+            checker.awaitReply(
+                    SHARD, KeyedBatch.createAppend(KeyId.of(deposit.key(), key), deposit.key(), payload, key));
+        }
+        new Upgrade(simulation).restartNodes();
+        assertThat(simulation.context.events().runUntil(this::isScanning, 10_000))
+                .isTrue();
+    }
+
+    private boolean isScanning() {
+        return simulation
+                .cluster
+                .findLeader(SHARD)
+                .flatMap(leader -> leader.findReplica(SHARD))
+                .filter(replica -> replica.getState().needsSpellingScan())
+                .isPresent();
     }
 
     private Payment createDeposit() {

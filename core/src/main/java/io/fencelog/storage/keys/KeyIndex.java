@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /**
  * The verdicts of one replica's idempotency keys. The log gives each key an ordinal, and a snapshot holds only their count.
@@ -177,6 +178,18 @@ public final class KeyIndex {
     /** Like {@link #deleteLaterRuns}, for a log of {@code generation} that may have lost entries. */
     public void setAsideLaterRuns(long generation) {
         runs.setAsideLaterRuns(generation);
+    }
+
+    /** Returns the highest {@link KeyId#timeMillis} outside the gaps, or 0. */
+    public long findMaxTimeMillis() {
+        return LongStream.concat(
+                        tables.getTables().stream().mapToLong(MemoryTable::getMaxTimeMillis),
+                        runs.getRuns().stream()
+                                .filter(run -> run.footer.groupCount() > 0)
+                                .mapToLong(run -> run.getLastId(run.footer.groupCount() - 1)
+                                        .timeMillis()))
+                .max()
+                .orElse(0);
     }
 
     public boolean hasAbandonedKeys() {

@@ -15,6 +15,7 @@ final class MemoryTable {
     private byte[] entries = new byte[INITIAL_BYTES];
     private int length;
     private int entryCount;
+    private long maxTimeMillis;
 
     /** Open addressing; a slot holds an entry's index plus one. Lookups fill it, so followers have none. */
     private int[] slots = new int[0];
@@ -34,6 +35,7 @@ final class MemoryTable {
         KeyEntries.putEntry(entries, length, id, getEndOrdinal(), verdict);
         length = endIndex;
         entryCount++;
+        maxTimeMillis = Math.max(maxTimeMillis, id.timeMillis());
     }
 
     KeyLookup.@Nullable Settled findVerdict(byte[] id) {
@@ -50,6 +52,10 @@ final class MemoryTable {
 
     long getEndOrdinal() {
         return fromOrdinal + entryCount;
+    }
+
+    long getMaxTimeMillis() {
+        return maxTimeMillis;
     }
 
     int getEntryBytes() {
