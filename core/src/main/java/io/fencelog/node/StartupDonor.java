@@ -1,5 +1,6 @@
 package io.fencelog.node;
 
+import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.EntryDigest;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.Membership;
@@ -61,7 +62,7 @@ final class StartupDonor {
     void onLogFetch(int senderId, RaftMessage.LogFetch fetch) {
         StoredLog log = getLog(fetch.shard());
         long previousIndex = fetch.previousIndex();
-        EntryDigest previous = log.findDigest(previousIndex);
+        EntryDigest previous = findDigest(log, previousIndex);
         boolean isAvailable = previous.isKnown()
                 && previousIndex < fetch.lastIndex()
                 && fetch.lastIndex() <= log.getLastIndex()
@@ -79,6 +80,38 @@ final class StartupDonor {
                         false,
                         false,
                         isAvailable ? copyChunk(log, previousIndex) : List.of()));
+    }
+
+    /** Answers only for the last entry that has left the WAL, about which a peer asks if a chunk follows it without its checksum. */
+    void onDigestFetch(int senderId, CatchUpMessage.DigestFetch fetch) {
+        StoredLog log = getLog(fetch.shard());
+        EntryDigest digest = findDigest(log, fetch.index());
+        if (fetch.index() != log.syncedIndex() || log.syncedDigest().isKnown() || !digest.isKnown()) {
+            return;
+        }
+        // The keys and the abandoned data are unknown, so the reply has the values with which a peer keeps its files.
+        network.send(
+                senderId,
+                TrafficClass.CONTROL,
+                new CatchUpMessage.DigestReply(
+                        fetch.shard(),
+                        fetch.nonce(),
+                        findLastTerm(fetch.shard()),
+                        false,
+                        false,
+                        true,
+                        digest,
+                        new CatchUpMessage.LogExtent(log.getLastIndex(), log.syncedIndex(), 0, 0)));
+    }
+
+    /** Manifests before format 5 have no digest. No term begins with commands, so such an entry has the term of its predecessor. */
+    private static EntryDigest findDigest(StoredLog log, long index) {
+        EntryDigest digest = log.findDigest(index);
+        if (digest.isKnown() || index != log.syncedIndex() || log.tail().isEmpty()) {
+            return digest;
+        }
+        LogEntry next = log.getEntry(index + 1).toEntry();
+        return next.kind() == LogEntry.Kind.COMMANDS ? new EntryDigest(next.term(), EntryDigest.NO_CHECKSUM) : digest;
     }
 
     private static List<LogEntry> copyChunk(StoredLog log, long previousIndex) {

@@ -1,5 +1,6 @@
 package io.fencelog.node;
 
+import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.RaftMessage;
@@ -62,6 +63,8 @@ public final class StartupMonitor {
             donor.onProbe(senderId, probe);
         } else if (message instanceof RaftMessage.LogFetch fetch) {
             donor.onLogFetch(senderId, fetch);
+        } else if (message instanceof CatchUpMessage.DigestFetch fetch) {
+            donor.onDigestFetch(senderId, fetch);
         } else if (message instanceof RaftMessage.ProbeReply answer) {
             Shard shard = shards.get(answer.shard());
             if (shard != null) {
@@ -88,7 +91,8 @@ public final class StartupMonitor {
         return !STARTUP_POLL.equals(message)
                 && !(message instanceof RaftMessage.Probe probe && probe.term() == 0)
                 && !(message instanceof RaftMessage.ProbeReply answer && answer.isSenderLoading())
-                && !(message instanceof RaftMessage.LogChunk);
+                && !(message instanceof RaftMessage.LogChunk)
+                && !(message instanceof CatchUpMessage.DigestReply);
     }
 
     void passProbesTo(RaftDispatcher raftDispatcher) {

@@ -76,6 +76,35 @@ class UnevenRestartScenarioTest extends Scenario {
         assertThat(resolveSequences(1)).containsExactly(RecordVerdict.Status.DUPLICATE);
     }
 
+    /** An installed snapshot leaves no digest in the manifest, like every manifest before format 5. */
+    @Test
+    void tailAfterAManifestWithoutDigestIsCopiedFromALoadingVoter() {
+        ActiveFault partition = network.partitionNodes(List.of(2));
+        commitPayments(300);
+        events.runFor(3000);
+        long snapshotIndex = getLog(1).getLastIndex();
+        getReplica(1).saveSnapshot();
+        events.runFor(500);
+        getReplica(1).evictLog(Long.MAX_VALUE, true);
+        partition.heal();
+        simulation.waitUntil("snapshot-installed", () -> getLog(2).getBaseIndex() == snapshotIndex);
+        events.runFor(200);
+        ActiveFault loss = network.dropPackets(
+                packet -> packet.message() instanceof RaftMessage.AppendEntries && packet.receiverId() > 2);
+        var unused = sendAppend(1, 1);
+        events.runFor(100);
+        assertThat(getLog(2).getDurableIndex()).isGreaterThan(snapshotIndex);
+        assertThat(getLog(3).getLastIndex()).isEqualTo(snapshotIndex);
+        crashNodes(ALL_NODE_IDS);
+        loss.heal();
+
+        cluster.getNode(2).startWithLoadTime(SLOW_LOAD_MILLIS);
+        startNodes(FAST_NODE_IDS);
+
+        simulation.checkWritesResume();
+        events.runFor(SLOW_LOAD_MILLIS);
+    }
+
     @Test
     void uncommittedTailOfALoadingVoterDoesNotDelayWrites() {
         ActiveFault loss = network.dropPackets(packet -> packet.message() instanceof RaftMessage.AppendEntries);
