@@ -9,7 +9,8 @@ does not stop the shard, `StartupDonor` answers probes and fetches from the WAL.
 The first version sent entries only if the WAL also held the preceding one. That entry had often moved to a segment, so an uncommitted tail blocked writes until the load ended. The manifest now keeps its digest.
 
 Not built: treating a single flipped bit as damage, or requiring three of four peers after a discarded frame. The simulator's power loss also flips one bit of an unsynced frame, and a bare majority must then serve within 5 s.
-The discarded frame is logged, but not kept. So holders that stay silent for longer than the wait, also while they read their WAL, still count as the second and third fault.
+The discarded frame is logged, but not kept: no node can tell it from a torn write, so a kept one would need an operator after a plain power loss. So holders that stay silent for longer than the wait still count as the second and third fault,
+as `tools/reproductions/run old-disk-and-absent-holders-lose-write` shows.
 
 A start of exactly a majority takes up to 2 s longer. A shard waits for a loading voter without limit if it needs an entry that has left that voter's WAL. A manifest has 12 more bytes.
 
