@@ -15,7 +15,9 @@ import io.fencelog.storage.NodeValue;
 import io.fencelog.storage.Storage;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -45,12 +47,15 @@ final class DivergenceDetector implements StateVerifier {
     private final Map<Integer, PeerMessage.HashReport> latestReportsByPeer = new HashMap<>();
     private final Map<Integer, OpenHashChecks> checksByShard = new HashMap<>();
     private final Map<Integer, String> problemsByShard = new TreeMap<>();
+    private final Set<Integer> tiedShards = new HashSet<>();
+    private final CheckedIndexes checkedIndexes;
     private boolean hasMinorityReplica;
 
     DivergenceDetector(int ownId, ReplicaSet replicas, PeerNetwork network, Storage storage) {
         this.ownId = ownId;
         this.replicas = replicas;
         this.network = network;
+        checkedIndexes = new CheckedIndexes(storage);
         outvoted = new OutvotedReplicas(storage, replicas);
         unconfirmedCopies = new StoredShardSet(storage, NodeValue.UNCONFIRMED_COPIES);
     }
@@ -75,8 +80,19 @@ final class DivergenceDetector implements StateVerifier {
     }
 
     @Override
-    public void markStateAsCopied(int shard) {
+    public boolean isTied(int shard) {
+        return !tiedShards.isEmpty() && tiedShards.contains(shard);
+    }
+
+    @Override
+    public OptionalLong findCheckedIndex(int shard) {
+        return checkedIndexes.findIndex(shard);
+    }
+
+    @Override
+    public void markStateAsCopied(int shard, long snapshotIndex) {
         if (shard != ClusterMetadata.METADATA_SHARD) {
+            checkedIndexes.setIndex(shard, snapshotIndex);
             unconfirmedCopies.setMember(shard, true);
         }
     }
@@ -103,6 +119,7 @@ final class DivergenceDetector implements StateVerifier {
             return;
         }
         problemsByShard.clear();
+        tiedShards.clear();
         hasMinorityReplica = false;
         checksByShard.keySet().removeIf(shard -> replicas.find(shard) == null);
         SortedMap<Integer, HashVote> votesByShard = new TreeMap<>();
@@ -112,13 +129,18 @@ final class DivergenceDetector implements StateVerifier {
                 HashVote vote = new HashVote(
                         digest,
                         unconfirmedCopies.contains(replica.getShard()),
-                        replica.getMembership().getMajority() == 1 || isReportedByPeer(replica.getShard(), digest));
+                        replica.getMembership().getMajority() == 1 || isReportedByPeer(replica.getShard(), digest),
+                        replica.hasReplayMismatch());
+                if (vote.confirmed() && !vote.replayMismatch()) {
+                    checkedIndexes.setIndex(replica.getShard(), digest.index());
+                }
                 votesByShard.put(replica.getShard(), vote);
                 OpenHashChecks checks = getChecks(replica);
                 checks.addVote(ownId, vote);
                 compareWithVoters(replica, checks);
             }
         }
+        checkedIndexes.saveIfDue(nowMillis);
         PeerMessage.HashReport report = new PeerMessage.HashReport(votesByShard);
         peerIds.forEach(peerId -> network.send(peerId, TrafficClass.CONTROL, report));
     }
@@ -191,10 +213,12 @@ final class DivergenceDetector implements StateVerifier {
         Membership membership = replica.getMembership();
         SortedMap<Integer, String> otherHashesByNode = new TreeMap<>();
         HashVoteCounter votes = new HashVoteCounter(membership.voters().size());
+        int consistentCount = 0;
         for (int voterId : membership.voters()) {
             HashVote vote = votesByNode.get(voterId);
             if (vote != null) {
                 votes.addVote(vote);
+                consistentCount += digest.equals(vote.digest()) && !vote.replayMismatch() ? 1 : 0;
                 if (!digest.equals(vote.digest())) {
                     otherHashesByNode.put(
                             voterId, "%016x".formatted(vote.digest().stateHash()));
@@ -209,8 +233,18 @@ final class DivergenceDetector implements StateVerifier {
             }
         } else if (votes.isConfirmed(digest.stateHash())) {
             unconfirmedCopies.setMember(shard, false);
+            if (!ownVote.replayMismatch()) {
+                checkedIndexes.setIndex(shard, digest.index());
+            } else if (consistentCount > 0) {
+                // The replayed results are the shard's, and a peer stores them. Without such a peer, all replicas would
+                // halt for good.
+                outvoted.addShard(shard);
+            }
             checks.confirmThrough(digest);
         } else {
+            if (votesByNode.keySet().containsAll(membership.voters()) && !votes.isAnyHashConfirmed()) {
+                tiedShards.add(shard);
+            }
             hasMinorityReplica |= otherHashesByNode.size() >= membership.getMajority();
             return false;
         }

@@ -1,6 +1,7 @@
 package io.fencelog.replica;
 
 import io.fencelog.api.internal.MachineFailures;
+import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.EntrySlice;
 import io.fencelog.protocol.LogEntry;
@@ -12,6 +13,7 @@ import io.fencelog.storage.ShardStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,7 @@ final class Applier {
     private AppliedState applied;
     private long appliedBytes;
     private boolean hasRecoveredKeys;
+    private boolean hasReplayMismatch;
     private @Nullable String failure;
 
     /** While set, a worker owns {@link #batch} and the state. The reader and the index stay with the event loop. */
@@ -58,10 +61,11 @@ final class Applier {
         long cacheBytes = context.tuning().logCacheBytes()
                 / Math.max(1, context.host().getMetadata().shardCount());
         try {
-            ShardStore.RecoveredLog recovered = store.recover(this::restoreSnapshot, entry -> {
+            ShardStore.RecoveredLog recovered = store.recover(this::restoreSnapshot, stored -> {
+                LogEntry entry = stored.entry();
                 log.restore(entry, true);
                 recoverKeys();
-                replayEntry(entry);
+                replayEntry(stored);
                 evictLog(getCachedBytes(entry.index()) - cacheBytes, entry.index());
             });
             recoverKeys();
@@ -213,10 +217,16 @@ final class Applier {
         }
     }
 
-    private void replayEntry(LogEntry entry) {
+    boolean hasReplayMismatch() {
+        return hasReplayMismatch;
+    }
+
+    private void replayEntry(AppliedEntry stored) {
         if (failure == null) {
-            batch.entries = List.of(EntrySlice.of(entry));
+            batch.entries = List.of(EntrySlice.of(stored.entry()));
             batch.applyTo(applied.state, false, () -> true);
+            hasReplayMismatch |= !batch.results.isEmpty()
+                    && !Arrays.equals(batch.results.get(0).results(), stored.results());
             indexResults();
             batch.clear();
         }

@@ -50,6 +50,7 @@ final class CatchUp {
             history.onReply(reply);
             keys.onReply(reply);
             if (receiver != null) {
+                receiver.onHistoryReply(reply);
                 receiver.onReply(reply);
             }
         } else if (message instanceof CatchUpMessage.DigestFetch fetch) {

@@ -5,6 +5,7 @@ import io.fencelog.protocol.Chunk;
 import io.fencelog.protocol.ChunkRequest;
 import io.fencelog.protocol.ChunkRequest.FetchHistory;
 import io.fencelog.protocol.ChunkRequest.FetchKeys;
+import io.fencelog.protocol.ChunkRequest.FetchResults;
 import io.fencelog.protocol.ChunkRequest.FetchSnapshot;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Generation;
@@ -19,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -235,7 +237,15 @@ final class ChunkDonor {
         } else if (read.request instanceof FetchHistory fetch
                 && isCurrent
                 && fetch.generation() == replica.getState().getLostGeneration()) {
-            readHistory(fetch, read);
+            readHistory(
+                    fetch,
+                    read,
+                    nextIndex -> new FetchHistory(fetch.generation(), nextIndex, fetch.toIndex(), fetch.fromOffset()));
+        } else if (read.request instanceof FetchResults fetch && read.receiverId != BACKUP_RECEIVER_ID) {
+            readHistory(
+                    new FetchHistory(fetch.generation(), fetch.fromIndex(), fetch.toIndex(), fetch.fromOffset()),
+                    read,
+                    nextIndex -> new FetchResults(fetch.generation(), nextIndex, fetch.toIndex(), fetch.fromOffset()));
         } else if (read.request instanceof FetchKeys fetch
                 && isCurrent
                 && fetch.generation() == getKeyGeneration(read)) {
@@ -252,12 +262,11 @@ final class ChunkDonor {
                 : Generation.of(replica.getTerm());
     }
 
-    private void readHistory(FetchHistory fetch, Read read) {
+    private void readHistory(FetchHistory fetch, Read read, LongFunction<ChunkRequest> nextRequestFactory) {
         long appliedIndex = replica.getAppliedIndex();
         store.exportHistory(fetch.fromIndex(), fetch.toIndex(), fetch.fromOffset(), read.maxBytes, exported -> {
-            ChunkRequest next = exported.nextIndex() > fetch.toIndex()
-                    ? null
-                    : new FetchHistory(fetch.generation(), exported.nextIndex(), fetch.toIndex(), fetch.fromOffset());
+            ChunkRequest next =
+                    exported.nextIndex() > fetch.toIndex() ? null : nextRequestFactory.apply(exported.nextIndex());
             read.finish(Chunk.of(replica.getTerm(), appliedIndex, next, exported.chunk()));
         });
     }

@@ -281,6 +281,13 @@ public final class Replica {
 
     /** Serves a client's request. Requires {@link #isServing}. */
     public void serve(Request request, Consumer<Reply> callback) {
+        if (context.host().getStateVerifier().isTied(shard)) {
+            callback.accept(new Reply.Failure(
+                    ErrorCode.UNAVAILABLE,
+                    "the replicas of shard=" + shard
+                            + " have different states, and no majority decides; stop the wrong ones"));
+            return;
+        }
         Objects.requireNonNull(service).serve(request, callback);
         requestFlush();
     }
@@ -494,6 +501,11 @@ public final class Replica {
         return applier.getAppliedIndex();
     }
 
+    /** Returns whether the replay at start-up computed other results than the segments hold. */
+    public boolean hasReplayMismatch() {
+        return applier.hasReplayMismatch();
+    }
+
     public @Nullable String getHaltReason() {
         return haltReason;
     }
@@ -611,7 +623,7 @@ public final class Replica {
         }
         applier.recallState();
         if (raft.installSnapshot(base, donorTerm, () -> {
-            context.host().getStateVerifier().markStateAsCopied(shard);
+            context.host().getStateVerifier().markStateAsCopied(shard, base.index());
             return store.installReceivedSnapshot();
         })) {
             LOG.info(

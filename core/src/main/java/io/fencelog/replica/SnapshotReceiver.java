@@ -4,10 +4,12 @@ import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.Chunk;
 import io.fencelog.protocol.ChunkRequest;
 import io.fencelog.protocol.ChunkRequest.FetchSnapshot;
+import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Generation;
 import io.fencelog.raft.LogBase;
 import io.fencelog.replica.StateVerifier.Confirmation;
 import io.fencelog.replica.state.CommittedTerms;
+import io.fencelog.replica.state.ShardState;
 import io.fencelog.storage.ShardStore;
 import io.fencelog.storage.file.DiskWork;
 import io.fencelog.storage.keys.KeyIndex;
@@ -41,6 +43,7 @@ final class SnapshotReceiver extends ChunkReceiver {
     private boolean urgent;
     private boolean awaitingConfirmation;
     private @Nullable TailResolver tail;
+    private @Nullable ResultComparison comparison;
     // Written by the loader's thread, and read on the event loop after the storage callback.
     private @Nullable AppliedState loadedState;
     private LogBase loadedBase = LogBase.EMPTY;
@@ -145,6 +148,12 @@ final class SnapshotReceiver extends ChunkReceiver {
         }
     }
 
+    void onHistoryReply(CatchUpMessage.ChunkReply reply) {
+        if (comparison != null) {
+            comparison.onReply(reply);
+        }
+    }
+
     private void load(LogBase base, InputStream input) throws IOException {
         loadedBase = base;
         loadedState = AppliedState.restore(
@@ -157,7 +166,7 @@ final class SnapshotReceiver extends ChunkReceiver {
             enterStep(Step.FINISHED);
             return;
         }
-        tail = new TailResolver(replica, context, loadedState.state.getTerms(), loadedBase.membership(), donorId);
+        tail = new TailResolver(replica, context, loadedState.state, loadedBase.membership(), donorId);
         enterStep(Step.APPLYING_TAIL);
         prepareInstall();
     }
@@ -182,8 +191,18 @@ final class SnapshotReceiver extends ChunkReceiver {
     /** The install would end the only evidence that the results in this replica's segments are wrong. */
     private void verifyAndInstall() {
         StateVerifier verifier = context.host().getStateVerifier();
+        ResultComparison.Outcome outcome = compareResults(verifier);
+        if (outcome == ResultComparison.Outcome.PENDING) {
+            stepMillis = context.getNowMillis();
+            return;
+        }
+        if (outcome == ResultComparison.Outcome.DONOR_FAILED) {
+            enterStep(Step.FINISHED);
+            return;
+        }
         Confirmation confirmation = verifier.findConfirmation(replica.getShard(), donorId, loadedBase);
-        boolean hasOtherResults = !replica.isAwaitingGeneration()
+        boolean hasOtherResults = outcome == ResultComparison.Outcome.DIFFERENT;
+        hasOtherResults |= !replica.isAwaitingGeneration()
                 && replica.getState()
                         .getTerms()
                         .hasOtherResultsThan(
@@ -196,6 +215,25 @@ final class SnapshotReceiver extends ChunkReceiver {
         } else if (context.getNowMillis() - stepMillis >= DONOR_TIMEOUT_MILLIS) {
             enterStep(Step.FINISHED);
         }
+    }
+
+    private ResultComparison.Outcome compareResults(StateVerifier verifier) {
+        ShardState donorState = Objects.requireNonNull(loadedState).state;
+        long generation = replica.getState().getLostGeneration();
+        if (replica.getShard() == ClusterMetadata.METADATA_SHARD
+                || replica.isAwaitingGeneration()
+                || generation != donorState.getLostGeneration()) {
+            return ResultComparison.Outcome.EQUAL;
+        }
+        if (comparison == null || comparison.getLastIndex() != replica.getAppliedIndex()) {
+            long checkedIndex = verifier.findCheckedIndex(replica.getShard())
+                    .orElse(replica.getState().getHashCheck().getIndex());
+            ChunkRequest.FetchResults range = new ChunkRequest.FetchResults(
+                    generation, checkedIndex + 1, replica.getAppliedIndex(), donorState.getTrimOffset());
+            comparison = new ResultComparison(replica, context, donorId, range, DONOR_TIMEOUT_MILLIS);
+        }
+        comparison.advanceTransfer();
+        return comparison.getOutcome();
     }
 
     /** A donor that no longer stores this replica's last committed index passes the comparison of digests. */

@@ -1,6 +1,7 @@
 package io.fencelog.replica;
 
 import io.fencelog.raft.LogBase;
+import java.util.OptionalLong;
 
 /** What the state hashes that nodes exchange show about the replicas of a shard. */
 public interface StateVerifier {
@@ -18,7 +19,13 @@ public interface StateVerifier {
     boolean isDisputed(int shard);
 
     /** Stores that the state of {@code shard} derives from a peer's. Must precede the write that installs the snapshot. */
-    void markStateAsCopied(int shard);
+    void markStateAsCopied(int shard, long snapshotIndex);
+
+    /** Returns whether all voters have reported their hashes for one entry, and no majority decides between them. */
+    boolean isTied(int shard);
+
+    /** Returns the index through which a peer has the same results, as far as this or an earlier boot has noted one. */
+    OptionalLong findCheckedIndex(int shard);
 
     /** Halts this node's replica of {@code shard} in the next tick, and after every restart. */
     void markResultsAsWrong(int shard);

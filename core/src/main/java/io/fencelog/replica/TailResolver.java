@@ -8,6 +8,7 @@ import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.Membership;
 import io.fencelog.raft.RaftLog;
 import io.fencelog.replica.state.CommittedTerms;
+import io.fencelog.replica.state.ShardState;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ final class TailResolver {
     private final ReplicaContext context;
     private final TailSaver saver;
     private final RaftLog log;
+    private final ShardState snapshotState;
     private final CommittedTerms terms;
     private final Membership membership;
     private final int donorId;
@@ -41,10 +43,12 @@ final class TailResolver {
     /** Set from the end of a survey that decided nothing until the entries are saved. */
     private boolean saveDue;
 
-    TailResolver(Replica replica, ReplicaContext context, CommittedTerms terms, Membership membership, int donorId) {
+    TailResolver(
+            Replica replica, ReplicaContext context, ShardState snapshotState, Membership membership, int donorId) {
         this.membership = membership;
         this.replica = replica;
-        this.terms = terms;
+        this.snapshotState = snapshotState;
+        terms = snapshotState.getTerms();
         this.context = context;
         this.donorId = donorId;
         log = replica.getRaft().getLog();
@@ -149,10 +153,10 @@ final class TailResolver {
         return true;
     }
 
-    /** The offsets guard against a committed entry that is lost on every voter, as an install of release 0.4.0 could cause. */
+    /** The offsets and the snapshot's verdicts guard against a committed entry that is lost on every voter, as an install of release 0.4.0 could cause. */
     private boolean tryFillGap(CatchUpMessage.LogExtent gap) {
         long lastIndex = Math.min(gap.gapToIndex(), findLastUndecidedIndex());
-        boolean fillsGap = TrialApplier.computeEndOffset(replica, context.host(), lastIndex)
+        boolean fillsGap = TrialApplier.computeEndOffset(replica, context.host(), lastIndex, snapshotState)
                 .equals(OptionalLong.of(gap.gapEndOffset()));
         if (fillsGap) {
             commitThrough(lastIndex);

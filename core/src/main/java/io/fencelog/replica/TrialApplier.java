@@ -15,8 +15,9 @@ final class TrialApplier {
 
     private TrialApplier() {}
 
-    /** Returns the end offset that the entries through {@code lastIndex} would leave, or nothing if the machine fails. */
-    static OptionalLong computeEndOffset(Replica replica, ReplicaHost host, long lastIndex) {
+    /** Returns the end offset that the entries through {@code lastIndex} would leave, or nothing if the machine fails
+     * or the later {@code committedState} refutes one of their records. */
+    static OptionalLong computeEndOffset(Replica replica, ReplicaHost host, long lastIndex, ShardState committedState) {
         int shard = replica.getShard();
         RaftLog log = replica.getRaft().getLog();
         try {
@@ -28,7 +29,9 @@ final class TrialApplier {
                     host.createMachine(shard),
                     new ByteArrayInputStream(output.toByteArray()));
             for (long index = replica.getAppliedIndex() + 1; index <= lastIndex; index++) {
-                copy.apply(log.getEntry(index), null);
+                if (!committedState.hasCommittedSessionRequests(copy.apply(log.getEntry(index), null))) {
+                    return OptionalLong.empty();
+                }
             }
             return OptionalLong.of(copy.getEndOffset());
         } catch (Throwable exception) {

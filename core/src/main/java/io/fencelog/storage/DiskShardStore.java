@@ -104,7 +104,7 @@ final class DiskShardStore implements ShardStore {
     }
 
     @Override
-    public RecoveredLog recover(SnapshotLoader loader, Consumer<LogEntry> replay) throws IOException {
+    public RecoveredLog recover(SnapshotLoader loader, Consumer<AppliedEntry> replay) throws IOException {
         Manifest manifest = log.getManifest();
         AtomicLong lastTerm = new AtomicLong();
         boolean isSnapshotLost = false;
@@ -123,9 +123,9 @@ final class DiskShardStore implements ShardStore {
             }
         }
         history.setUnverifiedIndex(manifest.unverifiedIndex());
-        history.recover(unrecoveredFiles, manifest.syncPoint(), entry -> {
-            lastTerm.setPlain(entry.term());
-            replay.accept(entry);
+        history.recover(unrecoveredFiles, manifest.syncPoint(), applied -> {
+            lastTerm.setPlain(applied.entry().term());
+            replay.accept(applied);
         });
         unrecoveredFiles = List.of();
         needsCleanUp = true;

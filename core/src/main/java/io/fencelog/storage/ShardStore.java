@@ -31,7 +31,7 @@ public interface ShardStore extends RaftStore {
      * Loads the latest snapshot, if any, and passes the stored applied entries after it to {@code replay} in order.
      * Blocks. Called once before the event loop starts; different shards may be recovered concurrently.
      */
-    RecoveredLog recover(SnapshotLoader loader, Consumer<LogEntry> replay) throws IOException;
+    RecoveredLog recover(SnapshotLoader loader, Consumer<AppliedEntry> replay) throws IOException;
 
     /** Returns what the WAL holds. Unlike the other methods, it may be called before {@link #recover}. */
     StoredLog getStoredLog();

@@ -158,7 +158,7 @@ public final class UnsafeRecovery implements AutoCloseable {
 
         SalvagedLog(DiskShardStore store) throws IOException {
             entries = new RaftLog(store);
-            stored = store.recover((base, state) -> entries.reset(base), this::restoreApplied)
+            stored = store.recover((base, state) -> entries.reset(base), applied -> restoreApplied(applied.entry()))
                     .hardState();
 
             store.history.salvageEntries(this::restoreApplied);

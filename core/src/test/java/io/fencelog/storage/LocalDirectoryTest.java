@@ -206,7 +206,7 @@ class LocalDirectoryTest {
 
     private static ShardStore.RecoveredLog recoverLog(Path path, Consumer<LogEntry> replay) throws IOException {
         try (DiskStorage storage = DiskStorage.openOffline(new LocalDisk(path), "east", 1)) {
-            return storage.getShards().get(0).recover((base, state) -> {}, replay);
+            return storage.getShards().get(0).recover((base, state) -> {}, applied -> replay.accept(applied.entry()));
         }
     }
 

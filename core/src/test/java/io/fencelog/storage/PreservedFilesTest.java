@@ -285,7 +285,8 @@ class PreservedFilesTest {
         ShardStore store = fixture.getStore();
         AtomicLong appliedIndex = new AtomicLong();
         List<LogEntry> tail = store.recover(
-                        (base, state) -> appliedIndex.set(base.index()), entry -> appliedIndex.set(entry.index()))
+                        (base, state) -> appliedIndex.set(base.index()),
+                        applied -> appliedIndex.set(applied.entry().index()))
                 .tail();
         store.getKeyIndex().recover(store.getSnapshot() == null ? 0 : 1);
         long lastIndex = appliedIndex.get() + tail.size();

@@ -161,7 +161,7 @@ final class StorageFixture implements TimeSource {
                             assertThat(state.readAllBytes()).isEqualTo(TestEntries.createState(loaded.index()));
                             base.set(loaded);
                         },
-                        entries::add);
+                        applied -> entries.add(applied.entry()));
         long index = base.get().index();
         long appliedIndex = index + entries.size();
         entries.addAll(log.tail());

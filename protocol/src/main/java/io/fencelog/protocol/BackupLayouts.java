@@ -17,7 +17,8 @@ public final class BackupLayouts {
             ChunkRequest.FetchKeys.class,
             BackupRequest.KeyCount.class,
             BackupRequest.DescribeAbandoned.class,
-            ChunkRequest.FetchLostKeys.class);
+            ChunkRequest.FetchLostKeys.class,
+            ChunkRequest.FetchResults.class);
 
     private static final List<CommandLayout> LAYOUTS =
             TYPES.stream().map(CommandLayout::new).toList();

@@ -17,4 +17,7 @@ public sealed interface ChunkRequest extends BackupRequest.OfGeneration {
      * @param listingHash of the files that {@code fileIndex} refers to. If they have changed, the transfer starts again
      */
     record FetchLostKeys(long generation, long listingHash, int fileIndex, long position) implements ChunkRequest {}
+
+    /** Like {@link FetchHistory}, for a peer that only compares the results of equal entries. So a recovering donor answers too. */
+    record FetchResults(long generation, long fromIndex, long toIndex, long fromOffset) implements ChunkRequest {}
 }

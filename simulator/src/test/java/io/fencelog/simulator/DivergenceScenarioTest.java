@@ -258,7 +258,7 @@ class DivergenceScenarioTest extends Scenario {
     /** The votes are the same whether the donor and its copy are wrong, or the third replica is. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void tieHaltsNoReplicaAndDegradesTheSmallerSide(boolean isDonorWrong) {
+    void tieHaltsNoReplicaAndRefusesService(boolean isDonorWrong) {
         startCluster(Profile.createFixed(1).withNodes(3, 3));
         List<Integer> nodeIds = List.of(1, 2, 3);
         List<Integer> wrongIds = isDonorWrong ? List.of(1, 3) : List.of(2);
@@ -266,8 +266,14 @@ class DivergenceScenarioTest extends Scenario {
         wrongIds.forEach(nodeId -> DivergentMachine.injectError(getReplica(nodeId), 1));
         writeAndCompareHashes();
         silence.heal();
-        writeAndCompareHashes();
+        events.runFor(4000);
 
+        for (int nodeId : nodeIds) {
+            assertThat(awaitReply(sendCall(nodeId, createResolve(1, 1))))
+                    .isInstanceOfSatisfying(
+                            Reply.Failure.class,
+                            failure -> assertThat(failure.message()).contains("no majority decides"));
+        }
         assertThat(findHaltedNodeIds()).isEmpty();
         assertThat(nodeIds)
                 .filteredOn(nodeId -> getStatus(nodeId).health() == Health.DEGRADED)
@@ -311,6 +317,31 @@ class DivergenceScenarioTest extends Scenario {
         crashNodes(List.of(1, 3));
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, false", "false, true", "true, true"})
+    void followerWithUncheckedWrongResultsHalts(boolean restarts, boolean needsSnapshot) {
+        writeAndCompareHashes();
+        ActiveFault silence = network.dropPackets(packet -> packet.message() instanceof PeerMessage.HashReport);
+        cluster.getHistory(SHARD).setResultsChecked(false);
+        DivergentMachine.invertOddTransfers(getReplica(3));
+        cluster.replicaChecker.recordDivergence(3, SHARD);
+        commitOddTransfer();
+        events.runFor(3000);
+        ActiveFault partition = network.partitionNodes(List.of(3));
+        if (restarts) {
+            crashNodes(List.of(3));
+            startNodes(List.of(3));
+        }
+        commitPayments(needsSnapshot ? 300 : 1);
+        partition.heal();
+        silence.heal();
+        events.runFor(10_000);
+
+        assertThat(findHaltedNodeIds()).containsExactly(3);
+        assertThat(getReplica(3).getHaltReason()).contains("stored results");
+        wipeNodes(List.of(3));
+    }
+
     @Test
     void confirmedCopiesOutvoteTheirDonor() {
         startCluster(Profile.createFixed(1).withNodes(3, 3));
@@ -337,6 +368,10 @@ class DivergenceScenarioTest extends Scenario {
 
     private void commitWrongResult() {
         new WrongResults(simulation, SHARD).divergeLeader();
+        commitOddTransfer();
+    }
+
+    private void commitOddTransfer() {
         long[] accounts = LedgerModel.findAccounts(SHARD, 1);
         engine.submitPayment(Payment.create(
                 simulation.context, new LedgerOperation.Transfer(accounts[0], accounts[1], (1L << 40) + 1), 0));

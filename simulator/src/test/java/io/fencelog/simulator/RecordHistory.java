@@ -33,7 +33,7 @@ final class RecordHistory {
     private final Map<String, RequestId> lastIdByClient = new HashMap<>();
     private final Map<ByteBuffer, RequestId> idByPayload = new HashMap<>();
     private final Set<RequestId> neverIds = new HashSet<>();
-    private final Set<ByteBuffer> divergedQueryResults = new HashSet<>();
+    private final List<ByteBuffer> divergedQueryResults = new ArrayList<>();
     private boolean resultsChecked = true;
 
     RecordHistory(int shard, LedgerModel ledger, Coverage coverage) {
@@ -51,9 +51,13 @@ final class RecordHistory {
         divergedQueryResults.add(ByteBuffer.wrap(result));
     }
 
-    /** Returns whether the machine of a diverged leader answered a query with {@code result}. */
-    boolean isDivergedQueryResult(byte[] result) {
-        return divergedQueryResults.contains(ByteBuffer.wrap(result));
+    int getDivergedQueryCount() {
+        return divergedQueryResults.size();
+    }
+
+    /** Returns whether the machine of a diverged leader answered a query after its first {@code skippedCount} with {@code result}. */
+    boolean isDivergedQueryResult(byte[] result, int skippedCount) {
+        return divergedQueryResults.lastIndexOf(ByteBuffer.wrap(result)) >= skippedCount;
     }
 
     LedgerModel getLedger() {

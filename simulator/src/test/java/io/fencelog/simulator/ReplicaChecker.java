@@ -185,10 +185,15 @@ final class ReplicaChecker {
         return progressByNode.computeIfAbsent(nodeId, key -> new Int2ObjectHashMap<>());
     }
 
+    /** Accepts a halt for wrong stored results also from a later process of {@code nodeId}. */
+    void recordDivergence(int nodeId, int shard) {
+        outvotedShardsByNode.computeIfAbsent(nodeId, unused -> new BitSet()).set(shard);
+    }
+
     private void checkReplica(int nodeId, Progress progress) {
         Replica replica = progress.replica;
         if (replica.getHaltReason() != null && DivergentMachine.hasDiverged(replica)) {
-            outvotedShardsByNode.computeIfAbsent(nodeId, unused -> new BitSet()).set(replica.getShard());
+            recordDivergence(nodeId, replica.getShard());
             return;
         }
         if (replica.getHaltReason() != null

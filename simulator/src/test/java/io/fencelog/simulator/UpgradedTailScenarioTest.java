@@ -2,7 +2,11 @@ package io.fencelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.protocol.CatchUpMessage.DigestReply;
+import io.fencelog.protocol.CatchUpMessage.LogExtent;
 import io.fencelog.protocol.ChunkRequest.FetchHistory;
+import io.fencelog.protocol.EntryDigest;
+import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Reply;
 import java.util.List;
@@ -49,6 +53,44 @@ class UpgradedTailScenarioTest extends Scenario {
         startNodes(List.of(1));
 
         assertRecordSurvives();
+    }
+
+    /** The peers answer as if release 0.4.0 had lost the committed entries on every voter. */
+    @Test
+    void replacedRecordIsNotCommittedAlthoughItFillsAGap() {
+        startCluster(Profile.createFixed(1), Release.FORMAT_2);
+        ActiveFault loss = network.dropPackets(packet -> packet.message() instanceof RaftMessage.AppendEntries);
+        var unused = sendAppend(1, 1);
+        events.runFor(100);
+        long staleIndex = getLog(1).getDurableIndex();
+        assertThat(staleIndex).isGreaterThan(getLog(2).getLastIndex());
+        LogExtent gap = new LogExtent(Long.MAX_VALUE, Long.MAX_VALUE, staleIndex, getEndOffset() + 1);
+        crashNodes(List.of(1));
+        loss.heal();
+        commitPayments(OVERFLOW_PAYMENT_COUNT);
+        List<Integer> peerIds = List.of(2, 3, 4, 5);
+        peerIds.forEach(nodeId -> getReplica(nodeId).saveSnapshot());
+        events.runFor(3000);
+        crashNodes(peerIds);
+        cluster.installedRelease = Release.CURRENT;
+        cluster.permitHistoryLoss();
+        network.dropPackets(packet -> {
+            if (packet.message() instanceof DigestReply reply && packet.receiverId() == 1) {
+                DigestReply denial = new DigestReply(
+                        SHARD, reply.nonce(), reply.lastTerm(), false, true, false, EntryDigest.UNKNOWN, gap);
+                events.scheduleMillis(
+                        1, () -> cluster.getNode(1).getProcess().deliverPeerMessage(packet.senderId(), denial));
+                return reply.shard() == SHARD;
+            }
+            return false;
+        });
+
+        startNodes(ALL_NODE_IDS);
+        simulation.pollUntil("snapshot-installed", () -> getLog(1).getBaseIndex() > staleIndex);
+
+        assertThat(resolveSequences(1)).containsExactly(RecordVerdict.Status.NEVER);
+        assertThat(ForkedHistory.reportsLoss(cluster.getNode(1))).isTrue();
+        startDefaultCluster();
     }
 
     private void upgradeWithLaggingFollowers() {

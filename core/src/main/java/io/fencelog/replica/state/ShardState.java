@@ -8,6 +8,7 @@ import io.fencelog.api.StateMachine;
 import io.fencelog.api.internal.MachineFailures;
 import io.fencelog.api.table.Hashing;
 import io.fencelog.protocol.AppliedEntry;
+import io.fencelog.protocol.AppliedRecordCursor;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.CommandCursor;
@@ -527,6 +528,20 @@ public final class ShardState {
     /** Returns a cursor over an applied entry, valid until the next {@link #apply}. The latest is not decompressed again. */
     CommandCursor openCommands(LogEntry entry) {
         return entry.index() == decompressedIndex ? decompressedCommands.copyRemaining() : new CommandCursor(entry);
+    }
+
+    /** Returns whether this state has committed every session's request in {@code applied}. It cannot tell for keys and messages. */
+    public boolean hasCommittedSessionRequests(AppliedEntry applied) {
+        for (AppliedRecordCursor records = new AppliedRecordCursor(applied); records.next(); ) {
+            SessionId session = records.getBatch().decodeSession();
+            if (!session.isKeyed()
+                    && !session.isMessageStream()
+                    && sessions.findCommitted(session, records.getBatch().getSequence(), 1)
+                            .isEmpty()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     SessionTable getSessions() {

@@ -72,7 +72,7 @@ public final class ShardHistory {
      * Loads the segments among {@code files}, and replays the entries after the snapshot through {@code syncPoint}.
      * {@link #getAppliedIndex} stays below that index if entries are missing or damaged.
      */
-    public void recover(List<FileName> files, SyncPoint syncPoint, Consumer<LogEntry> replay) throws IOException {
+    public void recover(List<FileName> files, SyncPoint syncPoint, Consumer<AppliedEntry> replay) throws IOException {
         StoredSegments stored = new StoredSegments(
                 replica, files, syncPoint, name -> context.openFiles.openFile(name, Disk.Mode.WRITE));
         catalog.segments = List.copyOf(stored.segments.values());
@@ -93,7 +93,7 @@ public final class ShardHistory {
         catalog.updateGaps();
     }
 
-    private void replayThrough(long toIndex, Consumer<LogEntry> replay) throws IOException {
+    private void replayThrough(long toIndex, Consumer<AppliedEntry> replay) throws IOException {
         HistoryView view = reader.createView(context.disk, catalog.segments, Long.MAX_VALUE);
         for (Segment segment : view.getSegmentsFrom(catalog.appliedIndex + 1, 0)) {
             long fromIndex = catalog.appliedIndex + 1;
@@ -104,7 +104,7 @@ public final class ShardHistory {
             view.verifySegment(segment, fromIndex, Long.MAX_VALUE);
             view.readByIndex(fromIndex, Math.min(toIndex, segment.extent().lastIndex()), applied -> {
                 catalog.advanceApplied(replica.shard(), applied);
-                replay.accept(applied.entry());
+                replay.accept(applied);
             });
         }
     }
@@ -366,7 +366,7 @@ public final class ShardHistory {
      */
     public void salvageEntries(Consumer<LogEntry> replay) throws IOException {
         try {
-            replayThrough(Long.MAX_VALUE, replay);
+            replayThrough(Long.MAX_VALUE, applied -> replay.accept(applied.entry()));
         } catch (DamagedSegmentException e) {
             Quarantine.logDamage(e.segment.getFileName(replica), e.description);
         }

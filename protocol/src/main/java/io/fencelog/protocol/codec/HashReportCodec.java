@@ -23,7 +23,8 @@ final class HashReportCodec {
                         .entryChecksum(vote.digest().entryChecksum())
                         .stateHash(vote.digest().stateHash())
                         .copied(MessageOutput.toFlag(vote.copied()))
-                        .confirmed(MessageOutput.toFlag(vote.confirmed())));
+                        .confirmed(MessageOutput.toFlag(vote.confirmed()))
+                        .replayMismatch(MessageOutput.toFlag(vote.replayMismatch())));
     }
 
     static PeerMessage.HashReport decode(MessageInput input) {
@@ -35,7 +36,9 @@ final class HashReportCodec {
             group.next();
             StateDigest digest =
                     new StateDigest(group.entryIndex(), group.term(), group.entryChecksum(), group.stateHash());
-            votesByShard.put(group.shard(), new HashVote(digest, group.copied() != 0, group.confirmed() != 0));
+            votesByShard.put(
+                    group.shard(),
+                    new HashVote(digest, group.copied() != 0, group.confirmed() != 0, group.replayMismatch() != 0));
         }
         return new PeerMessage.HashReport(votesByShard);
     }
