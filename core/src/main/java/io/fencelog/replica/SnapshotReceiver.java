@@ -12,6 +12,7 @@ import io.fencelog.replica.state.CommittedTerms;
 import io.fencelog.replica.state.ShardState;
 import io.fencelog.storage.ShardStore;
 import io.fencelog.storage.file.DiskWork;
+import io.fencelog.storage.file.PreservedFiles;
 import io.fencelog.storage.keys.KeyIndex;
 import java.io.IOException;
 import java.io.InputStream;
@@ -175,12 +176,15 @@ final class SnapshotReceiver extends ChunkReceiver {
         if (isObsolete()) {
             enterStep(Step.FINISHED);
         } else if (isOfAnotherHistory()) {
-            replica.getRaft().getConflicts().add(donorId, donorTerm);
-            enterStep(Step.FINISHED);
+            reportConflict();
         } else if (tryApplyTail()) {
             // After a loss of history, equal terms do not prove equal entries.
             if (getCommitIndex() == verifiedIndex || replica.getCatchUp().verifyDonor(donorId)) {
-                verifyAndInstall();
+                if (hasUnverifiedLostRecords()) {
+                    reportConflict();
+                } else {
+                    verifyAndInstall();
+                }
             } else if (context.getNowMillis() - stepMillis >= DONOR_TIMEOUT_MILLIS
                     || !context.raft().peers().isAlive(donorId)) {
                 enterStep(Step.FINISHED);
@@ -244,6 +248,32 @@ final class SnapshotReceiver extends ChunkReceiver {
                 || donorTerms.hasOtherLeaderThan(replica.getState().getTerms());
     }
 
+    private boolean hasUnverifiedLostRecords() {
+        ShardState own = replica.getState();
+        return mayHoldLostHistory()
+                && Objects.requireNonNull(loadedState)
+                                .state
+                                .findOffsetRefusal(own.getLostGeneration(), own.getEndOffset())
+                        != null;
+    }
+
+    /**
+     * Returns whether the shard has lost history, and neither a digest nor a term shows that this replica's committed entries
+     * survived. Only entries that precede the donor's {@link CommittedTerms} can lack both.
+     */
+    private boolean mayHoldLostHistory() {
+        ShardState donor = Objects.requireNonNull(loadedState).state;
+        LogBase committed = replica.getCommittedPrefix();
+        return hasUnverifiedKeys()
+                && donor.getLostGeneration() > replica.getState().getLostGeneration()
+                && !donor.getTerms().hasTermAfter(committed.index() - 1, committed.term());
+    }
+
+    private void reportConflict() {
+        replica.getRaft().getConflicts().add(donorId, donorTerm);
+        enterStep(Step.FINISHED);
+    }
+
     private boolean isObsolete() {
         return replica.getHaltReason() != null
                 || loadedBase.index() <= getCommitIndex()
@@ -267,14 +297,17 @@ final class SnapshotReceiver extends ChunkReceiver {
         store.syncAppliedEntries(isSynced -> {
             if (!isSynced || isObsolete()) {
                 enterStep(Step.FINISHED);
-            } else if (!isTrusted() && replica.isAwaitingGeneration() && !canKeepKeys()) {
-                // These keys may be those of the lost history. A trusted replica has rejoined since, and has the
-                // shard's.
+            } else if (hasUnverifiedKeys()) {
                 keys.awaitFlush(keyCount, isFlushed -> setAsideKeys(isFlushed, syncedIndex));
             } else {
                 keys.awaitFlush(keyCount, isFlushed -> installSnapshot(isFlushed, syncedIndex));
             }
         });
+    }
+
+    /** The keys may be those of the lost history. A trusted replica has rejoined since, and has the shard's. */
+    private boolean hasUnverifiedKeys() {
+        return !isTrusted() && replica.isAwaitingGeneration() && !canKeepKeys();
     }
 
     private boolean canKeepKeys() {
@@ -284,9 +317,8 @@ final class SnapshotReceiver extends ChunkReceiver {
 
     private void setAsideKeys(boolean isFlushed, long syncedIndex) {
         if (isFlushed && !isTrusted() && !isObsolete()) {
-            store.getKeyIndex()
-                    .setAsideKeys(
-                            Generation.of(replica.getTerm()), isSetAside -> installSnapshot(isSetAside, syncedIndex));
+            long generation = mayHoldLostHistory() ? PreservedFiles.NO_GENERATION : Generation.of(replica.getTerm());
+            store.getKeyIndex().setAsideKeys(generation, isSetAside -> installSnapshot(isSetAside, syncedIndex));
         } else {
             enterStep(Step.APPLYING_TAIL);
         }

@@ -253,6 +253,37 @@ class GenerationScenarioTest {
                 .isInstanceOf(Reply.Applied.class);
     }
 
+    /** Neither a digest nor a term of the snapshot shows that the returning nodes hold lost history. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void snapshotOfFormat2LeavesTheRecordsAndFencesOfALostHistoryInFiles(boolean losesRecord) {
+        startCluster(Profile.createFixed(1), Release.FORMAT_2);
+        stopNodes(List.of(5));
+        KeyedPayment lost =
+                KeyedPayment.createUnordered(simulation.context, Payment.createDeposit(simulation.context, SHARD, 0));
+        assertThat(checker.awaitReply(SHARD, losesRecord ? lost.createAppend() : lost.createResolve()))
+                .isNotInstanceOf(Reply.Failure.class);
+        simulation.context.events().runFor(1000);
+        stopNodes(List.of(1, 2, 3, 4));
+        cluster.getNode(5).start();
+        startGeneration(Access.ONLINE, createDecision(1, 2, 3, 4));
+        commitDeposits(connectClient("engine"), SHARD, 600);
+        checker.awaitReply(SHARD, new Command.Trim(600));
+        getLeader().saveSnapshot();
+        simulation.context.events().runFor(3000);
+
+        simulation.healAll();
+        operator.awaitConvergence();
+        simulation.context.events().runFor(2000);
+
+        if (losesRecord) {
+            assertThat(ForkedHistory.readLostIds(cluster.getNode(1))).contains(lost.getRequestId());
+        } else {
+            assertThat(cluster.getNode(1).disk.getFiles().listFiles())
+                    .anyMatch(name -> name.startsWith("preserved_keys_"));
+        }
+    }
+
     @Test
     void refusesToRecoverAShardWithATrustedMajority() {
         startCluster(Profile.createFixed(1));
