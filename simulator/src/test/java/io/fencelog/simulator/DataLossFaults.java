@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 
 /**
  * Destroys stored data within the documented limit: at most a minority of a shard's replicas has lost data at any time.
@@ -27,6 +28,9 @@ final class DataLossFaults {
 
     /** These stay damaged until {@link #repairDivergedNodes}. */
     private final Set<Integer> divergedNodeIds = new TreeSet<>();
+
+    /** The writes that each process had started when it was first found to be caught up. */
+    private final Map<NodeProcess, BooleanSupplier> recoveryBarriers = new HashMap<>();
 
     DataLossFaults(SimulationContext context, SimulatedCluster cluster) {
         this.context = context;
@@ -184,10 +188,24 @@ final class DataLossFaults {
         return damagedNodeIds.contains(node.id);
     }
 
-    /** A node that is still a voter of a shard which it no longer hosts has not recovered that replica. */
+    /** Under load, storage may never be idle, so later writes do not count. */
     private boolean hasRecovered(SimulatedNode node) {
+        NodeProcess process = node.getProcess();
+        boolean isComplete = hasCompleteReplicas(node);
+        if (isComplete
+                && !process.isStorageIdle()
+                && !recoveryBarriers
+                        .computeIfAbsent(process, NodeProcess::createWriteBarrier)
+                        .getAsBoolean()) {
+            return false;
+        }
+        recoveryBarriers.remove(process);
+        return isComplete;
+    }
+
+    /** A node that is still a voter of a shard which it no longer hosts has not recovered that replica. */
+    private boolean hasCompleteReplicas(SimulatedNode node) {
         return cluster.isCaughtUp(node)
-                && node.getProcess().isStorageIdle()
                 && cluster.getMetadata().placement().keySet().stream()
                         .allMatch(shard -> node.findReplica(shard).isPresent()
                                 || !cluster.getLog(shard)

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -30,14 +31,11 @@ import org.junit.jupiter.params.provider.MethodSource;
 class ForkedTailScenarioTest {
     private static final List<Integer> HOLDER_IDS = List.of(1, 2);
 
-    private final Simulation simulation = new Simulation(
-            Profile.createFixed(1).withStorageOptions(StorageOptions.forHeap(0)),
-            new SplittableRandom(1),
-            Release.CURRENT);
-    private final SimulatedCluster cluster = simulation.cluster;
-    private final EventQueue events = simulation.context.events();
-    private final ForkedHistory fork = new ForkedHistory(simulation);
-    private final SimulatedNode holder = cluster.getNode(1);
+    private Simulation simulation;
+    private SimulatedCluster cluster;
+    private EventQueue events;
+    private ForkedHistory fork;
+    private SimulatedNode holder;
 
     /** Where the returning holder gets the second history. */
     enum Source {
@@ -58,6 +56,27 @@ class ForkedTailScenarioTest {
             this.isEvicted = isEvicted;
             this.isRestarted = isRestarted;
         }
+    }
+
+    @BeforeEach
+    void startDefaultCluster() {
+        startCluster(Release.CURRENT);
+    }
+
+    private void startCluster(Release release) {
+        simulation = new Simulation(
+                Profile.createFixed(1).withStorageOptions(StorageOptions.forHeap(0)), new SplittableRandom(1), release);
+        cluster = simulation.cluster;
+        events = simulation.context.events();
+        fork = new ForkedHistory(simulation);
+        holder = cluster.getNode(1);
+    }
+
+    /** A snapshot of format 3 names no leaders, so only a digest shows the fork. */
+    @Test
+    void tailOfTheReusedTermIsComparedByDigestInFormat3() {
+        startCluster(Release.FORMAT_3);
+        tailThatBeginsWithTheReusedTermIsSaved(Source.LEADER_AFTER_RESTART, 9, 300);
     }
 
     @ParameterizedTest

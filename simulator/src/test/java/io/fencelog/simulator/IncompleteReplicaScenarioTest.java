@@ -12,6 +12,7 @@ import io.fencelog.storage.DirectoryInspector;
 import io.fencelog.storage.ShardStore;
 import io.fencelog.storage.Storage;
 import io.fencelog.storage.disk.MemoryDisk;
+import io.fencelog.storage.keys.KeyIndex;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -100,6 +101,71 @@ class IncompleteReplicaScenarioTest {
         simulation.pollUntil(
                 "history-saved", () -> !listFiles(2, "lost-history_0_").isEmpty());
         simulation.pollUntil("records-fetched", () -> survivor.getGaps().isEmpty());
+    }
+
+    @Test
+    void lastReplicaKeepsItsFilesAfterAReadErrorAtStartUp() {
+        trimRecords(KEY_COUNT);
+        stopNodes(1);
+        wipeNodes(2, 3, 4, 5);
+        Runnable readError = getDisk(1).failReads(listFiles(1, "snapshot_0_").get(0), 0, 1, false);
+        cluster.getNode(1).start();
+        events.runFor(3000);
+        stopNodes(1);
+        readError.run();
+
+        startGeneration(Set.of(2, 3, 4, 5));
+
+        assertThat(cluster.getNode(1).findReplica(SHARD).orElseThrow().hasAllKeys())
+                .isTrue();
+        assertThat(operator.findOpenLeader(SHARD).orElseThrow().getState().getEndOffset())
+                .isEqualTo(KEY_COUNT + 1);
+    }
+
+    @Test
+    void rejectedSurvivorKeepsTheOnlyCopyOfKeys() {
+        stopNodes(2);
+        commitKeysAndSaveSnapshots(3 * KEY_COUNT);
+        trimRecords(4 * KEY_COUNT);
+        stopNodes(1);
+        wipeNodes(3, 4, 5);
+        deleteFiles(1, "keys_0_");
+
+        startGeneration(Set.of(3, 4, 5));
+
+        KeyIndex keys = getStorage(1).getShards().get(SHARD).getKeyIndex();
+        simulation.pollUntil("keys-fetched", () -> keys.getGaps().get(0).fromOrdinal() == KEY_COUNT);
+    }
+
+    @Test
+    void returningNodeKeepsTheOnlyCopyOfRecords() {
+        stopNodes(1);
+        commitKeysAndSaveSnapshots(5);
+        stopNodes(2);
+        wipeNodes(3, 4, 5);
+        deleteFiles(1, listFiles(1, "segment_0_").get(0));
+        startGeneration(Set.of(2, 3, 4, 5));
+        ShardStore survivor = getStorage(1).getShards().get(SHARD);
+        assertThat(survivor.getGaps()).isNotEmpty();
+
+        cluster.getNode(2).start();
+
+        simulation.pollUntil("records-fetched", () -> survivor.getGaps().isEmpty());
+    }
+
+    /** Also commits one more record, and saves snapshots. */
+    private void trimRecords(long endOffset) {
+        String firstSegment = listFiles(1, "segment_0_").get(0);
+        checker.awaitReply(SHARD, new Command.Trim(endOffset));
+        commitKeysAndSaveSnapshots(1);
+        simulation.pollUntil(
+                "segments-deleted", () -> listFiles(1, firstSegment).isEmpty());
+    }
+
+    private void wipeNodes(int... nodeIds) {
+        IntStream.of(nodeIds)
+                .forEach(nodeId ->
+                        cluster.getNode(nodeId).replaceDirectory(getDisk(nodeId).createEmptyDirectory()));
     }
 
     private void commitKeysAndSaveSnapshots(int keyCount) {

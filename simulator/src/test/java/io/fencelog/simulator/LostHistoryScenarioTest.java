@@ -12,7 +12,9 @@ import io.fencelog.protocol.Reply;
 import io.fencelog.replica.Replica;
 import io.fencelog.simulator.ForkedHistory.Outage;
 import io.fencelog.simulator.ForkedHistory.Plan;
+import io.fencelog.storage.CommitMark;
 import io.fencelog.storage.LostHistoryFile;
+import io.fencelog.storage.NodeValue;
 import io.fencelog.storage.file.StorageOptions;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -34,6 +36,18 @@ class LostHistoryScenarioTest {
     @BeforeEach
     void startDefaultCluster() {
         startCluster(Profile.createFixed(1), Release.CURRENT);
+    }
+
+    /** Marks are saved on a timer, so one of the current term can precede the power loss. That write is undone. */
+    private void crashHolderBeforeCommitMark() {
+        long term = holder.findReplica(0).orElseThrow().getTerm();
+        List<CommitMark> marks =
+                new ArrayList<>(CommitMark.readMarks(holder.getProcess().getStorage()));
+        holder.crash(SimulatedNode.CrashMode.POWER_LOSS);
+        if (marks.removeIf(mark -> mark.shard() == 0 && mark.term() == term)) {
+            holder.editStorageOffline(
+                    storage -> storage.putNodeValue(NodeValue.COMMIT_MARKS, CommitMark.encodeMarks(marks)));
+        }
     }
 
     private void startCluster(Profile profile, Release release) {
@@ -139,7 +153,7 @@ class LostHistoryScenarioTest {
                     && packet.message() instanceof Message.CallReply call
                     && call.reply() instanceof Reply.Applied applied
                     && applied.firstOffset() == 3) {
-                simulation.context.events().scheduleMillis(1, () -> holder.crash(SimulatedNode.CrashMode.POWER_LOSS));
+                simulation.context.events().scheduleMillis(1, this::crashHolderBeforeCommitMark);
             }
         });
         List<RequestId> lostIds = fork.injectFaults(

@@ -141,6 +141,17 @@ final class NodeProcess {
                 && threads.stream().allMatch(thread -> thread == eventLoop || thread.isIdle());
     }
 
+    /** Returns a condition that holds once every write so far has completed, whatever is written later. */
+    BooleanSupplier createWriteBarrier() {
+        long startMillis = machine.clock.getMonotonicMillis();
+        List<BooleanSupplier> barriers = threads.stream()
+                .filter(thread -> thread != eventLoop)
+                .map(SimulatedThread::createBarrier)
+                .toList();
+        return () -> storage.getLagMillis() < machine.clock.getMonotonicMillis() - startMillis
+                && barriers.stream().allMatch(BooleanSupplier::getAsBoolean);
+    }
+
     /** Queues {@code input} on the event loop. */
     void submit(Consumer<Node> input) {
         eventLoop.execute(() -> input.accept(node));

@@ -76,6 +76,12 @@ final class RecordHistory {
         return recordById.containsKey(id);
     }
 
+    /** Returns -1 if {@code id} is not applied. */
+    long findOffset(RequestId id) {
+        LogRecord record = recordById.get(id);
+        return record == null ? -1 : record.offset();
+    }
+
     boolean isSettled(RequestId id) {
         return isApplied(id) || neverIds.contains(id);
     }

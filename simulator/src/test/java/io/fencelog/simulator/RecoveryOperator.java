@@ -143,6 +143,7 @@ final class RecoveryOperator {
         List<Long> nodeWallMillis = new ArrayList<>();
         List<ClusterMetadata> copies = new ArrayList<>();
         for (SimulatedNode node : nodes) {
+            node.disk.setSurveyed(true);
             if (access == Access.ONLINE) {
                 NodeStatus status = node.getProcess().getNode().getStatus();
                 nodeWallMillis.add(node.clock.getWallMillis());
@@ -155,6 +156,7 @@ final class RecoveryOperator {
                     survivors.addAll(recovery.surveyReplicas());
                 });
             }
+            node.disk.setSurveyed(false);
         }
 
         ClusterMetadata newest = Collections.max(copies, Comparator.comparingLong(ClusterMetadata::version));

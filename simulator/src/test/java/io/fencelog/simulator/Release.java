@@ -14,6 +14,8 @@ enum Release {
     PREVIOUS(ReplicatedFormat.V1),
     /** Release 0.4.0. */
     FORMAT_2(ReplicatedFormat.V2),
+    /** Release 1e01aa45. */
+    FORMAT_3(ReplicatedFormat.V3),
     CURRENT(ReplicatedFormat.CURRENT);
 
     private static final int V1_MAX_COMMAND_TYPE = 9;

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.ToLongFunction;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /** Compares the replicas of a node with the {@link CommittedLog} after each iteration of its event loop. */
@@ -233,7 +234,7 @@ final class ReplicaChecker {
             committed.recordCommittedEntry(nodeId, log.getEntry(index), log.getMembership());
         }
         progress.appliedIndex = replica.getAppliedIndex();
-        if (getStateHash(replica) != committed.getStateHash(progress.appliedIndex)
+        if (readState(replica, ShardState::getStateHash) != committed.getStateHash(progress.appliedIndex)
                 && !DivergentMachine.hasDiverged(replica)) {
             throw new Violation(
                     "state-agreement",
@@ -243,12 +244,12 @@ final class ReplicaChecker {
     }
 
     /** {@link Replica#getState} would recall a state that this loop iteration has lent. Its worker has not started yet. */
-    private static long getStateHash(Replica replica) {
+    static long readState(Replica replica, ToLongFunction<ShardState> getter) {
         ShardState state = (ShardState) readField(readField(readField(replica, "applier"), "applied"), "state");
         state.setLent(false);
-        long hash = state.getStateHash();
+        long value = getter.applyAsLong(state);
         state.setLent(replica.isStateLent());
-        return hash;
+        return value;
     }
 
     private static Object readField(Object owner, String name) {

@@ -27,6 +27,7 @@ final class SimulatedCluster {
 
     final SimulatedNetwork network;
     final ReplicaChecker replicaChecker;
+    final UnlinkChecker unlinkChecker = new UnlinkChecker(this);
     final Release foundingRelease;
 
     /** The release that a node runs from its next start. */
@@ -147,12 +148,13 @@ final class SimulatedCluster {
 
     /** Returns the check for the reply to a call that arrives now. */
     Consumer<Reply> createReplyCheck(Message.Call call) {
+        Consumer<Reply> recorder = reply -> unlinkChecker.recordReply(call.shard(), call.request(), reply);
         if (historyLossPermitted) {
-            return reply -> {};
+            return recorder;
         }
         ReplyChecker checker = new ReplyChecker(getLog(call.shard()), call, context.coverage());
         // The log learns of a commit at the end of the loop iteration that replies.
-        return reply -> context.events().scheduleMicros(0, () -> checker.checkReply(reply));
+        return recorder.andThen(reply -> context.events().scheduleMicros(0, () -> checker.checkReply(reply)));
     }
 
     /** Returns whether {@code node} runs with the current metadata, may vote in all of its shards, and lacks no record. */

@@ -11,7 +11,9 @@ final class SimulatedDisk {
     private static final int DISARMED = -1;
 
     private final Coverage coverage;
+    private final MemoryDisk.RemovalInterceptor removalInterceptor;
     private MemoryDisk files;
+    private boolean isSurveyed;
     private int replacementCount;
     private String lastWalName = "";
 
@@ -26,7 +28,8 @@ final class SimulatedDisk {
         private static final long serialVersionUID = 1;
     }
 
-    SimulatedDisk(Coverage coverage) {
+    SimulatedDisk(Coverage coverage, MemoryDisk.RemovalInterceptor removalInterceptor) {
+        this.removalInterceptor = removalInterceptor;
         this.coverage = coverage;
         replaceFiles(new MemoryDisk());
     }
@@ -39,6 +42,12 @@ final class SimulatedDisk {
         replacementCount++;
         files = replacement;
         files.setHook(this::beforeOperation);
+        files.setRemovalInterceptor(removalInterceptor);
+    }
+
+    /** While {@code isSurveyed}, any change to a file is a violation. */
+    void setSurveyed(boolean isSurveyed) {
+        this.isSurveyed = isSurveyed;
     }
 
     int getReplacementCount() {
@@ -104,6 +113,9 @@ final class SimulatedDisk {
             return;
         }
         Trace.LOG.trace("disk {} {}", operation, name);
+        if (isSurveyed && operation != MemoryDisk.Operation.SYNC && operation != MemoryDisk.Operation.SYNC_DIRECTORY) {
+            throw new Violation("survey-writes-nothing", "operation=" + operation + " on file=" + name);
+        }
         if (operation == MemoryDisk.Operation.WRITE && name.startsWith("wal")) {
             lastWalName = name;
         }

@@ -38,7 +38,7 @@ final class SimulatedNode {
         this.id = id;
         this.context = context;
         this.cluster = cluster;
-        disk = new SimulatedDisk(context.coverage());
+        disk = new SimulatedDisk(context.coverage(), this::runRemoval);
         clock = new SimulatedClock(context.events());
     }
 
@@ -137,6 +137,14 @@ final class SimulatedNode {
             storage.flush();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    private void runRemoval(List<String> names, Runnable removal) throws IOException {
+        if (isForeign()) {
+            removal.run();
+        } else {
+            cluster.unlinkChecker.checkRemoval(this, names, removal);
         }
     }
 

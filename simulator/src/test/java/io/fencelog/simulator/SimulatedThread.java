@@ -15,6 +15,7 @@ final class SimulatedThread implements Executor {
     private final Consumer<Queue<Runnable>> runner;
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private boolean scheduled;
+    private long submittedCount;
 
     /** {@code runner} removes and runs at least one task. It is not called while {@code runnable} is false. */
     SimulatedThread(
@@ -28,11 +29,18 @@ final class SimulatedThread implements Executor {
     @Override
     public void execute(Runnable task) {
         tasks.add(task);
+        submittedCount++;
         scheduleTasks();
     }
 
     boolean isIdle() {
         return tasks.isEmpty();
+    }
+
+    /** Returns a condition that holds once the tasks submitted so far have run. */
+    BooleanSupplier createBarrier() {
+        long requiredCount = submittedCount;
+        return () -> submittedCount - tasks.size() >= requiredCount;
     }
 
     /** Must be called when the thread becomes runnable again. */

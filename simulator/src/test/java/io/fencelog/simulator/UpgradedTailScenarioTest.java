@@ -93,6 +93,17 @@ class UpgradedTailScenarioTest extends Scenario {
         startDefaultCluster();
     }
 
+    @Test
+    void recordSurvivesTheReuseOfTheWalFilesThatHeldIt() {
+        upgradeWithLaggingFollowers();
+        wipeNode1();
+        startNodes(ALL_NODE_IDS);
+
+        commitPayments(OVERFLOW_PAYMENT_COUNT);
+
+        assertRecordSurvives();
+    }
+
     private void upgradeWithLaggingFollowers() {
         startCluster(Profile.createFixed(1), Release.FORMAT_2);
         crashNodes(List.of(4, 5));

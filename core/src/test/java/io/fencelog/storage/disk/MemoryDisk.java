@@ -8,7 +8,9 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
@@ -24,6 +26,7 @@ public final class MemoryDisk implements Disk {
     private SortedMap<String, Inode> durableFiles = new TreeMap<>();
     private final List<Link> unsyncedLinks = new ArrayList<>();
     private Hook hook = (operation, name) -> {};
+    private RemovalInterceptor removalInterceptor = (names, removal) -> removal.run();
     private long capacityBytes = Long.MAX_VALUE;
     private long lastFingerprint;
     private int processId;
@@ -47,6 +50,12 @@ public final class MemoryDisk implements Disk {
         void beforeOperation(Operation operation, String name) throws IOException;
     }
 
+    /** Runs each deletion, rename and truncation. {@code names} are the existing files that it affects. */
+    @FunctionalInterface
+    public interface RemovalInterceptor {
+        void runRemoval(List<String> names, Runnable removal) throws IOException;
+    }
+
     /** A directory change that gives {@code inode} a new name, or none. */
     private record Link(Inode inode, @Nullable String name) {}
 
@@ -68,6 +77,7 @@ public final class MemoryDisk implements Disk {
         final BitSet unsyncedFilledHoles = new BitSet();
         byte[] bytes = new byte[0];
         byte[] durableBytes = new byte[0];
+        byte @Nullable [] durableCopy;
         int size;
         int durableSize;
         long fingerprint;
@@ -102,7 +112,16 @@ public final class MemoryDisk implements Disk {
             dirtySectors.set(fromPosition / SECTOR_BYTES, (endPosition + SECTOR_BYTES - 1) / SECTOR_BYTES);
         }
 
+        void truncate(int newSize) {
+            markDirty(newSize, size);
+            Arrays.fill(bytes, newSize, size, (byte) 0);
+            size = newSize;
+            durableCopy = null;
+            removeHolesBeyondSize();
+        }
+
         void persistSectors(IntPredicate filter) {
+            durableCopy = null;
             for (int sector = dirtySectors.nextSetBit(0); sector >= 0; sector = dirtySectors.nextSetBit(sector + 1)) {
                 if (filter.test(sector)) {
                     System.arraycopy(bytes, sector * SECTOR_BYTES, durableBytes, sector * SECTOR_BYTES, SECTOR_BYTES);
@@ -164,6 +183,27 @@ public final class MemoryDisk implements Disk {
 
     public void setHook(Hook hook) {
         this.hook = hook;
+    }
+
+    public void setRemovalInterceptor(RemovalInterceptor interceptor) {
+        removalInterceptor = interceptor;
+    }
+
+    /** Returns the fsynced bytes of a file, without hooks or read errors. The array is the same until they change. */
+    public byte[] getDurableBytes(String name) {
+        Inode inode = files.get(name);
+        if (inode.durableCopy == null) {
+            inode.durableCopy = Arrays.copyOf(inode.durableBytes, Math.min(inode.size, inode.durableSize));
+        }
+        return inode.durableCopy;
+    }
+
+    /** Returns the names of all files, the most recently changed first. */
+    public List<String> listFilesByChangeTime() {
+        return files.entrySet().stream()
+                .sorted(Comparator.comparingLong(file -> -file.getValue().fingerprint))
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     public void setCapacityBytes(long capacityBytes) {
@@ -290,6 +330,7 @@ public final class MemoryDisk implements Disk {
         byte mask = (byte) (1 << (bitIndex % Byte.SIZE));
         inode.bytes[position] ^= mask;
         inode.durableBytes[position] ^= mask;
+        inode.durableCopy = null;
     }
 
     @Override
@@ -324,14 +365,15 @@ public final class MemoryDisk implements Disk {
     @Override
     public void rename(String sourceName, String targetName) throws IOException {
         hook.beforeOperation(Operation.RENAME, sourceName);
-        changeLink(getInode(sourceName), targetName);
+        Inode inode = getInode(sourceName);
+        removalInterceptor.runRemoval(findExistingFiles(sourceName, targetName), () -> changeLink(inode, targetName));
     }
 
     @Override
     public void delete(String name) throws IOException {
         hook.beforeOperation(Operation.DELETE, name);
         if (files.containsKey(name)) {
-            changeLink(files.get(name), null);
+            removalInterceptor.runRemoval(List.of(name), () -> changeLink(files.get(name), null));
         }
     }
 
@@ -367,6 +409,10 @@ public final class MemoryDisk implements Disk {
     @Override
     public String toString() {
         return "memory";
+    }
+
+    private List<String> findExistingFiles(String... names) {
+        return Arrays.stream(names).filter(name -> files.containsKey(name)).toList();
     }
 
     private Inode getInode(String name) throws NoSuchFileException {
@@ -451,10 +497,7 @@ public final class MemoryDisk implements Disk {
         public void truncate(long size) throws IOException {
             beginOperation(Operation.TRUNCATE);
             if (size < inode.size) {
-                inode.markDirty((int) size, inode.size);
-                Arrays.fill(inode.bytes, (int) size, inode.size, (byte) 0);
-                inode.size = (int) size;
-                inode.removeHolesBeyondSize();
+                removalInterceptor.runRemoval(findExistingFiles(name), () -> inode.truncate((int) size));
             }
         }
 
