@@ -43,8 +43,8 @@ final class StateLimit {
     }
 
     void update(Set<Integer> peerIds) {
-        long sessionBytes = estimateUnopenedSessionBytes();
-        long totalBytes = sessionBytes;
+        long sessionBytes = 0;
+        long totalBytes = 0;
         long largestBytes = 0;
         for (Replica replica : replicas.getAll()) {
             long replicaBytes = replica.getState().getSessionBytes()
@@ -55,10 +55,13 @@ final class StateLimit {
             largestBytes = Math.max(largestBytes, replicaBytes);
         }
         // A replica that loads a peer's snapshot briefly holds two states. Half of the second fits above the limit.
-        stateBytes = totalBytes + largestBytes / 2;
+        long allocatedBytes = totalBytes + largestBytes / 2;
+        long unopenedBytes = estimateUnopenedSessionBytes();
+        stateBytes = allocatedBytes + unopenedBytes;
         refusalMasksByNode.clear();
         for (StateGrowth growth : StateGrowth.values()) {
-            if (growth.isRefused(stateBytes, sessionBytes, maxStateBytes)) {
+            long reservedBytes = getReservedBytes(growth, unopenedBytes);
+            if (growth.isRefused(allocatedBytes + reservedBytes, sessionBytes + reservedBytes, maxStateBytes)) {
                 refusalMasksByNode.put(ownId, getOwnRefusalMask() | growth.getMask());
             }
         }
@@ -81,6 +84,18 @@ final class StateLimit {
                     - replica.getState().getLatestSessionBytes();
         }
         return Math.max(0, unopenedBytes);
+    }
+
+    /**
+     * Returns the part of {@code unopenedBytes} that counts against {@code growth}. The sessions may never be opened, so they
+     * alone refuse only new client IDs. Growing records leave room for half of them, and the other half fits above the limit.
+     */
+    private long getReservedBytes(StateGrowth growth, long unopenedBytes) {
+        return switch (growth) {
+            case NEW_CLIENT_ID -> unopenedBytes;
+            case GROWING_RECORD -> Math.min(unopenedBytes, maxStateBytes) / 2;
+            case NEW_EPOCH, ANY_RECORD -> 0;
+        };
     }
 
     long getStateBytes() {

@@ -5,12 +5,41 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fencelog.api.Sharding;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Reply;
+import io.fencelog.replica.StateGrowth;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** One party's use of the state that all share. */
 class ClientQuotaScenarioTest extends Scenario {
+    @Test
+    void unopenedSessionsAloneRefuseOnlyNewClientIds() {
+        int shardCount = 20;
+        int clientCount = 2000;
+        long maxStateBytes = 2 << 20;
+        startCluster(Profile.createFixed(shardCount).withMaxStateBytes(maxStateBytes));
+        List<Reply> replies = new ArrayList<>();
+        int leaderId = cluster.getMetadata().getPlacement(SHARD).get(0);
+
+        cluster.getNode(leaderId)
+                .getProcess()
+                .submit(node -> IntStream.iterate(0, index -> index + 1)
+                        .mapToObj(index -> "engine.%057d".formatted(index))
+                        .filter(clientId -> Sharding.getHomeShard(clientId, shardCount) == SHARD)
+                        .limit(clientCount)
+                        .forEach(clientId -> getReplica(leaderId)
+                                .serve(new Command.GrantEpoch(clientId, 0, "nonce"), replies::add)));
+        simulation.waitUntil("grants-answered", () -> replies.size() == clientCount);
+        events.runFor(200);
+
+        assertThat(getStatus(1).stateBytes()).isGreaterThan(maxStateBytes * 3 / 2);
+        assertThat(getStatus(1).problems()).containsExactly(StateGrowth.NEW_CLIENT_ID.describeRefusal(1));
+        assertThat(awaitReply(sendAppend(1, 1))).isInstanceOf(Reply.Applied.class);
+        // The final liveness check needs a new client ID.
+        startDefaultCluster();
+    }
+
     @Test
     void grantedClientIdsCountOnEveryShardBeforeTheyAreOpened() {
         int shardCount = 20;

@@ -138,6 +138,22 @@ record Profile(
         return copy(nodeCount, replicaCount, changed, storageOptions);
     }
 
+    Profile withMaxStateBytes(long maxStateBytes) {
+        Tuning changed = new Tuning(
+                tuning.heartbeatMillis(),
+                tuning.failureTimeoutMillis(),
+                tuning.quorumTimeoutMillis(),
+                tuning.warmUpMillis(),
+                tuning.proposalIntervalMillis(),
+                tuning.maxUncommittedBytes(),
+                tuning.maxWaitingCalls(),
+                tuning.maxInFlightBytes(),
+                tuning.chunkBytes(),
+                tuning.logCacheBytes(),
+                maxStateBytes);
+        return copy(nodeCount, replicaCount, changed, storageOptions);
+    }
+
     private Profile copy(int nodeCount, int replicaCount, Tuning tuning, StorageOptions storageOptions) {
         return new Profile(
                 nodeCount,
