@@ -60,7 +60,7 @@ final class CheckpointChanges {
         }
     }
 
-    /** {@code registeredConsumers} are those with a checkpoint after the change; they are never evicted. */
+    /** {@code registeredConsumers} are those with a checkpoint after the change; from format 4 on, they are never evicted. */
     void recordChange(Command.SetCheckpoint change, boolean isReset, long index, Set<String> registeredConsumers) {
         Indexes previous = findIndexes(change.consumer());
         indexesByConsumer.remove(change.consumer());
@@ -70,7 +70,7 @@ final class CheckpointChanges {
                         change.isDeletion() ? previous.saveIndex() : index, isReset ? index : previous.resetIndex()));
         if (indexesByConsumer.size() > MAX_NAMES) {
             evictConsumer(indexesByConsumer.keySet().stream()
-                    .filter(consumer -> !registeredConsumers.contains(consumer))
+                    .filter(consumer -> evicted == null || !registeredConsumers.contains(consumer))
                     .findFirst()
                     .orElseThrow());
         }

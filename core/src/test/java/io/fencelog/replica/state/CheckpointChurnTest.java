@@ -40,6 +40,20 @@ class CheckpointChurnTest {
     }
 
     @Test
+    void entriesOfFormat3EvictRegisteredConsumersToo() {
+        retention = new Retention(Set.of());
+        retention.beginEntry(++index);
+        retention.raiseFormat(ReplicatedFormat.V3);
+        applyChange("raised", 1);
+        for (int count = 0; count < CheckpointChanges.MAX_NAMES; count++) {
+            applyChange("job-" + count, 0);
+            applyChange("job-" + count, SetCheckpoint.DELETE);
+        }
+
+        assertThat(isRaiseRefused("raised")).isTrue();
+    }
+
+    @Test
     void checkpointThatWasNeverResetNeedsNoCondition() {
         assertThat(isRaiseRefused("raised")).isFalse();
         assertThat(isRaiseRefused("new")).isFalse();
