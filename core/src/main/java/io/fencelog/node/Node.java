@@ -453,7 +453,7 @@ public final class Node {
         do {
             replicas.flush(storage, applySlice::isOver);
         } while (delivery.flush(replicas.isFlushRequested()));
-        hasUnfinishedFlush = applySlice.isOver();
+        hasUnfinishedFlush = applySlice.isOver() || replicas.hasReadBacklog();
         peers.endIteration();
         Replica metadataReplica = replicas.find(ClusterMetadata.METADATA_SHARD);
         if (metadataReplica != null && metadataReplica.getMachine() instanceof MetadataMachine machine) {

@@ -89,6 +89,15 @@ final class ReplicaSet {
         awaitingDisk.clear();
     }
 
+    boolean hasReadBacklog() {
+        for (Replica replica : flushQueue) {
+            if (replica.hasReadBacklog()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Evicts the same fraction from every log, so that all shards keep about the same span of time in memory. */
     void evictLogs(long maxBytes) {
         if (++unmeasuredTickCount * MEASURED_LOGS_PER_TICK < all.size()) {

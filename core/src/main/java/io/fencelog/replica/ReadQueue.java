@@ -32,6 +32,13 @@ final class ReadQueue {
     /** No budget knows the size of a query's result in advance, so further reads wait for the next flush. */
     private static final int MAX_RESULT_BYTES_PER_FLUSH = 1 << 20;
 
+    /** Below a caller's timeout, so that a backlog holds no query beside its retry. */
+    private static final long QUERY_EXPIRY_MILLIS = 1000;
+
+    private static final Reply QUERY_EXPIRY = new Reply.Failure(
+            ErrorCode.UNAVAILABLE,
+            "the query was not executed, because it waited behind large results for " + QUERY_EXPIRY_MILLIS + " ms");
+
     private final ReplicaContext context;
     private final AppliedState applied;
     private final Leader leader;
@@ -46,7 +53,8 @@ final class ReadQueue {
     private long nextPollNanos;
     private int flushResultBytes;
 
-    private record PendingRead(long round, long readIndex, Request request, Consumer<Reply> callback) {}
+    private record PendingRead(
+            long round, long readIndex, long startMillis, Request request, Consumer<Reply> callback) {}
 
     private record Poll(long deadlineMillis, Request.Read read, Consumer<Reply> callback) {}
 
@@ -71,19 +79,31 @@ final class ReadQueue {
 
     /** Returns whether polls became due, whose round the next flush sends. */
     boolean serveConfirmed() {
+        boolean hadBacklog = hasBacklog();
         flushResultBytes = 0;
         while (!pendingReads.isEmpty()
                 && flushResultBytes < MAX_RESULT_BYTES_PER_FLUSH
                 && pendingReads.element().round() <= leader.getConfirmedReadRound()
                 && pendingReads.element().readIndex() <= applied.getIndex()) {
             PendingRead read = pendingReads.remove();
-            serve(read.request(), read.callback());
+            if (hadBacklog
+                    && read.request() instanceof Request.Query
+                    && context.getNowMillis() - read.startMillis() > QUERY_EXPIRY_MILLIS) {
+                read.callback().accept(QUERY_EXPIRY);
+            } else {
+                serve(read.request(), read.callback());
+            }
         }
         if (hasRecordsForPolls() && context.time().getMonotonicNanos() >= nextPollNanos) {
             servePolls();
             return true;
         }
         return false;
+    }
+
+    /** Returns whether {@link #serveConfirmed} stopped at {@link #MAX_RESULT_BYTES_PER_FLUSH} and left reads waiting. */
+    boolean hasBacklog() {
+        return flushResultBytes >= MAX_RESULT_BYTES_PER_FLUSH && !pendingReads.isEmpty();
     }
 
     /** Starts a round for the polls that have records or have expired. */
@@ -115,7 +135,8 @@ final class ReadQueue {
     }
 
     private void addPendingRead(Request request, Consumer<Reply> callback) {
-        pendingReads.add(new PendingRead(leader.requestReadRound(), log.getCommitIndex(), request, callback));
+        pendingReads.add(new PendingRead(
+                leader.requestReadRound(), log.getCommitIndex(), context.getNowMillis(), request, callback));
     }
 
     private Reply.@Nullable Failure findRefusal(Request request) {

@@ -275,8 +275,13 @@ public final class Replica {
         if (haltReason == null && (due || hasInputSinceReplication || (canApply && !isOver.getAsBoolean()))) {
             return NextFlush.NOW;
         }
-        flushRequested = haltReason == null && (writesPending || canApply);
+        flushRequested = haltReason == null && (writesPending || canApply || hasReadBacklog());
         return flushRequested ? NextFlush.NEXT_ITERATION : NextFlush.ON_REQUEST;
+    }
+
+    /** Returns whether the last flush left reads for the next one, which no event will announce. */
+    public boolean hasReadBacklog() {
+        return service != null && service.reads.hasBacklog();
     }
 
     /** Serves a client's request. Requires {@link #isServing}. */

@@ -16,11 +16,29 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Reads that would take more time, memory or disk work than their callers may have. */
 class ReadLimitScenarioTest extends Scenario {
     private static final Request QUERY = new Request.Query(LedgerQuery.encodeBalances(new long[] {1}));
+
+    @Test
+    void largeQueryResultsDoNotWaitForTicks() {
+        int queryCount = 1500;
+        Request query = new Request.Query(LedgerQuery.encodeBalances(
+                LongStream.rangeClosed(1, LedgerQuery.MAX_ACCOUNTS).toArray()));
+        List<Class<?>> replyTypes = new ArrayList<>();
+
+        cluster.getNode(1).getProcess().submit(node -> {
+            for (int index = 0; index < queryCount; index++) {
+                getReplica(1).serve(query, reply -> replyTypes.add(reply.getClass()));
+            }
+        });
+
+        assertThat(events.runUntil(() -> replyTypes.size() == queryCount, 100)).isTrue();
+        assertThat(replyTypes).allMatch(Reply.Value.class::equals);
+    }
 
     @Test
     void pageReadsExpireBeforeTheirCallersTimeOutAndDelayNoReadOfTheNode() {
