@@ -91,7 +91,12 @@ public final class LinuxFiles {
     /** Returns whether {@code error} is ENOSPC or EDQUOT. The JDK reports errno only as the localized text of strerror(3). */
     static boolean isOutOfSpace(IOException error) {
         String message = String.valueOf(error.getMessage());
-        return message.endsWith(describeErrno(ENOSPC)) || message.endsWith(describeErrno(EDQUOT));
+        try {
+            return message.endsWith(describeErrno(ENOSPC)) || message.endsWith(describeErrno(EDQUOT));
+        } catch (LinkageError e) {
+            // Only a backup runs without the native library, and it fails with the original error.
+            return false;
+        }
     }
 
     private static String describeErrno(int errno) {

@@ -40,6 +40,15 @@ public final class LocalDisk implements Disk {
 
     @Override
     public Closeable lock() throws IOException {
+        return acquireLocks(true);
+    }
+
+    /** As {@link #lock}, but needs no native library, and does not outlast a deletion of the lock file. */
+    public Closeable acquireFileLock() throws IOException {
+        return acquireLocks(false);
+    }
+
+    private Closeable acquireLocks(boolean locksDirectory) throws IOException {
         createDurableDirectory(directory.toAbsolutePath(), PosixFilePermissions.asFileAttribute(DIRECTORY_PERMISSIONS));
         Path realPath = directory.toRealPath();
         if (!LOCKED_DIRECTORIES.add(realPath)) {
@@ -48,7 +57,7 @@ public final class LocalDisk implements Disk {
         try {
             // The directory's lock outlasts a deletion of the file. The file's lock excludes earlier releases and other
             // hosts.
-            Closeable directoryLock = LinuxFiles.tryLockDirectory(realPath);
+            Closeable directoryLock = locksDirectory ? LinuxFiles.tryLockDirectory(realPath) : () -> {};
             if (directoryLock == null) {
                 throw createLockedError();
             }
@@ -96,7 +105,7 @@ public final class LocalDisk implements Disk {
     }
 
     private IOException createLockedError() {
-        return new IOException("dataDirectory=" + directory + " is locked by a running node; stop it first");
+        return new DirectoryLockedException(directory);
     }
 
     @Override

@@ -10,7 +10,7 @@ import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.TimeSource;
-import io.fencelog.storage.disk.Disk;
+import io.fencelog.storage.disk.DirectoryLockedException;
 import io.fencelog.storage.disk.LocalDisk;
 import java.io.Closeable;
 import java.io.IOException;
@@ -39,7 +39,7 @@ public final class OnlineBackup implements AutoCloseable {
             Path directory,
             BackupOptions options)
             throws IOException {
-        Disk disk = new LocalDisk(directory);
+        LocalDisk disk = new LocalDisk(directory);
         lock = lockDirectory(disk);
         try {
             job = new BackupJob(
@@ -74,13 +74,15 @@ public final class OnlineBackup implements AutoCloseable {
         lock.close();
     }
 
-    private static Closeable lockDirectory(Disk disk) throws IOException {
+    private static Closeable lockDirectory(LocalDisk disk) throws IOException {
         try {
-            return disk.lock();
+            return disk.acquireFileLock();
         } catch (FileSystemException e) {
             throw new IOException("cannot write to backupDirectory=" + disk + ": " + e, e);
-        } catch (IOException e) {
+        } catch (DirectoryLockedException e) {
             throw new IOException("cannot lock backupDirectory=" + disk + "; another backup or a node is using it", e);
+        } catch (IOException e) {
+            throw new IOException("cannot lock backupDirectory=" + disk + ": " + e, e);
         }
     }
 }
