@@ -51,6 +51,18 @@ class ArchiveAcrossGenerationsTest {
     }
 
     @Test
+    void readsRecordsThatPrecedeDiscardedGenerations() throws Exception {
+        for (int amount = 4; amount <= 6; amount++) {
+            long generation = restoreCopy();
+            postDeposits(amount);
+            runOnline("backup create --keep-checkpoint --generation " + generation + " --to " + backups);
+
+            assertThat(readAmounts("")).containsExactly(1, 2, 3, amount);
+        }
+        runCommand(0, "backup verify " + backups);
+    }
+
+    @Test
     void readsRecordsOfEarlierGenerationThatLostNothing() throws Exception {
         restoreCopy();
         postDeposits(4);

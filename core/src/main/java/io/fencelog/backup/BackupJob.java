@@ -11,6 +11,7 @@ import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.storage.disk.Disk;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -40,6 +41,7 @@ public final class BackupJob {
     private final @Nullable BackupManifest previous;
     private List<ShardBackup> shards = List.of();
     private List<Reply.ShardInfo> cut = List.of();
+    private @Nullable List<Backup> intactBackups;
     private long cutMillis;
     private int cutCount;
 
@@ -128,7 +130,55 @@ public final class BackupJob {
         if (previous == null) {
             return CompletableFuture.completedFuture(0L);
         }
-        BackupManifest.ShardCut last = previous.cuts().get(shard);
+        return findCommonOffset(shard, generation, previous, lossListener);
+    }
+
+    /**
+     * Yields the end of the records that the shard shares with the history of {@code manifest}. A shard answers 0 for a
+     * generation that it has discarded, although both may continue an earlier one.
+     */
+    private CompletableFuture<Long> findCommonOffset(
+            int shard, long generation, BackupManifest manifest, Consumer<HistoryLostException> lossListener) {
+        BackupManifest.ShardCut last = manifest.cuts().get(shard);
+        return querySurvivingOffset(shard, generation, last, lossListener)
+                .thenCompose(offset -> offset > 0 || last.generation() == 0 || last.endOffset() == 0
+                        ? CompletableFuture.completedFuture(offset)
+                        : findInheritedOffset(shard, generation, manifest));
+    }
+
+    /** As {@link #findCommonOffset}, but only for the records that {@code manifest} shares with the preceding generation. */
+    private CompletableFuture<Long> findInheritedOffset(int shard, long generation, BackupManifest manifest) {
+        List<Backup> backups = readIntactBackups();
+        for (int index = backups.size() - 1; index > 0; index--) {
+            BackupManifest later = backups.get(index).getManifest();
+            BackupManifest earlier = backups.get(index - 1).getManifest();
+            if (later.number() <= manifest.number()
+                    && earlier.cuts().get(shard).generation()
+                            != later.cuts().get(shard).generation()) {
+                if (later.survivingOffsets().isEmpty() || earlier.number() != later.number() - 1) {
+                    break;
+                }
+                return findCommonOffset(shard, generation, earlier, loss -> {})
+                        .thenApply(offset ->
+                                Math.min(offset, later.survivingOffsets().get(shard)));
+            }
+        }
+        return CompletableFuture.completedFuture(0L);
+    }
+
+    private List<Backup> readIntactBackups() {
+        if (intactBackups == null) {
+            try {
+                intactBackups = new BackupInventory(context.directory()).getBackups();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+        return intactBackups;
+    }
+
+    private CompletableFuture<Long> querySurvivingOffset(
+            int shard, long generation, BackupManifest.ShardCut last, Consumer<HistoryLostException> lossListener) {
         if (last.generation() == generation) {
             return CompletableFuture.completedFuture(last.endOffset());
         }
