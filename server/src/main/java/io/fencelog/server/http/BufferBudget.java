@@ -48,6 +48,11 @@ final class BufferBudget {
                 : connectionBytes > GUARANTEED_BYTES && isReserveExhausted();
     }
 
+    /** Returns whether only the reserve is left, and {@code byteCount} further bytes would exceed this connection's share of it. */
+    boolean exceedsReserveShare(int byteCount) {
+        return connectionBytes + byteCount > MAX_RESERVE_SHARE_BYTES && totalBytes.get() > maxTotalBytes;
+    }
+
     boolean isReserveExhausted() {
         return totalBytes.get() - maxTotalBytes > maxTotalBytes / RESERVE_DIVISOR;
     }

@@ -56,6 +56,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     /** Decides what becomes of a large response while buffers are full. */
     private enum RequestKind {
         STATUS,
+        MONITORING,
         READ,
         WRITE;
 
@@ -63,6 +64,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
             String path = new QueryStringDecoder(request.uri()).rawPath();
             if (path.equals("/v1/status")) {
                 return STATUS;
+            }
+            if (path.equals("/metrics") || path.equals("/v1/cluster/status")) {
+                return MONITORING;
             }
             return request.method().equals(HttpMethod.GET)
                             || request.method().equals(HttpMethod.HEAD)
@@ -207,8 +211,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         boolean isOverLimit = budget.isConnectionLimitExceeded() || budget.isTotalLimitExceeded();
         return switch (kind) {
             case STATUS -> isOverLimit ? budget.createRefusal().toResponse() : response;
-            case READ ->
-                isOverLimit || budget.isReserveExhausted()
+            case MONITORING, READ ->
+                isOverLimit
+                                || budget.isReserveExhausted()
+                                || (kind == RequestKind.READ && budget.exceedsReserveShare(response.body().length))
                         ? budget.createRefusal().toResponse()
                         : response;
             case WRITE ->
