@@ -78,14 +78,16 @@ final class Gateway {
         return call.result.thenApply(replyType::cast);
     }
 
-    /** Reads a page. A long wait is a series of short polls, which ends once the caller has closed its side of the connection. */
+    /** Reads a page. A long wait is a series of short polls, which ends once the caller may have closed its side of the connection. */
     CompletableFuture<Reply.Entries> readPage(int shard, Request.Read read) {
         long deadlineMillis = TimeSource.SYSTEM.getMonotonicMillis() + read.waitMillis();
         return call(shard, copyWithWait(read, Math.min(read.waitMillis(), MAX_POLL_MILLIS)), Reply.Entries.class)
                 .thenCompose(page -> {
                     int remainingMillis = (int) (deadlineMillis - TimeSource.SYSTEM.getMonotonicMillis());
-                    boolean isInputClosed = channel instanceof DuplexChannel socket && socket.isInputShutdown();
-                    return page.endOffset() > read.fromOffset() || remainingMillis <= 0 || isInputClosed
+                    // A channel that is not read reports no EOF.
+                    boolean mayBeClosed = !channel.config().isAutoRead()
+                            || (channel instanceof DuplexChannel socket && socket.isInputShutdown());
+                    return page.endOffset() > read.fromOffset() || remainingMillis <= 0 || mayBeClosed
                             ? CompletableFuture.completedFuture(page)
                             : readPage(shard, copyWithWait(read, remainingMillis));
                 });

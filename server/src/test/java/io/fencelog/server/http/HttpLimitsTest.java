@@ -10,7 +10,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -32,6 +35,55 @@ class HttpLimitsTest {
     private static final String LONG_POLL = "GET /v1/shards/0/records?waitMillis=30000";
     private static final String CHUNKED_HEAD = "GET /livez HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n";
     private static final Reply EMPTY_PAGE = new Reply.Entries(0, List.of(), 0);
+
+    @Test
+    void stalledReadersLeaveTheReserveToSmallBatches() throws Exception {
+        try (StubNodeService node = new StubNodeService(Map.of(Limit.MAX_TOTAL_BUFFER_BYTES, 4 << 20));
+                RawHttpConnection writer = node.openConnection()) {
+            List<EmbeddedChannel> readers =
+                    Stream.generate(node::openEmbeddedChannel).limit(30).toList();
+            for (EmbeddedChannel reader : readers) {
+                List<Object> stalledWrites = new ArrayList<>();
+                reader.pipeline().addFirst(new ChannelOutboundHandlerAdapter() {
+                    @Override
+                    public void write(ChannelHandlerContext context, Object bytes, ChannelPromise promise) {
+                        stalledWrites.add(bytes);
+                    }
+                });
+                reader.writeInbound(encodeText("%s HTTP/1.1\r\nContent-Length: %d\r\n\r\n%s"
+                        .formatted(QUERY, QUERY_BODY.length(), QUERY_BODY)));
+                node.takeCall().callback().accept(new Reply.Value(new byte[200 << 10]));
+                while (stalledWrites.isEmpty() && !Thread.currentThread().isInterrupted()) {
+                    reader.runPendingTasks();
+                }
+                stalledWrites.forEach(ReferenceCountUtil::release);
+            }
+
+            assertThat(writer.fetchResponse("GET /metrics", "").status()).isEqualTo(200);
+            sendBatch(node, writer).forEach(Call::commitAppend);
+            assertThat(writer.readResponse().parseJson().path("responses")).hasSize(BATCH_SIZE);
+            readers.forEach(EmbeddedChannel::finishAndReleaseAll);
+        }
+    }
+
+    @Test
+    void renewsNoLongPollWhileItsConnectionIsNotRead() throws Exception {
+        int pollCount = 1024;
+        try (StubNodeService node = new StubNodeService(Map.of())) {
+            EmbeddedChannel channel = node.openEmbeddedChannel();
+            channel.writeInbound(encodeText((LONG_POLL + " HTTP/1.1\r\n\r\n").repeat(pollCount)));
+            while (node.calls.size() < pollCount && !Thread.currentThread().isInterrupted()) {
+                channel.runPendingTasks();
+            }
+
+            node.takeCall().callback().accept(EMPTY_PAGE);
+            channel.runPendingTasks();
+
+            assertThat(node.calls.size()).isEqualTo(pollCount - 1);
+            assertThat(channel.outboundMessages()).isNotEmpty();
+            channel.finishAndReleaseAll();
+        }
+    }
 
     @Test
     void answersExecutedBatchWhileTheConnectionBufferIsFull() throws Exception {

@@ -1,0 +1,9 @@
+# Polls of a closed connection continued behind a full pipeline
+
+A model found this, by an independent test of the HTTP limits. Ten connections each pipelined 1,024 polls of 30 s and closed, and another consumer's polls were
+refused 15 s later.
+
+The node stops reading a connection at 1,024 unanswered requests, so it saw no EOF, and `Gateway.readPage` renewed every poll. It now renews none while the
+connection is not read. A caller that is still connected may then get an empty page after 1 s, before its `waitMillis`.
+
+`HttpLimitsTest.renewsNoLongPollWhileItsConnectionIsNotRead` and `tools/reproductions/run closed-pipelined-polls-block-reads` show it.
