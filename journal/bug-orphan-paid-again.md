@@ -11,7 +11,7 @@ Models found this, by independent tests of keys and credits, and of cases that t
 
 The third fix also refuses transfers that were never paid, which the operator then sends under another key. Identifying a trimmed orphan would need an index entry for every credit
 on its destination, which was not built. So a skipped orphan's key that is not replayed still counts as new once the shard opens, and a machine without `predictMessages` is not protected.
-A skipped number that nobody posted needs the flag too. Disks fill while a shard stays closed, and after a node's start while a once recovered shard is down. Format 4 has the new state.
+A skipped number that nobody posted needs the flag too. Disks fill while a shard stays closed. Format 4 has the new state.
 
 `OrphanScenarioTest` and `RepeatedRecoveryTest` show them, as does `tools/reproductions/run` with `trimmed-session-orphan-is-paid-again`,
 `replay-pays-posted-missing-credit-again`, `skipped-orphan-is-paid-again` and `settled-orphan-blocks-later-restores`.

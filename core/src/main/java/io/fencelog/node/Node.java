@@ -220,7 +220,6 @@ public final class Node {
                 nodeId,
                 metadataStore,
                 metadataReads,
-                new RetentionHold(shardCalls),
                 replicas,
                 peers,
                 divergence,

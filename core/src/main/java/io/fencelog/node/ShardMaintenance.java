@@ -19,7 +19,6 @@ final class ShardMaintenance {
     private final int localNodeId;
     private final MetadataStore metadataStore;
     private final MetadataReads metadataReads;
-    private final RetentionHold retentionHold;
     private final ReplicaSet replicas;
     private final PeerTable peers;
     private final DivergenceDetector divergence;
@@ -31,7 +30,6 @@ final class ShardMaintenance {
             int localNodeId,
             MetadataStore metadataStore,
             MetadataReads metadataReads,
-            RetentionHold retentionHold,
             ReplicaSet replicas,
             PeerTable peers,
             DivergenceDetector divergence,
@@ -40,7 +38,6 @@ final class ShardMaintenance {
         this.localNodeId = localNodeId;
         this.metadataStore = metadataStore;
         this.metadataReads = metadataReads;
-        this.retentionHold = retentionHold;
         this.replicas = replicas;
         this.peers = peers;
         this.divergence = divergence;
@@ -84,9 +81,10 @@ final class ShardMaintenance {
                 && replica.getState().computeTrimOffset(offset) > trimOffset) {
             long term = replica.getTerm();
             metadataReads.readMetadata(metadata -> {
+                // A closed shard's search for orphans, and then the audit, read the other shards' records.
                 if (metadata != null
                         && metadata.getSetting(Setting.RETENTION_BYTES) == retentionBytes
-                        && retentionHold.checkShardsOpen(metadata)
+                        && !metadata.hasClosedShard()
                         && replica.getTerm() == term
                         && replica.isServing()
                         && !replica.needsRecordsForKeys()

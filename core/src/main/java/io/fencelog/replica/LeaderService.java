@@ -26,6 +26,7 @@ final class LeaderService {
     final SpellingScan spellingScan;
     final LostKeyImport lostKeys;
     final OrphanSearch orphans;
+    final OpeningReport openingReport;
     final BackupCuts backupCuts;
     private final BackupDonor backupDonor;
 
@@ -56,6 +57,7 @@ final class LeaderService {
         sessions = new SessionRequests(replica, context, applied, proposals, opener, growth);
         keys = new KeyRequests(replica, context, proposals, growth);
         orphanFilter = new OrphanFilter(state, keys);
+        openingReport = new OpeningReport(replica, context);
         orphans = new OrphanSearch(replica, context, proposals, keys);
         keyExpiry = new KeyExpiry(replica, context, proposals);
         keyAbandonment = new KeyAbandonment(replica, context, proposals);
@@ -166,7 +168,10 @@ final class LeaderService {
     private void reconcileKeys(Command.ReconcileKeys command, Consumer<Reply> callback) {
         Reply.Failure refusal = lostKeys.findOpeningRefusal();
         if (refusal == null) {
-            keyExpiry.restoreHorizon(command, callback, () -> proposals.add(command, callback));
+            keyExpiry.restoreHorizon(
+                    command,
+                    callback,
+                    () -> proposals.add(command, reply -> openingReport.sendReport(() -> callback.accept(reply))));
         } else {
             callback.accept(refusal);
         }

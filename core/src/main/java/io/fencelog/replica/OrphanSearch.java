@@ -1,7 +1,9 @@
 package io.fencelog.replica;
 
 import io.fencelog.api.ErrorCode;
+import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.Reply;
 import io.fencelog.replica.state.RecoveryStage;
 import io.fencelog.replica.state.ShardState;
@@ -39,6 +41,9 @@ final class OrphanSearch {
     private final Map<Integer, PairRecovery> reviewsByShard = new TreeMap<>();
     private long generation;
 
+    /** The cluster's generation at the last {@link #reviewIdlePairs}. */
+    private long reviewedGeneration;
+
     OrphanSearch(Replica replica, ReplicaContext context, ProposalQueue proposals, KeyRequests keys) {
         this.replica = replica;
         this.context = context;
@@ -52,6 +57,8 @@ final class OrphanSearch {
                 && generation < state.getLostGeneration()
                 && !replica.isAwaitingGeneration()) {
             generation = state.getLostGeneration();
+            reviewedGeneration = 0;
+            reviewsByShard.clear();
             pairs = IntStream.range(0, context.host().getMetadata().shardCount())
                     .mapToObj(otherShard -> createPair(otherShard, false))
                     .collect(Collectors.toCollection(ArrayList::new));
@@ -62,6 +69,7 @@ final class OrphanSearch {
         } else if (status != null) {
             startSteps(pairs);
         }
+        reviewIdlePairs();
         if (!reviewsByShard.isEmpty()) {
             reviewsByShard.values().removeIf(PairRecovery::isFinished);
             startSteps(List.copyOf(reviewsByShard.values()));
@@ -104,6 +112,22 @@ final class OrphanSearch {
                                 .sum(),
                         findShards(pair -> !pair.isFinished() && !pair.isUnreachable()),
                         findShards(PairRecovery::isUnreachable));
+    }
+
+    /** A review disputes the messages that precede it, so a pair without a message since the loss must not wait for its first. */
+    private void reviewIdlePairs() {
+        ClusterMetadata metadata = context.host().getMetadata();
+        if (reviewedGeneration >= metadata.getGeneration()
+                || replica.getShard() == ClusterMetadata.METADATA_SHARD
+                || state.getRecoveryStage() == RecoveryStage.ORPHANS
+                || replica.isAwaitingGeneration()
+                || !state.supports(CommandType.RESTART_STREAM)) {
+            return;
+        }
+        reviewedGeneration = metadata.getGeneration();
+        IntStream.range(0, metadata.shardCount())
+                .filter(shard -> state.describePair(shard).getLastSent().generation() < state.getLostGeneration())
+                .forEach(this::reviewPair);
     }
 
     private PairRecovery createPair(int otherShard, boolean isReview) {

@@ -15,6 +15,7 @@ import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.SessionId;
 import io.fencelog.replica.messages.Outbox;
+import io.fencelog.replica.state.RecoveryStage;
 import io.fencelog.replica.state.ShardState;
 import io.fencelog.storage.keys.KeyLookup;
 import java.util.ArrayList;
@@ -52,7 +53,7 @@ final class PairRecovery {
     private final ProposalQueue proposals;
     private final KeyRequests keys;
 
-    /** Whether the shard is past {@link io.fencelog.replica.state.RecoveryStage#ORPHANS}, so that no step waits for an operator. */
+    /** Whether the shard is past {@link RecoveryStage#ORPHANS}, so that no step waits for an operator. */
     private final boolean isReview;
 
     private final long term;
@@ -148,8 +149,13 @@ final class PairRecovery {
     }
 
     private CompletableFuture<StepResult> advancePair(PairRanges other) {
-        if (!replica.isServing() || replica.getTerm() != term) {
+        if (!replica.isServing()
+                || replica.getTerm() != term
+                || (isReview && state.getRecoveryStage() == RecoveryStage.ORPHANS)) {
             return CompletableFuture.completedFuture(StepResult.WAITING);
+        }
+        if (isReview && firstAnswer == null && !needsRestart(other.getLastReceived())) {
+            return CompletableFuture.completedFuture(StepResult.FINISHED);
         }
         if (firstAnswer == null || firstAnswer.lostGeneration() != other.lostGeneration()) {
             firstAnswer = other;
@@ -165,14 +171,13 @@ final class PairRecovery {
             MessageRange range = MessageReader.limitRange(orphans.get(0));
             return new MessageReader(otherShard, other.lostGeneration(), this::callShard)
                     .readRecords(replica.getShard(), range)
-                    .handle((records, failure) -> failure == null ? storeKeys(range, records) : awaitRecords(failure))
+                    .handle((records, failure) ->
+                            failure == null ? storeKeys(range, records, other) : awaitRecords(failure))
                     .thenCompose(Function.identity());
         }
         // An administrator may have made up for a skipped message, with a record that names no request.
         for (MessageRange range : removeExamined(other.findSkippedOrphans(own))) {
-            range.appendTo(unidentifiedRanges);
-            unidentifiedCount += range.getCount();
-            mayRepeatOrphan = true;
+            recordExamined(range, 0, other);
         }
         if (needsRestart(other.getLastReceived())) {
             return restartStream(own, other);
@@ -253,7 +258,7 @@ final class PairRecovery {
                 .thenApply(done -> StepResult.ADVANCED);
     }
 
-    private CompletableFuture<StepResult> storeKeys(MessageRange range, List<LogRecord> records) {
+    private CompletableFuture<StepResult> storeKeys(MessageRange range, List<LogRecord> records, PairRanges other) {
         List<RequestId> causes =
                 records.stream().flatMap(record -> findCause(record).stream()).toList();
         return Futures.collectResults(causes.stream().map(this::storeCause).toList())
@@ -262,13 +267,25 @@ final class PairRecovery {
                         // The key index is incomplete. That must not let an operator skip orphans that are identified.
                         return StepResult.WAITING;
                     }
-                    boolean isIdentified = causes.size() == range.getCount();
-                    range.appendTo(isIdentified ? identifiedRanges : unidentifiedRanges);
-                    mayRepeatOrphan |= !isIdentified || exclusions.contains(false);
-                    identifiedCount += causes.size();
-                    unidentifiedCount += range.getCount() - causes.size();
+                    recordExamined(range, causes.size(), other);
+                    mayRepeatOrphan |= exclusions.contains(false);
                     return StepResult.ADVANCED;
                 });
+    }
+
+    /** {@code causeCount} of the orphans in {@code range} name their request. An operator has already skipped the rest of a legacy range. */
+    private void recordExamined(MessageRange range, int causeCount, PairRanges other) {
+        boolean isIdentified = causeCount == range.getCount();
+        identifiedCount += causeCount;
+        if (isIdentified || state.getOrphans().isLegacyRange(range)) {
+            range.appendTo(identifiedRanges);
+            mayRepeatOrphan |=
+                    !isIdentified && state.getOrphans().mayLackLegacyMessage(otherShard, other.lostGeneration());
+        } else {
+            range.appendTo(unidentifiedRanges);
+            unidentifiedCount += range.getCount() - causeCount;
+            mayRepeatOrphan = true;
+        }
     }
 
     /** Completes with whether this shard's history is known to lack {@code cause} and its replay. */

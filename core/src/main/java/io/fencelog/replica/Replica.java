@@ -191,6 +191,7 @@ public final class Replica {
             service.spellingScan.tick();
             service.lostKeys.tick();
             service.orphans.tick();
+            service.openingReport.tick();
             service.backupCuts.tick();
         }
         snapshots.tick();

@@ -7,16 +7,17 @@ import java.nio.ByteBuffer;
  *
  * @param orphanedCount the orphaned credits from {@code otherShard}
  * @param clearingDifference the part of the two clearing accounts' sum that no counter explains, modulo 2^64
+ * @param orphanHash identifies the orphans by generation and pair number, since another recovery can leave both figures unchanged
  */
-public record AcceptedLoss(int otherShard, long orphanedCount, long clearingDifference) {
+public record AcceptedLoss(int otherShard, long orphanedCount, long clearingDifference, long orphanHash) {
     /** The first byte of the administrative change. */
     static final byte TYPE = 76;
 
-    static final int BYTES = Byte.BYTES + Integer.BYTES + 2 * Long.BYTES;
+    static final int BYTES = Byte.BYTES + Integer.BYTES + 3 * Long.BYTES;
 
     static AcceptedLoss decode(ByteBuffer input) {
         input.get();
-        return new AcceptedLoss(input.getInt(), input.getLong(), input.getLong());
+        return new AcceptedLoss(input.getInt(), input.getLong(), input.getLong(), input.getLong());
     }
 
     /** Returns the change for {@link LedgerStateMachine#applyChange}. */
@@ -26,6 +27,7 @@ public record AcceptedLoss(int otherShard, long orphanedCount, long clearingDiff
                 .putInt(otherShard)
                 .putLong(orphanedCount)
                 .putLong(clearingDifference)
+                .putLong(orphanHash)
                 .array();
     }
 }

@@ -2,11 +2,12 @@ package io.fencelog.ledger;
 
 import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /** Finds what is wrong with a ledger from the totals of its shards. No rule requires them to be read at the same instant. */
 public final class AuditRules {
@@ -58,22 +59,28 @@ public final class AuditRules {
         return List.copyOf(rules.violations);
     }
 
-    /** Returns the pairs with orphans or a difference in either direction, each with the change that accepts them on its target. */
-    public static Map<ShardPair, AcceptedLoss> findLosses(List<CreditTotals> shards, List<LedgerTotals> laterShards) {
+    /** Returns the pairs whose counters show unaccepted orphans or an unaccepted difference in either direction. */
+    public static Set<ShardPair> findLosses(List<CreditTotals> shards, List<LedgerTotals> laterShards) {
         AuditRules rules = new AuditRules(shards, laterShards, Map.of());
-        Map<ShardPair, AcceptedLoss> losses = new LinkedHashMap<>();
+        Set<ShardPair> losses = new LinkedHashSet<>();
         for (int source = 0; source < shards.size(); source++) {
             for (int target = 0; target < shards.size(); target++) {
                 if (rules.hasUnacceptedLoss(source, target)) {
-                    long difference = rules.findClearingDifference(source, target)
-                            .orElse(rules.getAcceptedLoss(source, target).clearingDifference());
-                    losses.put(
-                            new ShardPair(source, target),
-                            new AcceptedLoss(source, rules.countOrphans(source, target), difference));
+                    losses.add(new ShardPair(source, target));
                 }
             }
         }
         return losses;
+    }
+
+    /** Returns the change that accepts the current losses of {@code pair} on its target. */
+    public static AcceptedLoss createAcceptedLoss(
+            List<CreditTotals> shards, List<LedgerTotals> laterShards, ShardPair pair, long orphanHash) {
+        AuditRules rules = new AuditRules(shards, laterShards, Map.of());
+        long difference = rules.findClearingDifference(pair.source(), pair.target())
+                .orElse(rules.getAcceptedLoss(pair.source(), pair.target()).clearingDifference());
+        return new AcceptedLoss(
+                pair.source(), rules.countOrphans(pair.source(), pair.target()), difference, orphanHash);
     }
 
     private boolean hasUnacceptedLoss(int first, int second) {
@@ -91,7 +98,7 @@ public final class AuditRules {
         return shards.get(target).acceptedLosses().stream()
                 .filter(loss -> loss.otherShard() == source)
                 .findFirst()
-                .orElse(new AcceptedLoss(source, 0, 0));
+                .orElse(new AcceptedLoss(source, 0, 0, 0));
     }
 
     private long countOrphans(int source, int target) {

@@ -40,7 +40,7 @@ class DeliveredCreditsTest {
 
     @Test
     void acceptedLossSurvivesASnapshot() throws IOException {
-        AcceptedLoss loss = new AcceptedLoss(0, 2, -30);
+        AcceptedLoss loss = new AcceptedLoss(0, 2, -30, 7);
         ledger.getMachine(1).applyChange(ledger.createView(1, loss.encode()));
         long stateHash = ledger.getMachine(1).getStateHash();
 

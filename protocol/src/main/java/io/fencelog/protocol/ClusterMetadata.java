@@ -3,6 +3,7 @@ package io.fencelog.protocol;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.stream.IntStream;
 
 /**
  * The state of the metadata shard. Every node keeps a durable copy, so nothing on the data path waits for that shard.
@@ -34,6 +35,9 @@ public record ClusterMetadata(
 
     /** With a node ID appended, a reserved key of {@link #settings} that marks that node as removed. */
     public static final String RETIRED_NODE_KEY_PREFIX = "retiredNode.";
+
+    /** With a shard appended, a reserved key of {@link #settings}: the last lost generation after which that shard has opened. */
+    public static final String OPENED_GENERATION_KEY_PREFIX = "openedGeneration.";
 
     /** In place of a shard, names the generation that all shards of a restored cluster start. */
     public static final int RESTORED_SHARDS = -2;
@@ -67,6 +71,17 @@ public record ClusterMetadata(
     /** Returns the last generation at whose start {@code shard} may have lost history, or 0. */
     public long getLostGeneration(int shard) {
         return settings.getOrDefault(getGenerationKey(shard), 0L);
+    }
+
+    /** Returns whether data shard {@code shard} has yet to report its opening after its last loss of history. */
+    public boolean isClosed(int shard) {
+        return shard >= 0
+                && getGeneration() > 0
+                && getLostGeneration(shard) > settings.getOrDefault(OPENED_GENERATION_KEY_PREFIX + shard, 0L);
+    }
+
+    public boolean hasClosedShard() {
+        return IntStream.range(0, shardCount).anyMatch(this::isClosed);
     }
 
     public static String getGenerationKey(int shard) {

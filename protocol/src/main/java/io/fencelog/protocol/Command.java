@@ -304,7 +304,7 @@ public sealed interface Command extends Request {
     /** Proposed by leaders only. Excludes the orphans in {@code range} from later searches. */
     record SettleOrphans(int destinationShard, MessageRange range) implements Command {}
 
-    /** Proposed by leaders only. Until the shard opens, any replay that sends to {@code destinationShard} may repeat an orphan. */
+    /** Proposed by leaders only. Until the next recovery, any replay that sends to {@code destinationShard} may repeat an orphan. */
     record SkipOrphans(int destinationShard) implements Command {}
 
     /** Proposed by leaders only. Settles the absent key of a lost request whose message another shard has applied. */

@@ -9,11 +9,12 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The messages between a shard and one other shard, according to the former's history. The lists ascend, and the first two end at the
- * shard's current position.
+ * The messages between a shard and one other shard, according to the former's history. The last three lists ascend, and {@code sent} and
+ * {@code received} end at the shard's current position.
  *
  * @param lostGeneration the generation of the shard's offsets
- * @param isOpen false from a loss of history until {@code keys reconcile}
+ * @param hasSettledOrphans whether {@code settledOrphans} has a range for any other shard
+ * @param settledOrphans the orphans that the shard's searches have found at the other shard, in any order
  * @param sent one range per stream
  * @param received the messages that the shard has applied, so without the skipped ones
  * @param skipped the skipped or disputed messages after each range of {@code received} but the last. Each has the generation of
@@ -21,11 +22,12 @@ import java.util.stream.Stream;
  */
 public record PairRanges(
         long lostGeneration,
-        boolean isOpen,
+        boolean hasSettledOrphans,
+        List<MessageRange> settledOrphans,
         List<MessageRange> sent,
         List<MessageRange> received,
         List<MessageRange> skipped) {
-    private static final int HEADER_BYTES = Long.BYTES + Byte.BYTES + Integer.BYTES;
+    private static final int HEADER_BYTES = Long.BYTES + Byte.BYTES + 2 * Integer.BYTES;
     private static final int RANGE_BYTES = 3 * Long.BYTES;
 
     /** Decodes the answer to {@link Request.DescribePair}, or throws {@link IllegalArgumentException}. */
@@ -35,7 +37,10 @@ public record PairRanges(
         int expectedBytes = HEADER_BYTES + rangeCount * RANGE_BYTES;
         Limits.checkRange("length of the pair ranges", input.remaining(), expectedBytes, expectedBytes);
         long lostGeneration = input.getLong();
-        boolean isOpen = input.get() != 0;
+        boolean hasSettledOrphans = input.get() != 0;
+        int settledRangeCount = input.getInt();
+        Limits.checkRange("settledRangeCount", settledRangeCount, 0, rangeCount - 2);
+        rangeCount -= settledRangeCount;
         int sentRangeCount = input.getInt();
         Limits.checkRange("sentRangeCount", sentRangeCount, 1, rangeCount - 1);
         List<MessageRange> ranges = new ArrayList<>();
@@ -46,19 +51,22 @@ public record PairRanges(
         int skippedIndex = rangeCount - (rangeCount - sentRangeCount) / 2;
         return new PairRanges(
                 lostGeneration,
-                isOpen,
+                hasSettledOrphans,
+                ranges.subList(rangeCount, ranges.size()),
                 ranges.subList(0, sentRangeCount),
                 ranges.subList(sentRangeCount, skippedIndex),
                 ranges.subList(skippedIndex, rangeCount));
     }
 
     public Reply encode() {
-        byte[] bytes = new byte[HEADER_BYTES + (sent.size() + received.size() + skipped.size()) * RANGE_BYTES];
+        byte[] bytes = new byte
+                [HEADER_BYTES + (sent.size() + received.size() + skipped.size() + settledOrphans.size()) * RANGE_BYTES];
         ByteBuffer output = LittleEndian.wrap(bytes)
                 .putLong(lostGeneration)
-                .put((byte) (isOpen ? 1 : 0))
+                .put((byte) (hasSettledOrphans ? 1 : 0))
+                .putInt(settledOrphans.size())
                 .putInt(sent.size());
-        Stream.of(sent, received, skipped)
+        Stream.of(sent, received, skipped, settledOrphans)
                 .flatMap(List::stream)
                 .forEach(range -> output.putLong(range.generation())
                         .putLong(range.firstNumber())
@@ -89,6 +97,11 @@ public record PairRanges(
      */
     public List<MessageRange> findOrphans(PairRanges source) {
         return MessageRange.subtractAll(received, source.sent);
+    }
+
+    /** Returns the orphans that the source has found here, and that this shard has since lost with its history. */
+    public List<MessageRange> findLostOrphans(PairRanges source) {
+        return MessageRange.subtractAll(MessageRange.subtractAll(source.settledOrphans, received), skipped);
     }
 
     /** Returns whether this shard has lost {@code messageId}, one of its messages to the other shard, with its history. */

@@ -298,17 +298,7 @@ class OrphanScenarioTest {
         recoverFromSurvivors(SOURCE);
         awaitReplays(SOURCE);
 
-        long version = ((MetadataMachine)
-                        getLeader(ClusterMetadata.METADATA_SHARD).getMachine())
-                .getMetadata()
-                .version();
-        callShard(
-                ClusterMetadata.METADATA_SHARD,
-                new Command.Administer(
-                        new MetadataChange.SetSetting(version, Setting.RETENTION_BYTES.getKey(), 1).encode()));
-        for (int index = 0; index < 500; index++) {
-            commitOperation(new LedgerOperation.Deposit(getAccount(DESTINATION), 1));
-        }
+        exceedDestinationRetention();
         simulation.context.events().runFor(5000);
 
         assertThat(getLeader(DESTINATION).getState().getTrimOffset()).isZero();
@@ -376,6 +366,119 @@ class OrphanScenarioTest {
         simulation.context.events().runFor(3000);
 
         assertThat(reply).isNotDone();
+    }
+
+    @Test
+    void firstCreditAfterAnUpgradeIsPaidDespiteAnEarlierOrphan() {
+        createOrphanInFormat2();
+        ActiveFault fault = cluster.network.dropPackets(packet -> packet.message() instanceof Message.Call call
+                && (call.request() instanceof Request.DescribePair || call.request() instanceof Request.Relay));
+        new Upgrade(simulation).restartNodes();
+        awaitCurrentFormat();
+
+        commitTransfer(SOURCE, 300);
+        fault.heal();
+
+        awaitBalance(DESTINATION, 320);
+    }
+
+    @Test
+    void orphanFromBeforeAnUpgradeRefusesNoReplayOfALaterRecovery() {
+        createOrphanInFormat2();
+        new Upgrade(simulation).restartNodes();
+        awaitCurrentFormat();
+
+        assertNextRecoveryAcceptsReplays();
+    }
+
+    @Test
+    void replayOfASkippedOrphanIsRefusedOnAnOpenShard() {
+        stopSurvivor(SOURCE);
+        KeyedPayment orphan = commitTrimmedTransfer();
+        recoverFromSurvivors(SOURCE);
+        assertSearchWaits(new OrphanStatus(0, 1, List.of(), List.of()));
+        assertSkipAllowsOnlyReplays();
+        openSource();
+
+        assertLost(new Request.Replay(orphan.createAppend()));
+        assertLost(orphan.createAppend());
+        assertNextRecoveryAcceptsReplays();
+    }
+
+    @Test
+    void idlePairIsReviewedBeforeItsNextCredit() {
+        stopSurvivor(SOURCE);
+        commitTrimmedTransfer();
+        recoverWithoutDestination().heal();
+        simulation.context.events().runFor(10_000);
+
+        commitTransfer(SOURCE, 300);
+
+        awaitBalance(DESTINATION, 320);
+    }
+
+    @Test
+    void retentionContinuesWhileAnOpenedShardIsDown() {
+        stopSurvivor(SOURCE);
+        recoverFromSurvivors(SOURCE);
+        awaitReplays(SOURCE);
+        openSource();
+        cluster.network.dropPackets(packet -> packet.hasEndpoint(getSurvivor(SOURCE).id));
+
+        exceedDestinationRetention();
+
+        simulation.waitUntil(
+                "retention-continues", () -> getLeader(DESTINATION).getState().getTrimOffset() > 0);
+    }
+
+    private void exceedDestinationRetention() {
+        long version = ((MetadataMachine)
+                        getLeader(ClusterMetadata.METADATA_SHARD).getMachine())
+                .getMetadata()
+                .version();
+        callShard(
+                ClusterMetadata.METADATA_SHARD,
+                new Command.Administer(
+                        new MetadataChange.SetSetting(version, Setting.RETENTION_BYTES.getKey(), 1).encode()));
+        for (int index = 0; index < 500; index++) {
+            commitOperation(new LedgerOperation.Deposit(getAccount(DESTINATION), 1));
+        }
+    }
+
+    private KeyedPayment commitTrimmedTransfer() {
+        KeyedPayment transfer = commitTransfer(SOURCE, 20);
+        awaitBalance(DESTINATION, 20);
+        callShard(
+                DESTINATION, new Command.Trim(getLeader(DESTINATION).getState().getEndOffset()));
+        return transfer;
+    }
+
+    private void createOrphanInFormat2() {
+        startCluster(Release.FORMAT_2);
+        stopSurvivor(SOURCE);
+        commitTransfer(SOURCE, 20);
+        awaitBalance(DESTINATION, 20);
+        recoverFromSurvivors(SOURCE);
+        openSource();
+    }
+
+    private void awaitCurrentFormat() {
+        simulation.pollUntil(
+                "formats-rise",
+                () -> Stream.of(SOURCE, DESTINATION)
+                        .allMatch(shard -> operator.findOpenLeader(shard)
+                                .filter(leader -> leader.getState().getFormatVersion() == Release.CURRENT.formatVersion)
+                                .isPresent()));
+    }
+
+    private void assertNextRecoveryAcceptsReplays() {
+        simulation.healAll();
+        operator.awaitConvergence();
+        stopSurvivor(SOURCE);
+        recoverFromSurvivors(SOURCE);
+        awaitReplays(SOURCE);
+        callShard(SOURCE, new Request.Replay(createAppend(createTransfer(300), "unpaid")));
+        awaitBalance(DESTINATION, 320);
     }
 
     private Payment commitSessionTransfer() {

@@ -52,6 +52,8 @@ final class MetadataEditor {
         } else if (change instanceof MetadataChange.StartGeneration start) {
             settings.merge(ClusterMetadata.GENERATION_KEY, start.generation(), Math::max);
             settings.put(ClusterMetadata.getGenerationKey(start.shard()), start.generation());
+        } else if (change instanceof MetadataChange.OpenShard open) {
+            settings.put(ClusterMetadata.OPENED_GENERATION_KEY_PREFIX + open.shard(), open.generation());
         } else if (change instanceof MetadataChange.SetSetting setting) {
             setSetting(setting.key(), setting.value());
         } else {

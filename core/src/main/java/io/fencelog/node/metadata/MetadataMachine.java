@@ -177,6 +177,11 @@ public final class MetadataMachine implements StateMachine {
                 && metadata != null
                 && start.generation() > metadata.getLostGeneration(start.shard())) {
             setMetadata(new MetadataEditor(metadata, retiredNodeIds).applyChange(start));
+        } else if (change instanceof MetadataChange.OpenShard open
+                && metadata != null
+                && metadata.isClosed(open.shard())
+                && open.generation() >= metadata.getLostGeneration(open.shard())) {
+            setMetadata(new MetadataEditor(metadata, retiredNodeIds).applyChange(open));
         }
         return metadata == null ? 0 : metadata.version();
     }

@@ -15,6 +15,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** The replicated results of a shard's searches for orphans. */
@@ -23,16 +24,47 @@ public final class OrphanState {
     private final SortedSet<Integer> skippedShards = new TreeSet<>();
     private long contentHash;
 
+    /** The last loss of history whose recovery an earlier release completed, or 0. */
+    private long legacyLostGeneration;
+
+    /** The cluster's generation at the upgrade to format 4, if {@link #legacyLostGeneration} is set. */
+    private long upgradeGeneration;
+
+    /** The destinations that had unacknowledged messages at that upgrade. */
+    private final Set<Integer> upgradeBacklogShards = new TreeSet<>();
+
     OrphanState() {}
 
     /** Returns the orphans at {@code destinationShard} whose requests are stored as lost, or that an operator has skipped. */
     public List<MessageRange> getSettledRanges(int destinationShard) {
-        return settledRangesByShard.getOrDefault(destinationShard, List.of());
+        return List.copyOf(settledRangesByShard.getOrDefault(destinationShard, List.of()));
     }
 
-    /** Returns the destinations that may have unidentified orphans of the recovery in progress. */
+    boolean hasSettledRanges() {
+        return !settledRangesByShard.isEmpty();
+    }
+
+    /** Returns the destinations that may have unidentified orphans of the latest recovery. */
     public Set<Integer> getSkippedShards() {
         return Collections.unmodifiableSet(skippedShards);
+    }
+
+    /** Returns whether {@code orphans} stem from a recovery that an earlier release completed. It logged no settled ranges. */
+    public boolean isLegacyRange(MessageRange orphans) {
+        return orphans.generation() < legacyLostGeneration;
+    }
+
+    /** Returns whether a destination whose last loss is {@code lostGeneration} may lack a message from before the upgrade. */
+    public boolean mayLackLegacyMessage(int destinationShard, long lostGeneration) {
+        return lostGeneration > upgradeGeneration || upgradeBacklogShards.contains(destinationShard);
+    }
+
+    void recordUpgrade(long lostGeneration, long generation, IntStream backlogShards) {
+        legacyLostGeneration = lostGeneration;
+        upgradeGeneration = generation;
+        backlogShards.forEach(upgradeBacklogShards::add);
+        contentHash = Hashing.combine(
+                Hashing.combine(contentHash + lostGeneration, generation), upgradeBacklogShards.hashCode());
     }
 
     Reply settleOrphans(Command.SettleOrphans command) {
@@ -58,6 +90,8 @@ public final class OrphanState {
     StateMachine.Snapshot snapshot() {
         LongStream.Builder values = LongStream.builder().add(contentHash).add(skippedShards.size());
         skippedShards.forEach(values::add);
+        values.add(legacyLostGeneration).add(upgradeGeneration).add(upgradeBacklogShards.size());
+        upgradeBacklogShards.forEach(values::add);
         values.add(settledRangesByShard.values().stream().mapToLong(List::size).sum());
         settledRangesByShard.forEach((shard, ranges) -> ranges.forEach(range -> values.add(shard)
                 .add(range.generation())
@@ -70,6 +104,11 @@ public final class OrphanState {
         contentHash = input.readLong();
         for (long remaining = input.readLong(); remaining > 0; remaining--) {
             skippedShards.add((int) input.readLong());
+        }
+        legacyLostGeneration = input.readLong();
+        upgradeGeneration = input.readLong();
+        for (long remaining = input.readLong(); remaining > 0; remaining--) {
+            upgradeBacklogShards.add((int) input.readLong());
         }
         for (long remaining = input.readLong(); remaining > 0; remaining--) {
             addSettledRange(

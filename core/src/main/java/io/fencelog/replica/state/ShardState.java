@@ -24,6 +24,7 @@ import io.fencelog.protocol.Results;
 import io.fencelog.protocol.SessionId;
 import io.fencelog.raft.InvariantViolationError;
 import io.fencelog.replica.messages.MessageCommands;
+import io.fencelog.replica.messages.OutboundPair;
 import io.fencelog.replica.messages.Outbox;
 import io.fencelog.replica.messages.ShardMessages;
 import io.fencelog.storage.keys.KeyLookup;
@@ -39,6 +40,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -409,7 +411,8 @@ public final class ShardState {
     public PairRanges describePair(int otherShard) {
         return new PairRanges(
                 getLostGeneration(),
-                getRecoveryStage() == RecoveryStage.OPEN,
+                orphans.hasSettledRanges(),
+                orphans.getSettledRanges(otherShard),
                 messages.getOutbox().getPair(otherShard).getSentRanges(),
                 messages.getInbox().getReceivedRanges(otherShard),
                 messages.getInbox().getSkippedRanges(otherShard));
@@ -679,10 +682,7 @@ public final class ShardState {
             case CLOSE_STREAMS -> messages.closeStreams((Command.CloseStreams) command);
             case RESTART_STREAM -> messages.restartStream((Command.RestartStream) command);
             case SETTLE_ORPHANS -> orphans.settleOrphans((Command.SettleOrphans) command);
-            case SKIP_ORPHANS ->
-                getRecoveryStage() == RecoveryStage.OPEN
-                        ? new Reply.Done()
-                        : orphans.skipOrphans((Command.SkipOrphans) command);
+            case SKIP_ORPHANS -> orphans.skipOrphans((Command.SkipOrphans) command);
             case STORE_LOST_KEY -> keys.storeLostKey(((Command.StoreLostKey) command).id());
             case FINISH_ORPHANS -> finishOrphans(((Command.FinishOrphans) command).generation());
             case RAISE_VERSION -> raiseVersions((Command.RaiseVersion) command);
@@ -722,7 +722,22 @@ public final class ShardState {
             messages.initialize();
             migration.onMessagesEnabled();
         }
+        if (previousFormatVersion < ReplicatedFormat.V4
+                && getFormatVersion() >= ReplicatedFormat.V4
+                && isDataShard
+                && getLostGeneration() > 0
+                && getRecoveryStage() != RecoveryStage.ORPHANS) {
+            orphans.recordUpgrade(
+                    getLostGeneration(),
+                    getGeneration(),
+                    IntStream.range(0, shardCount).filter(this::hasBacklog));
+        }
         return new Reply.Done();
+    }
+
+    private boolean hasBacklog(int destinationShard) {
+        OutboundPair pair = messages.getOutbox().getPair(destinationShard);
+        return pair.getAcknowledgedCount() < pair.getSentCount();
     }
 
     private boolean normalizesKeys() {
@@ -733,6 +748,9 @@ public final class ShardState {
         if (generations.startGeneration(start, endOffset)) {
             retention.setGeneration(start.generation());
             messages.getOutbox().startGeneration(start.generation());
+            if (getRecoveryStage() == RecoveryStage.OPEN) {
+                orphans.clearSkippedShards();
+            }
             if (hasRecoveryStage()) {
                 recovery.closeShard();
             }
@@ -761,7 +779,6 @@ public final class ShardState {
         Reply reply = keys.reconcileKeys(reconciliation, getLostGeneration());
         if (opensShard && reply instanceof Reply.Done) {
             recovery.openShard();
-            orphans.clearSkippedShards();
         }
         return reply;
     }

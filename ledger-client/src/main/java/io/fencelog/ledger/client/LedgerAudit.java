@@ -32,7 +32,8 @@ public final class LedgerAudit {
         LedgerRecords.checkStateMachine(log);
         return Futures.collectShards(log.getShardCount(), shard -> queryCreditTotals(log, shard))
                 .thenCompose(shards -> Futures.collectShards(shards.size(), shard -> queryTotals(log, shard))
-                        .thenCompose(laterShards -> auditTotals(log, shards, laterShards)));
+                        .thenCompose(laterShards -> OrphanRanges.readRanges(log, shards, Set.of())
+                                .thenCompose(orphanRanges -> auditTotals(log, shards, laterShards, orphanRanges))));
     }
 
     /**
@@ -41,13 +42,23 @@ public final class LedgerAudit {
      */
     public static CompletableFuture<Integer> acceptLosses(LogOperations log) {
         LedgerRecords.checkStateMachine(log);
-        CreditCalls calls = new ClientCreditCalls(log);
         return Futures.collectShards(log.getShardCount(), shard -> queryCreditTotals(log, shard))
                 .thenCompose(shards -> Futures.collectShards(shards.size(), shard -> queryTotals(log, shard))
-                        .thenApply(laterShards -> AuditRules.findLosses(shards, laterShards)))
-                .thenCompose(losses -> Futures.collectResults(losses.entrySet().stream()
-                        .map(loss -> calls.commitChange(
-                                loss.getKey().target(), loss.getValue().encode()))
+                        .thenCompose(laterShards -> commitLosses(log, shards, laterShards)));
+    }
+
+    private static CompletableFuture<Integer> commitLosses(
+            LogOperations log, List<CreditTotals> shards, List<LedgerTotals> laterShards) {
+        CreditCalls calls = new ClientCreditCalls(log);
+        Set<AuditRules.ShardPair> losses = AuditRules.findLosses(shards, laterShards);
+        return OrphanRanges.readRanges(log, shards, losses)
+                .thenCompose(pairs -> Futures.collectResults(pairs.stream()
+                        .filter(ranges -> losses.contains(ranges.pair())
+                                || !ranges.findViolations(shards).isEmpty())
+                        .map(ranges -> calls.commitChange(
+                                ranges.pair().target(),
+                                AuditRules.createAcceptedLoss(shards, laterShards, ranges.pair(), ranges.computeHash())
+                                        .encode()))
                         .toList()))
                 .thenApply(List::size);
     }
@@ -77,9 +88,14 @@ public final class LedgerAudit {
     }
 
     private static CompletableFuture<AuditReport> auditTotals(
-            LogOperations log, List<CreditTotals> shards, List<LedgerTotals> laterShards) {
-        Set<AuditRules.ShardPair> pairs =
-                new LinkedHashSet<>(AuditRules.findLosses(shards, laterShards).keySet());
+            LogOperations log,
+            List<CreditTotals> shards,
+            List<LedgerTotals> laterShards,
+            List<OrphanRanges> orphanRanges) {
+        Set<AuditRules.ShardPair> pairs = new LinkedHashSet<>(AuditRules.findLosses(shards, laterShards));
+        orphanRanges.stream()
+                .filter(ranges -> !ranges.findViolations(shards).isEmpty())
+                .forEach(ranges -> pairs.add(ranges.pair()));
         // A missing credit hides the difference of the clearing accounts, which may be the only trace of an orphan in
         // the totals.
         shards.stream()
@@ -93,6 +109,7 @@ public final class LedgerAudit {
                             List<String> violations =
                                     new ArrayList<>(AuditRules.findViolations(shards, laterShards, reader.getTotals()));
                             violations.addAll(stopped);
+                            orphanRanges.forEach(ranges -> violations.addAll(ranges.findViolations(shards)));
                             return createReport(shards, matches, orphans, violations);
                         }));
     }

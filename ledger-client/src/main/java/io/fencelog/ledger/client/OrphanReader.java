@@ -40,8 +40,8 @@ final class OrphanReader {
     CompletableFuture<List<OrphanedCredit>> readOrphans(Set<AuditRules.ShardPair> pairs) {
         CompletableFuture<?> done = CompletableFuture.allOf();
         for (AuditRules.ShardPair pair : pairs) {
-            done = done.thenCompose(unused -> describePair(pair.target(), pair.source()))
-                    .thenCompose(ranges -> describePair(pair.source(), pair.target())
+            done = done.thenCompose(unused -> describePair(log, pair.target(), pair.source()))
+                    .thenCompose(ranges -> describePair(log, pair.source(), pair.target())
                             .thenCompose(sourceRanges -> readRanges(pair, sourceRanges, ranges)));
         }
         return done.thenApply(unused -> orphans.stream()
@@ -134,7 +134,7 @@ final class OrphanReader {
                         : CompletableFuture.failedFuture(failure));
     }
 
-    private CompletableFuture<PairRanges> describePair(int shard, int otherShard) {
+    static CompletableFuture<PairRanges> describePair(LogOperations log, int shard, int otherShard) {
         return log.call(shard, new Request.DescribePair(otherShard)).thenApply(PairRanges::decode);
     }
 }

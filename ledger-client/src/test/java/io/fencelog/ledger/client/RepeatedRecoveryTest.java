@@ -243,6 +243,41 @@ class RepeatedRecoveryTest {
     }
 
     @Test
+    void acceptedLossHidesNoLaterOrphanOfTheSameAmount() throws Exception {
+        Copy olderCopy = copyShard(PAYER_SHARD);
+        payTransfer("first", PAYEE, 1250);
+        Copy newerCopy = copyShard(PAYER_SHARD);
+        restoreCopies(olderCopy);
+        LedgerAudit.acceptLosses(log).join();
+        LedgerOutcome.Posted second = postTransfer("second", PAYEE, 1250);
+        ledger.postCredit(second).join();
+
+        restoreCopies(newerCopy);
+
+        assertThat(runAudit().orphanedCredits())
+                .extracting(OrphanedCredit::transferRequestId)
+                .containsExactly(second.requestId());
+        assertThat(runAudit().violations()).isNotEmpty();
+        LedgerAudit.acceptLosses(log).join();
+        restoreCopies(copyShard(PAYER_SHARD));
+        assertThat(runAudit().violations()).isEmpty();
+    }
+
+    @Test
+    void auditReportsAnOrphanThatItsDestinationHasLost() throws Exception {
+        Copy payeeCopy = copyShard(PAYEE_SHARD);
+        createOrphan();
+        String creditId = runAudit().orphanedCredits().get(0).requestId().toString();
+
+        restoreCopies(payeeCopy);
+
+        assertThat(runAudit().violations()).singleElement().asString().contains("has lost", creditId);
+        LedgerAudit.acceptLosses(log).join();
+        payTransfer("later", PAYEE, 1);
+        assertThat(runAudit().violations()).isEmpty();
+    }
+
+    @Test
     void matchContinuesAfterATrimPassesItsNextRead() {
         payTransfer("rent", PAYEE, 1250);
         CreditCalls calls = new ClientCreditCalls(log);

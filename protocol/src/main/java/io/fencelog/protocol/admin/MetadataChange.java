@@ -79,6 +79,9 @@ public sealed interface MetadataChange {
     /** Records that {@code shard} may have lost history at the start of {@code generation}. */
     record StartGeneration(long generation, int shard) implements Unconditional {}
 
+    /** Records that {@code shard} has opened after its loss of history in {@code generation}. */
+    record OpenShard(long generation, int shard) implements Unconditional {}
+
     /** Replaces the metadata with a node's copy, unless that is older. It follows a loss of the metadata shard's history. */
     record Reinstate(ClusterMetadata metadata) implements Unconditional {}
 }

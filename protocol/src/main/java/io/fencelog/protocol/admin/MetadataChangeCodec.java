@@ -39,6 +39,7 @@ final class MetadataChangeCodec {
     private static final int MOVE_NODE = 9;
     private static final int START_GENERATION = 20;
     private static final int REINSTATE = 21;
+    private static final int OPEN_SHARD = 22;
 
     /** Like {@link #SET_SETTING}, for a setting that release 0.3.0 would refuse. */
     private static final int SET_LATER_SETTING = 30;
@@ -56,7 +57,7 @@ final class MetadataChangeCodec {
     }
 
     static boolean isUnconditional(byte[] bytes) {
-        return bytes.length > 0 && (bytes[0] == START_GENERATION || bytes[0] == REINSTATE);
+        return bytes.length > 0 && (bytes[0] == START_GENERATION || bytes[0] == REINSTATE || bytes[0] == OPEN_SHARD);
     }
 
     static MetadataChange decode(byte[] bytes) {
@@ -72,6 +73,9 @@ final class MetadataChangeCodec {
     }
 
     static int getMinFormatVersion(byte[] bytes) {
+        if (bytes[0] == OPEN_SHARD) {
+            return ReplicatedFormat.V4;
+        }
         return bytes[0] > SET_SETTING ? ReplicatedFormat.V2 : ReplicatedFormat.V1;
     }
 
@@ -83,6 +87,10 @@ final class MetadataChangeCodec {
             writeHeader(output, START_GENERATION, change);
             output.writeLong(start.generation());
             output.writeInt(start.shard());
+        } else if (change instanceof MetadataChange.OpenShard open) {
+            writeHeader(output, OPEN_SHARD, change);
+            output.writeLong(open.generation());
+            output.writeInt(open.shard());
         } else if (change instanceof MetadataChange.Reinstate reinstate) {
             writeHeader(output, REINSTATE, change);
             output.write(MetadataCodec.encode(reinstate.metadata()));
@@ -127,6 +135,7 @@ final class MetadataChangeCodec {
         return switch (type) {
             case INITIALIZE_CLUSTER -> new InitializeCluster(MetadataCodec.decode(input.readAllBytes()));
             case START_GENERATION -> new MetadataChange.StartGeneration(input.readLong(), input.readInt());
+            case OPEN_SHARD -> new MetadataChange.OpenShard(input.readLong(), input.readInt());
             case REINSTATE -> new MetadataChange.Reinstate(MetadataCodec.decode(input.readAllBytes()));
             case ADD_NODE -> new AddNode(expectedVersion, readNode(input));
             case MOVE_NODE -> new MetadataChange.MoveNode(expectedVersion, readNode(input));
