@@ -3,6 +3,7 @@ package io.fencelog.client;
 import io.fencelog.client.core.ClientCore;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.TimeSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -21,44 +22,65 @@ final class CheckpointQueues {
 
     private record Checkpoint(int shard, String consumer) {}
 
-    private record Change(long offset, long generation, List<Consumer<Reply>> callbacks) {}
+    private record Change(long offset, long generation, long startMillis, Consumer<Reply> callback) {}
 
-    /** A save replaces a waiting one with a lower offset, so that frequent saves build no backlog. */
     void addChange(
             ClientCore core, int shard, String consumer, long offset, long generation, Consumer<Reply> callback) {
         Checkpoint checkpoint = new Checkpoint(shard, consumer);
         Deque<Change> queue = queues.computeIfAbsent(checkpoint, unused -> new ArrayDeque<>());
-        List<Consumer<Reply>> callbacks = queue.size() > 1 && isRaisedBy(queue.getLast(), offset, generation)
-                ? queue.removeLast().callbacks()
-                : new ArrayList<>();
-        callbacks.add(callback);
-        queue.add(new Change(offset, generation, callbacks));
+        queue.add(new Change(offset, generation, TimeSource.SYSTEM.getMonotonicMillis(), callback));
         if (queue.size() == 1) {
             startHead(core, checkpoint, queue);
         }
     }
 
-    private static boolean isRaisedBy(Change earlier, long offset, long generation) {
+    private static boolean isRaisedBy(Change earlier, Change later) {
         return earlier.offset() != Command.SetCheckpoint.DELETE
-                && earlier.offset() <= offset
-                && earlier.generation() == generation;
+                && earlier.offset() <= later.offset()
+                && earlier.generation() == later.generation();
     }
 
-    private void startHead(ClientCore core, Checkpoint checkpoint, Deque<Change> queue) {
-        RetentionCall call = new RetentionCall(core, checkpoint.shard(), reply -> {
-            // During an outage, each waiting change would otherwise add its deadline to those of its predecessors.
-            boolean failsAll =
-                    reply instanceof Reply.Failure failure && failure.code().isRetriable();
-            do {
-                queue.remove().callbacks().forEach(callback -> callback.accept(reply));
-            } while (failsAll && !queue.isEmpty());
-            if (queue.isEmpty()) {
-                queues.remove(checkpoint);
-            } else {
-                startHead(core, checkpoint, queue);
+    /** Returns the head and the valid raises that follow it, {@code maxCount} at most, so that frequent saves build no backlog. */
+    private static List<Change> selectBatch(Deque<Change> queue, int maxCount, Reply.ShardInfo info) {
+        List<Change> batch = new ArrayList<>();
+        for (Change change : queue) {
+            if (!batch.isEmpty()
+                    && (batch.size() == maxCount
+                            || !isRaisedBy(batch.get(batch.size() - 1), change)
+                            || change.generation() != info.generation() // Only the shard can check that offset.
+                            || info.findOffsetRefusal("offset", change.offset(), change.generation()) != null)) {
+                break;
             }
+            batch.add(change);
+        }
+        return batch;
+    }
+
+    /** A refused change does not read again: its own earlier attempt may have preceded the change that made it stale. */
+    private void startHead(ClientCore core, Checkpoint checkpoint, Deque<Change> queue) {
+        Change head = queue.element();
+        // A later call needs a later read, or a change that preceded that call would make it stale.
+        int maxCount = queue.size();
+        RetentionCall call = new RetentionCall(
+                core, checkpoint.shard(), reply -> completeChanges(core, checkpoint, queue, 1, reply));
+        call.readAndCheckOffset("offset", head.offset(), head.generation(), head.startMillis(), info -> {
+            List<Change> batch = selectBatch(queue, maxCount, info);
+            long offset = batch.get(batch.size() - 1).offset();
+            core.call(
+                    checkpoint.shard(),
+                    new Command.SetCheckpoint(checkpoint.consumer(), offset, info.readIndex(), head.generation()),
+                    reply -> completeChanges(core, checkpoint, queue, batch.size(), reply));
         });
-        call.changeCheckpoint(
-                checkpoint.consumer(), queue.element().offset(), queue.element().generation());
+    }
+
+    private void completeChanges(ClientCore core, Checkpoint checkpoint, Deque<Change> queue, int count, Reply reply) {
+        for (int index = 0; index < count; index++) {
+            queue.remove().callback().accept(reply);
+        }
+        if (queue.isEmpty()) {
+            queues.remove(checkpoint);
+        } else {
+            startHead(core, checkpoint, queue);
+        }
     }
 }

@@ -110,10 +110,11 @@ public final class FencelogClient extends LogOperations implements AutoCloseable
     }
 
     /**
-     * Blocks until every sent append has an outcome, and closes the sessions, which makes unsent requests never.
+     * Blocks until every sent append has an outcome and every read or query a reply, and closes the sessions, which makes unsent requests never.
      * Without a majority it returns after the deadline and two request timeouts.
      *
      * <p>It also waits for the futures of those appends and their callbacks, unless one of them calls it, or none ends within the deadline.
+     * On the only thread of the callback executor, those futures complete after it returns.
      */
     @Override
     public void close() {

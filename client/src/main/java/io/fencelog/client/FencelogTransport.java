@@ -19,7 +19,7 @@ public final class FencelogTransport extends LogOperations implements AutoClosea
         this(loop, sessionsOnDemand, false);
     }
 
-    private FencelogTransport(IoLoop loop, boolean sessionsOnDemand, boolean sendsReplays) {
+    FencelogTransport(IoLoop loop, boolean sessionsOnDemand, boolean sendsReplays) {
         super(loop, sendsReplays);
         this.sessionsOnDemand = sessionsOnDemand;
     }

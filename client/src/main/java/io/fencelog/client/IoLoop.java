@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class IoLoop {
     private final TransportConfig config;
-    private final @Nullable Executor configuredExecutor;
+    private final @Nullable ConfiguredExecutor configuredExecutor;
     private final AppendBudget budget;
 
     private final Thread thread;
@@ -59,7 +59,7 @@ final class IoLoop {
     private IoLoop(TransportConfig config) {
         this.config = config;
         Executor executor = config.callbackExecutor();
-        configuredExecutor = executor == null ? null : callback -> executeCallback(executor, callback);
+        configuredExecutor = executor == null ? null : new ConfiguredExecutor(executor);
         budget = new AppendBudget(config.maxBufferedBytes());
 
         thread = new DefaultThreadFactory("fencelog-client", true).newThread(this::run);
@@ -73,6 +73,9 @@ final class IoLoop {
         IoLoop loop = new IoLoop(config);
         loop.thread.start();
         loop.awaitConnection(loop.connected);
+        if (loop.configuredExecutor != null) {
+            loop.configuredExecutor.execute(() -> {}); // Identifies its thread before the first outcome.
+        }
         return loop;
     }
 
@@ -143,14 +146,6 @@ final class IoLoop {
         return deliveries.trackTasks(createCallbackExecutor());
     }
 
-    private static void executeCallback(Executor executor, Runnable callback) {
-        try {
-            executor.execute(callback);
-        } catch (RejectedExecutionException e) {
-            callback.run(); // Otherwise its future would never complete.
-        }
-    }
-
     /** Blocks until {@code future} completes, except on the I/O thread, where that would be a deadlock. */
     private void awaitUnlessOnLoop(CompletableFuture<?> future) {
         if (!eventLoop.inEventLoop()) {
@@ -162,7 +157,9 @@ final class IoLoop {
     void awaitOutcomes(CompletableFuture<?> settled, OutcomeDeliveries outcomes) {
         if (!eventLoop.inEventLoop()) {
             settled.join();
-            outcomes.awaitTasks(getOptions().deadlineMillis());
+            outcomes.awaitTasks(
+                    getOptions().deadlineMillis(),
+                    () -> configuredExecutor != null && configuredExecutor.isOnOnlyThread());
         }
     }
 

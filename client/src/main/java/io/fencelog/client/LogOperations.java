@@ -66,7 +66,7 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
 
     /** Returns a view of the same connections whose reads neither wait for a client's session nor fail when it has ended. */
     public final LogOperations withoutSession() {
-        return new FencelogTransport(loop, false);
+        return new FencelogTransport(loop, false, sendsReplays);
     }
 
     /** Returns the shard that stores the records with {@code key}. */

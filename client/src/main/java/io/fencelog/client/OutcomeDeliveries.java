@@ -4,9 +4,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 
 /** Counts the outcomes of appends that are on their way through the callback executor, so that closing can wait for them. Thread-safe. */
 final class OutcomeDeliveries {
+    /** How long a second thread of the executor, if it has one, gets to start a task. */
+    private static final long THREAD_START_TIMEOUT_MILLIS = 250;
+
     private static final ThreadLocal<Boolean> IS_DELIVERING = ThreadLocal.withInitial(() -> false);
 
     private final AtomicLong pendingCount = new AtomicLong();
@@ -24,19 +28,31 @@ final class OutcomeDeliveries {
     /**
      * Blocks until every counted task has ended, or none has for {@code timeoutMillis}: a callback may be waiting for the caller.
      * Returns at once inside such a task. Call it after the last outcome is counted.
+     *
+     * @param isOnOnlyThread whether the executor has used no thread but the caller's, behind which the tasks are then queued
      */
-    void awaitTasks(long timeoutMillis) {
+    void awaitTasks(long timeoutMillis, BooleanSupplier isOnOnlyThread) {
         if (IS_DELIVERING.get()) {
             return;
         }
         isAwaited = true;
+        if (pendingCount.get() > 0 && isOnOnlyThread.getAsBoolean()) {
+            awaitDrained(THREAD_START_TIMEOUT_MILLIS);
+            if (isOnOnlyThread.getAsBoolean()) {
+                return;
+            }
+        }
         long previousCount = Long.MAX_VALUE;
         for (long count = pendingCount.get(); count > 0 && count < previousCount; count = pendingCount.get()) {
             previousCount = count;
-            drained.copy()
-                    .completeOnTimeout(false, timeoutMillis, TimeUnit.MILLISECONDS)
-                    .join();
+            awaitDrained(timeoutMillis);
         }
+    }
+
+    private void awaitDrained(long timeoutMillis) {
+        drained.copy()
+                .completeOnTimeout(false, timeoutMillis, TimeUnit.MILLISECONDS)
+                .join();
     }
 
     private void runTask(Runnable task) {

@@ -5,6 +5,7 @@ import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
+import io.fencelog.protocol.TimeSource;
 import java.util.function.Consumer;
 
 /**
@@ -17,21 +18,14 @@ record RetentionCall(ClientCore core, int shard, Consumer<Reply> callback) {
                 "beforeOffset",
                 beforeOffset,
                 Generation.UNSPECIFIED,
+                TimeSource.SYSTEM.getMonotonicMillis(),
                 info -> core.call(shard, new Command.Trim(Math.min(beforeOffset, info.getTrimLimit())), callback));
     }
 
-    /** A refused change does not read again: its own earlier attempt may have preceded the change that made it stale. */
-    void changeCheckpoint(String consumer, long offset, long generation) {
-        readAndCheckOffset(
-                "offset",
-                offset,
-                generation,
-                info -> core.call(
-                        shard, new Command.SetCheckpoint(consumer, offset, info.readIndex(), generation), callback));
-    }
-
-    private void readAndCheckOffset(String field, long offset, long generation, Consumer<Reply.ShardInfo> onValid) {
-        core.call(shard, new Request.Describe(), reply -> {
+    /** The deadline of the read counts from {@code startMillis}. A failure goes to {@code callback}. */
+    void readAndCheckOffset(
+            String field, long offset, long generation, long startMillis, Consumer<Reply.ShardInfo> onValid) {
+        core.call(shard, new Request.Describe(), startMillis, reply -> {
             if (!(reply instanceof Reply.ShardInfo info)) {
                 callback.accept(reply);
                 return;

@@ -14,6 +14,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -80,6 +82,24 @@ class CloseTest {
             Runnable closer = closesClient ? client::close : transport::close;
             closer.run();
             assertThat(storedCount).hasValue(3);
+        }
+    }
+
+    @Test
+    void doesNotWaitForTasksQueuedBehindItsCaller() {
+        ExecutorService executor = Executors.newSingleThreadExecutor();
+        try (FencelogTransport transport = builder.callbackExecutor(executor).connectTransport()) {
+            CompletableFuture<Outcome> outcome = CompletableFuture.completedFuture(transport)
+                    .thenComposeAsync(
+                            log -> {
+                                CompletableFuture<Outcome> append = log.append(KEY, KEY, "payment-1");
+                                log.close();
+                                return append;
+                            },
+                            executor);
+            assertThat(outcome).succeedsWithin(Duration.ofSeconds(20)).isInstanceOf(Committed.class);
+        } finally {
+            executor.shutdown();
         }
     }
 

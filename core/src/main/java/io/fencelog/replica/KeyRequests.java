@@ -4,6 +4,7 @@ import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.AppliedRecordCursor;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.FailureDetails;
 import io.fencelog.protocol.IdempotencyKey;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.KeyedBatch;
@@ -170,7 +171,8 @@ final class KeyRequests {
                     "the leader of shard=" + replica.getShard()
                             + (state.needsSpellingScan() && replica.isHistoryComplete()
                                     ? " is reading the idempotency keys of release 0.4.0 from its records"
-                                    : " lacks idempotency keys, which it fetches from its peers"));
+                                    : " lacks idempotency keys, which it fetches from its peers"),
+                    new FailureDetails.ClosedShard());
         }
         if (!search.provesAbsence()) {
             return new Reply.Failure(

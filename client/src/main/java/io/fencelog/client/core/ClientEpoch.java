@@ -39,6 +39,7 @@ public final class ClientEpoch {
     private State state = State.OPEN;
     private boolean openedEverywhere;
     private long unreportedCount;
+    private long pendingReadCount;
     private volatile boolean fenced;
     private volatile Reply.@Nullable Failure historyLoss;
 
@@ -82,7 +83,10 @@ public final class ClientEpoch {
 
     /** Sends an append that uses no session. {@link #close} waits for its reply, and {@link #abandon} cancels it. */
     public void sendKeyedAppend(int shard, Request append, long startMillis, Consumer<Reply> callback) {
-        if (isWritable()) {
+        // After a loss of history, repeating a keyed append is how the application learns its verdict.
+        if (fenced && historyLoss == null) {
+            callback.accept(createFencedFailure());
+        } else if (isWritable()) {
             keyedAppends.startCall(shard, append, startMillis, callback);
         } else {
             callback.accept(RetriedCall.CLOSED);
@@ -98,13 +102,24 @@ public final class ClientEpoch {
 
     /**
      * Sends a read after the session is open and its unknown requests are settled, so that no such request, of this
-     * epoch or an earlier one, can commit after a read that missed it.
+     * epoch or an earlier one, can commit after a read that missed it. {@link #close} waits for earlier reads, except polls.
      */
     public void read(int shard, Request request, Consumer<Reply> callback) {
         if (fenced || state == State.STOPPED) {
             callback.accept(createFencedFailure());
-            return;
+        } else if (state != State.OPEN || (request instanceof Request.Read read && read.waitMillis() > 0)) {
+            readAfterBarrier(shard, request, callback);
+        } else {
+            pendingReadCount++;
+            readAfterBarrier(shard, request, reply -> {
+                pendingReadCount--;
+                callback.accept(reply);
+                closeSessionsIfDrained();
+            });
         }
+    }
+
+    private void readAfterBarrier(int shard, Request request, Consumer<Reply> callback) {
         long startMillis = context.getNowMillis();
         SessionWriter writer = writers[shard];
         long unknownSequence = writer == null ? 0 : writer.getOutcomes().getUnsettledUnknownSequence();
@@ -265,7 +280,7 @@ public final class ClientEpoch {
     }
 
     private void closeSessionsIfDrained() {
-        if (state != State.DRAINING || unreportedCount > 0 || !keyedAppends.isEmpty()) {
+        if (state != State.DRAINING || unreportedCount > 0 || pendingReadCount > 0 || !keyedAppends.isEmpty()) {
             return;
         }
         state = State.CLOSING;

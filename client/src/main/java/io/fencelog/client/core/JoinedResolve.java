@@ -6,6 +6,7 @@ import io.fencelog.api.Verdict;
 import io.fencelog.client.core.ResolveBatcher.PendingResolve;
 import io.fencelog.protocol.CallClass;
 import io.fencelog.protocol.Reply;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The application's Resolve of a request that its session has reported as unknown. It waits for the verdict that the session
@@ -17,6 +18,7 @@ final class JoinedResolve extends Task implements AppendListener {
     private final PendingResolve resolve;
     private final AppendListener appendListener;
     private final long startMillis;
+    private TaskList<JoinedResolve>.@Nullable Entry queueEntry;
     private boolean finished;
 
     private JoinedResolve(
@@ -47,14 +49,16 @@ final class JoinedResolve extends Task implements AppendListener {
     @Override
     void advance(long nowMillis) {
         int shard = resolve.id().shard();
-        Reply.Failure cause =
-                context.router().getRoute(shard).getQueue(CallClass.FENCE).getLastCause();
+        SendQueue queue = context.router().getRoute(shard).getQueue(CallClass.FENCE);
+        Reply.Failure cause = queue.getLastCause();
         long deadlineMillis = startMillis + context.options().deadlineMillis();
         if (nowMillis < deadlineMillis && Replies.isSelectiveRefusal(cause)) {
             sendOwnResolve(); // The session's range is refused for its last sequence, while this one may be settled.
         }
-        if (!finished && awaitTime(deadlineMillis, nowMillis)) {
-            finished = true;
+        if (!finished && queueEntry == null) {
+            queueEntry = queue.addJoinedResolve(this);
+        }
+        if (!finished && awaitTime(deadlineMillis, nowMillis) && tryFinish()) {
             resolve.onFailure().accept(Replies.createDeadlineFailure("Resolve", shard, nowMillis - startMillis, cause));
         }
     }
@@ -83,7 +87,7 @@ final class JoinedResolve extends Task implements AppendListener {
         sendOwnResolve();
     }
 
-    private void sendOwnResolve() {
+    void sendOwnResolve() {
         if (tryFinish()) {
             batcher.add(resolve);
         }
@@ -92,6 +96,10 @@ final class JoinedResolve extends Task implements AppendListener {
     private boolean tryFinish() {
         boolean first = !finished;
         finished = true;
+        if (queueEntry != null) {
+            queueEntry.remove();
+            queueEntry = null;
+        }
         context.scheduler().setTimer(this, NO_TIMER);
         return first;
     }

@@ -19,6 +19,11 @@ final class NodeLink {
     /** A node that returns gets few calls at first, which make it load and compile the code that serves them. */
     private static final double SLOW_START_MILLIS = 4000;
 
+    /** How long a link counts as slow after its last slow frame. */
+    private static final int SLOW_LINK_MILLIS = 30_000;
+
+    private static final long NO_PARTIAL_FRAME = -1;
+
     private final int nodeId;
     private final ClientNetwork network;
     private final AttemptTable attempts;
@@ -33,6 +38,13 @@ final class NodeLink {
     private int reconnectDelayMillis = MIN_RECONNECT_DELAY_MILLIS;
     private boolean ready = true;
     private long slowStartEndMillis = Long.MIN_VALUE;
+
+    /** How long a frame has been in transit, in either direction, with no message from the node. */
+    private long frameTransitMillis = NO_PARTIAL_FRAME;
+
+    private long slowUntilMillis = Long.MIN_VALUE;
+    private boolean hasSlowFrame;
+    private boolean bypassed;
 
     NodeLink(int nodeId, ClientNetwork network, AttemptTable attempts) {
         this.nodeId = nodeId;
@@ -54,7 +66,20 @@ final class NodeLink {
     }
 
     boolean isUsable() {
-        return state == State.CONNECTED && !silence.isSilent();
+        return state == State.CONNECTED && !bypassed && !silence.isSilent();
+    }
+
+    boolean isSlow(long nowMillis) {
+        return nowMillis < slowUntilMillis;
+    }
+
+    boolean isBypassed() {
+        return bypassed;
+    }
+
+    /** A bypassed link is unusable until its next whole message. */
+    void setBypassed(boolean bypassed) {
+        this.bypassed = bypassed;
     }
 
     /** Returns whether the node answers and has not asked clients to prefer other nodes. */
@@ -63,7 +88,7 @@ final class NodeLink {
     }
 
     boolean isResponsive() {
-        return state == State.CONNECTED && !silence.isSuspected();
+        return state == State.CONNECTED && !bypassed && !silence.isSuspected();
     }
 
     /** Returns this node's weight, from 0 to 1, in the choice of a node that may have to forward the call. */
@@ -94,6 +119,7 @@ final class NodeLink {
         state = State.DISCONNECTED;
         stateDeadlineMillis = nowMillis + reconnectDelayMillis;
         reconnectDelayMillis = Math.min(2 * reconnectDelayMillis, MAX_RECONNECT_DELAY_MILLIS);
+        clearPartialFrame();
         attempts.onDisconnected();
         resetWindows(SendWindow.RECONNECT_BYTES);
     }
@@ -110,6 +136,7 @@ final class NodeLink {
             beginSlowStart(nowMillis);
         }
         silence.clearQuietTime();
+        clearPartialFrame();
         reconnectDelayMillis = MIN_RECONNECT_DELAY_MILLIS;
         if (message instanceof Message.CallReply reply) {
             Attempt attempt = attempts.completeAttempt(reply.callId(), reply.reply());
@@ -128,9 +155,24 @@ final class NodeLink {
         }
     }
 
-    void onPartialFrame(long nowMillis) {
+    /** Returns true once per frame that is in transit for as long as it takes to declare a node silent. */
+    boolean onPartialFrame(long nowMillis) {
         silence.clearQuietTime();
         attempts.onPartialFrame(nowMillis);
+        frameTransitMillis = Math.max(frameTransitMillis, 0);
+        if (frameTransitMillis < SilenceDetector.MIN_SILENCE_MILLIS) {
+            return false;
+        }
+        slowUntilMillis = nowMillis + SLOW_LINK_MILLIS;
+        boolean isFirstReport = !hasSlowFrame;
+        hasSlowFrame = true;
+        return isFirstReport;
+    }
+
+    private void clearPartialFrame() {
+        frameTransitMillis = NO_PARTIAL_FRAME;
+        hasSlowFrame = false;
+        bypassed = false;
     }
 
     void rerouteAttempts(Predicate<Attempt> filter) {
@@ -139,6 +181,9 @@ final class NodeLink {
 
     void tick(long nowMillis, long elapsedMillis) {
         if (state == State.CONNECTED) {
+            if (frameTransitMillis != NO_PARTIAL_FRAME) {
+                frameTransitMillis += elapsedMillis;
+            }
             detectSilence(nowMillis, elapsedMillis);
             if (attempts.expireAttempts(nowMillis)) {
                 sendPing();
@@ -166,7 +211,7 @@ final class NodeLink {
 
     private void detectSilence(long nowMillis, long elapsedMillis) {
         boolean wasSilent = silence.isSilent();
-        if (!attempts.isAwaitingReply() && !wasSilent) {
+        if (!attempts.isAwaitingReply() && !wasSilent && !bypassed) {
             return;
         }
         if (silence.addQuietTime(elapsedMillis, nowMillis)) {

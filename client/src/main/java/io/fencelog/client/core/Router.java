@@ -156,6 +156,10 @@ final class Router {
     }
 
     void onMessage(int nodeId, ClientMessage message) {
+        if (message instanceof Message.CallReply reply && reply.callId() == Message.CallReply.PROGRESS_CALL_ID) {
+            onPartialFrame(nodeId);
+            return;
+        }
         scheduler.resumeQueues();
         NodeLink link = getLink(nodeId);
         boolean wasUsable = link.isUsable();
@@ -175,10 +179,19 @@ final class Router {
     void onPartialFrame(int nodeId) {
         NodeLink link = getLink(nodeId);
         boolean wasUsable = link.isUsable();
-        link.onPartialFrame(scheduler.getNowMillis());
-        if (!wasUsable) {
+        if (link.onPartialFrame(scheduler.getNowMillis()) && canBypassSlowLink(link)) {
+            link.setBypassed(true);
+            link.rerouteAttempts(attempt -> true);
+        } else if (!wasUsable && link.isUsable()) {
             resumeAllTasks();
         }
+    }
+
+    /** A second slow link indicates a shared bottleneck, on which a resend would only add another copy. */
+    private boolean canBypassSlowLink(NodeLink slowLink) {
+        long nowMillis = scheduler.getNowMillis();
+        return links.values().stream().anyMatch(link -> link != slowLink && link.isUsable())
+                && links.values().stream().noneMatch(link -> link != slowLink && link.isSlow(nowMillis));
     }
 
     void onTopology(ClusterMetadata update) {
@@ -213,6 +226,10 @@ final class Router {
             link.tick(nowMillis, elapsedMillis);
         }
         for (NodeLink link : links.values()) {
+            if (link.isBypassed() && !canBypassSlowLink(link)) {
+                link.setBypassed(false);
+                resumeAllTasks();
+            }
             if (link.isUsable() && !link.isResponsive()) {
                 link.rerouteAttempts(this::canBypassFollower);
             }

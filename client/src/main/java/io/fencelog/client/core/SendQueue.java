@@ -31,6 +31,7 @@ final class SendQueue {
     private final TaskList<RoutedTask> waitingTasks = new TaskList<>();
     private final TaskList<RoutedTask> backoffTasks = new TaskList<>();
     private final TaskList<RoutedTask> expiredTasks = new TaskList<>();
+    private final TaskList<JoinedResolve> joinedResolves = new TaskList<>();
     private @Nullable SendQueue refusedCallQueue;
     private int liveAttemptCount;
     private int failureCount;
@@ -98,6 +99,11 @@ final class SendQueue {
         task.joinList(backoffTasks, false);
     }
 
+    /** Makes the next {@link Replies#isSelectiveRefusal selective refusal} send {@code resolve} by itself. */
+    TaskList<JoinedResolve>.Entry addJoinedResolve(JoinedResolve resolve) {
+        return joinedResolves.add(resolve, false);
+    }
+
     boolean needsTurn() {
         return !isEmpty() || expiredTasks.peekFirst() != null;
     }
@@ -145,6 +151,13 @@ final class SendQueue {
         } else if (live && appliesToOtherCalls(failure.code())) {
             failureCount = Math.min(failureCount + 1, FAILURE_BUDGET);
             lastCause = failure;
+        }
+        if (Replies.isSelectiveRefusal(reply)) {
+            for (JoinedResolve resolve = joinedResolves.peekFirst();
+                    resolve != null;
+                    resolve = joinedResolves.peekFirst()) {
+                resolve.sendOwnResolve();
+            }
         }
     }
 

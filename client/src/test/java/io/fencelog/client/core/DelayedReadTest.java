@@ -18,6 +18,10 @@ class DelayedReadTest {
 
     @BeforeEach
     void receiveOneFramePastTheDeadline() {
+        // A slow frame from a second node shows that the connections share the bottleneck.
+        cluster.core.onPartialFrame(2);
+        cluster.advanceTime(SilenceDetector.MIN_SILENCE_MILLIS);
+        cluster.core.onPartialFrame(2);
         cluster.silentNodeIds.add(1);
         cluster.core.call(0, new Request.Read(0, 100, 1 << 20, 1000, 0), replies::add);
         poll = cluster.takeCall();

@@ -31,6 +31,32 @@ class SelectiveRefusalTest {
 
     @Test
     void settledRequestKeepsItsVerdictWhileTheRangeOfItsSessionIsRefused() {
+        ClientEpoch epoch = sendTwoRecords();
+        answerOnlyTheFirstSequence(12_100);
+        resolveRequest(epoch.getSessionId(), 1);
+        answerOnlyTheFirstSequence(100);
+        assertThat(results).hasExactlyElementsOfTypes(Unknown.class, Unknown.class, Committed.class);
+    }
+
+    @Test
+    void deliveredMessageDoesNotWaitForTheNextOne() {
+        SessionId stream = SessionId.of(new MessageStream(1, 0));
+        resolveRequest(stream, 1);
+        resolveRequest(stream, 2);
+        cluster.expectCalls("Resolve 1..1", "Resolve 2..2");
+    }
+
+    @Test
+    void settledRequestKeepsItsVerdictWhenTheRangeIsRefusedLater() {
+        ClientEpoch epoch = sendTwoRecords();
+        cluster.advanceTime(12_100);
+        resolveRequest(epoch.getSessionId(), 1);
+        cluster.advanceTime(1000);
+        answerOnlyTheFirstSequence(3000);
+        assertThat(results).hasExactlyElementsOfTypes(Unknown.class, Unknown.class, Committed.class);
+    }
+
+    private ClientEpoch sendTwoRecords() {
         ClientEpoch epoch = cluster.connectClient();
         for (int index = 0; index < 2; index++) {
             epoch.send(epoch.allocateRequestId(0), new byte[1], new byte[1], new AppendListener() {
@@ -45,18 +71,7 @@ class SelectiveRefusalTest {
                 }
             });
         }
-        answerOnlyTheFirstSequence(12_100);
-        resolveRequest(epoch.getSessionId(), 1);
-        answerOnlyTheFirstSequence(100);
-        assertThat(results).hasExactlyElementsOfTypes(Unknown.class, Unknown.class, Committed.class);
-    }
-
-    @Test
-    void deliveredMessageDoesNotWaitForTheNextOne() {
-        SessionId stream = SessionId.of(new MessageStream(1, 0));
-        resolveRequest(stream, 1);
-        resolveRequest(stream, 2);
-        cluster.expectCalls("Resolve 1..1", "Resolve 2..2");
+        return epoch;
     }
 
     private void resolveRequest(SessionId session, long sequence) {

@@ -4,6 +4,7 @@ import io.fencelog.api.ErrorCode;
 import io.fencelog.api.StateMachine;
 import io.fencelog.api.table.Hashing;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.FailureDetails;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.ReplicatedFormat;
@@ -99,7 +100,8 @@ public final class KeyState {
         return new Reply.Failure(
                 ErrorCode.UNAVAILABLE,
                 "the idempotency key may have committed in the history that the shard lost at generation=%d; reconcile the lost payments, then run `fencelog keys reconcile`"
-                        .formatted(lostGeneration));
+                        .formatted(lostGeneration),
+                new FailureDetails.ClosedShard());
     }
 
     void settleKey(KeyId id, KeyLookup.Settled verdict) {

@@ -224,6 +224,8 @@ public final class RecordReader {
 
     private static Reply createGapFailure(String record) {
         return new Reply.Failure(
-                ErrorCode.UNAVAILABLE, "this node has yet to fetch the record with " + record + " from its peers");
+                ErrorCode.UNAVAILABLE,
+                "this node has yet to fetch the record with " + record + " from its peers",
+                new FailureDetails.ClosedShard());
     }
 }

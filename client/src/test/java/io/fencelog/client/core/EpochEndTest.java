@@ -1,0 +1,46 @@
+package io.fencelog.client.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencelog.api.ErrorCode;
+import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.KeyedBatch;
+import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.Request;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class EpochEndTest {
+    private final ScriptedCluster cluster = new ScriptedCluster(ClientOptions.DEFAULT);
+    private final ClientEpoch epoch = cluster.connectClient();
+    private final List<Reply> replies = new ArrayList<>();
+
+    @Test
+    void closesSessionsAfterEarlierReads() {
+        epoch.read(0, new Request.Query(new byte[1]), replies::add);
+        epoch.close(() -> {});
+        cluster.reply(cluster.expectCall("Query"), new Reply.Done());
+        cluster.expectCalls("Close", "Close");
+        assertThat(replies).containsExactly(new Reply.Done());
+    }
+
+    @Test
+    void closeDoesNotWaitForPolls() {
+        epoch.read(0, new Request.Read(0, 100, 1 << 20, 1000, 0), replies::add);
+        cluster.expectCall("Read");
+        epoch.close(() -> {});
+        cluster.expectCalls("Close", "Close");
+    }
+
+    @Test
+    void fencedClientRefusesKeyedAppends() {
+        epoch.read(0, new Request.Query(new byte[1]), reply -> {});
+        cluster.refuse(cluster.takeCall(), ErrorCode.FENCED);
+        byte[] key = {1};
+        epoch.sendKeyedAppend(
+                0, KeyedBatch.createAppend(KeyId.of(key, "payment-1"), key, key, "payment-1"), 0, replies::add);
+        cluster.expectCalls();
+        assertThat(replies).containsExactly(epoch.createFencedFailure());
+    }
+}
