@@ -61,6 +61,7 @@ class KnownVerdictTest {
                     task.run();
                 })
                 .connectTransport()) {
+            replyCount.set(0); // Connecting runs a task that is not a reply.
             KeyedLedgerClient ledger = new KeyedLedgerClient(transport);
             ledger.deposit("funding", 5, 100).join();
             assertThat(ledger.transferAndCredit("rent", 5, 4, 40).join()).isInstanceOf(LedgerOutcome.Posted.class);
