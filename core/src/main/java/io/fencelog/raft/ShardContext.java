@@ -1,6 +1,7 @@
 package io.fencelog.raft;
 
 import io.fencelog.protocol.EntrySlice;
+import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.RaftMessage;
 import java.util.List;
 
@@ -69,10 +70,12 @@ record ShardContext(
 
     /**
      * Two logs that both hold entries of a term are equal through the first of those (Raft section 5.3). So a term that occurs
-     * in both after a conflict had two leaders, and this log's entries may have committed under one of them.
+     * in both after a conflict had two leaders, and this log's entries may have committed under one of them. A generation starts
+     * without a majority, so the entries that it replaces may have committed too.
      */
     private boolean isForkedAt(long conflictIndex, List<EntrySlice> entries, long peerLastTerm) {
-        return log.hasTermFrom(conflictIndex, peerLastTerm)
+        return Generation.of(log.getEntry(conflictIndex).term()) < Generation.of(peerLastTerm)
+                || log.hasTermFrom(conflictIndex, peerLastTerm)
                 || entries.stream()
                         .anyMatch(entry ->
                                 entry.index() >= conflictIndex && log.hasTermFrom(conflictIndex, entry.term()));

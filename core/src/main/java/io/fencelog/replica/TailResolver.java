@@ -4,6 +4,7 @@ import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.CommandCursor;
 import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.EntryDigest;
+import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.Membership;
 import io.fencelog.raft.RaftLog;
@@ -72,7 +73,8 @@ final class TailResolver {
         }
         long undecidedIndex = findLastUndecidedIndex();
         if (undecidedIndex <= commitIndex) {
-            return true;
+            return findLastIndex(this::precedesGeneration) == commitIndex
+                    || saver.trySaveForkedEntries(commitIndex + 1);
         }
         if (saveDue) {
             saveDue = !saver.trySaveEntries(commitIndex + 1, undecidedIndex, "no peer can tell whether they committed");
@@ -91,6 +93,11 @@ final class TailResolver {
         boolean isForked = findLastIndex(terms::hasOtherLeaderThan) > commitIndex
                 || hasReusedTermAfter(findLastIndex(terms::isCommitted));
         return !isForked || saver.trySaveForkedEntries(commitIndex + 1);
+    }
+
+    /** A generation starts without a majority, so an earlier entry that it lacks may have committed. */
+    private boolean precedesGeneration(LogEntry entry) {
+        return Generation.of(entry.term()) < Generation.of(replica.getTerm());
     }
 
     /** If this log holds a later entry of a term without the committed ones, that term had two leaders. */
