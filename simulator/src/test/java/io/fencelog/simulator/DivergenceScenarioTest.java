@@ -238,12 +238,18 @@ class DivergenceScenarioTest extends Scenario {
         wipeNodes(List.of(1));
     }
 
-    @Test
-    void formerLeaderWithWrongResultsHaltsInsteadOfInstallingASnapshot() {
+    /** After a trim, only the snapshot's table of terms shows the wrong results. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void formerLeaderWithWrongResultsHaltsInsteadOfInstallingASnapshot(boolean isTrimmed) {
         ActiveFault silence = network.dropPackets(packet -> packet.message() instanceof PeerMessage.HashReport);
         commitWrongResult();
         ActiveFault partition = network.partitionNodes(List.of(1));
         commitPayments(300);
+        if (isTrimmed) {
+            trimBefore(getEndOffset());
+            commitPayments(100);
+        }
         events.runFor(2000);
 
         silence.heal();
