@@ -16,3 +16,5 @@ The cost: the command needs every voter and reads the shard's whole log. A chang
 
 `KeyRestorationScenarioTest` and `KeyIndexTest.mergeKeepsTheLaterVerdictOfARepeatedKey` fail without the fix. `KeyAbandonmentScenarioTest` abandoned keys while a voter was down, and now
 takes that node's keys afterwards. On processes: `tools/reproductions/run abandoned-key-replay abandoned-keys-verdict-depends-on-leader`.
+
+`tools/reproductions/run trimmed-abandoned-key-pays-again` shows the case that remains.

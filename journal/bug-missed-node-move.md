@@ -8,3 +8,5 @@ A node whose connection was not admitted now begins the next one with its metada
 
 `UnverifiedPeerTest`, `MembershipChecksTest` and `ClusterIdentityTest` show it. On processes: `tools/reproductions/run missed-move-of-stopped-node node-move-removes-last-majority`.
 The first script replaces `missed-node-move-splits-majority`, whose move is now refused.
+
+`tools/reproductions/run java-node-move-removes-last-majority` shows the open case of `ClusterAdmin.moveNode`.

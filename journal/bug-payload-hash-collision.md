@@ -11,3 +11,5 @@ What remains: an entry from before format 4 whose record is trimmed has only its
 The cost is 10 bytes per key, a SHA-256 digest per keyed record on each replica, one disk read per repetition of an older key, and backup format 3. The throughput was not measured.
 
 `PayloadCollisionScenarioTest` fails without the fix. On processes: `tools/reproductions/run payload-hash-collision-reports-credited`.
+
+`tools/reproductions/run trimmed-key-accepts-crc-collision` shows the case that remains.

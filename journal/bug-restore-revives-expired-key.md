@@ -11,3 +11,5 @@ What remains: no surviving disk knows a retention that was set or shortened only
 The cost: the downtime before a recovery no longer lengthens the retention, and opening a shard needs the metadata shard.
 
 `LostExpiryScenarioTest` fails without the fix. On processes: `tools/reproductions/run restore-revives-expired-key`.
+
+`tools/reproductions/run lost-retention-revives-expired-key` shows the case that remains.

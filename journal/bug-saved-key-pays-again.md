@@ -14,3 +14,5 @@ file, or a running replica that has yet to reach the generation, delays the open
 
 `LostKeyImportScenarioTest` fails without the fix. One case of `GenerationScenarioTest` expected such a key to be absent, and now expects its replay to apply.
 On processes: `tools/reproductions/run saved-key-pays-again-after-reconcile`.
+
+`tools/reproductions/run unreplayed-key-pays-again-after-restore` shows the case that remains.

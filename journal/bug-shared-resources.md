@@ -10,3 +10,5 @@ The manual admitted these, and a model listed them as bugs.
 
 Without TLS, a caller that puts random text before a dot still reaches 90% of the state limit. I tried a limit on the number of identities, but it refused
 many honest identities below that documented threshold too: nothing tells the two apart without a certificate.
+
+`tools/reproductions/run dotted-client-ids-exhaust-state-limit` shows that open case.

@@ -10,3 +10,5 @@ late sessions could together reach 190% of the limit.
 The node of the example still refuses new client IDs until it has a larger heap, because nothing records that a client will open no further session.
 
 `ClientQuotaScenarioTest.unopenedSessionsAloneRefuseOnlyNewClientIds` and `tools/reproductions/run upgrade-counts-unopened-sessions-as-full` show it.
+
+With `--new-client-id`, that script shows the refusal that remains.

@@ -14,3 +14,5 @@ The cost: on a shard with keys from 0.4.0, new UUIDs and ULIDs wait once for a r
 
 `MixedCaseKeyScenarioTest` and `ClosedShardScenarioTest.unreconciledLossOfAnEarlierReleaseRefusesAbsentKeysOfAnyTime` fail without the fixes. The latter replaces a test of the exemption.
 On processes: `tools/reproductions/run unreconciled-generation-pays-again-after-upgrade abandon-before-opens-unreconciled-shard upgrade-mixed-case-key`.
+
+`tools/reproductions/run trimmed-mixed-case-key-pays-again` shows the remaining case of a trimmed record.

@@ -69,6 +69,16 @@ def run_cli(*arguments, check=True, timeout=180):
     return result
 
 
+def deposit_as_client(client_id):
+    """Connects to node 1 as client_id and posts a deposit. Returns "posted" or "STATE_FULL"."""
+    result = run_cli("ledger", "deposit", 1, 100, "--client-id", client_id, "--timeout", "10s",
+                     "--servers", f"127.0.0.1:{get_port(1, CLIENT_PORT)}", check=False)
+    output = result.stdout + result.stderr
+    print(output.strip())
+    require(result.returncode == 0 or "STATE_FULL" in output, f"the deposit of client_id={client_id} exited {result.returncode}")
+    return "STATE_FULL" if result.returncode else "posted"
+
+
 class Cluster:
     """Runs `fencelog init` and `fencelog server` in a temporary directory. heap_mib=None keeps the default heap."""
 
