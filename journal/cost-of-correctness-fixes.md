@@ -15,4 +15,16 @@ benchmarks/targets.py peak -s new=. --rounds 1 --override '{"durationSeconds":50
 | server cores | 7.33, 7.16, 7.21 | 7.25, 7.13, 7.27 |
 
 The ranges overlap for every measure. This workload uses sessions, so it does not show the SHA-256 digest of keyed payloads.
+
+1e01aa45 and 00057c87 ran two keyed workloads in the same way: `production` with TLS for 35 s, and `keys-restart` on 8 cores.
+
+| measure | 1e01aa45 | 00057c87 |
+| --- | --- | --- |
+| `production` p50, ms | 3.33, 2.97, 3.35 | 3.13, 3.92, 3.62 |
+| `production` p99, ms | 8.0, 7.9, 7.9 | 9.0, 9.9, 8.8 |
+| `production` p99.9, ms | 13.4, 13.3, 12.8 | 14.8, 14.9, 13.1 |
+| `keys-restart` stall, s | 3.7, 4.7, 3.7 | 3.8, 4.0, 3.8 |
+
+The median p99 of `production` is 14% higher. No run attributes that to one fix.
+
 Each `bug-` file names its fix's cost in availability and formats.

@@ -47,8 +47,9 @@ class WrongClusterTest {
     @Test
     void refusesLocalClusterWithAnotherInstanceId() throws IOException {
         ConfigFile.save(cluster.getConfig(), directory.resolve(LocalCluster.CONFIG_FILE));
+        Files.createFile(directory.resolve("jvm.options"));
 
-        for (String command : List.of("status", "unsafe-recover --all-shards --yes", "bench")) {
+        for (String command : List.of("status", "unsafe-recover --all-shards --yes", "confirm-copy --yes", "bench")) {
             assertThat(runCommand(1, command + OTHER_INSTANCE + " --dir " + directory))
                     .contains("instanceId=0123456789abcdef");
         }

@@ -46,6 +46,7 @@ public final class PeerTransport implements PeerNetwork {
     private final Set<PeerConnection> connections = new LinkedHashSet<>();
 
     private @Nullable PeerAdmission admission;
+    private boolean isStarting;
 
     public PeerTransport(Sockets sockets, NodeInput input, Options options) {
         this.sockets = sockets;
@@ -65,8 +66,9 @@ public final class PeerTransport implements PeerNetwork {
                 PORT_NAME, address, MessageChannel.MAX_FRAME_BYTES, () -> new PeerConnection(this, loop, null));
     }
 
-    /** Rejects each connection until {@link #setAdmission}, in a way that tells the peer that this node is not down. */
+    /** Rejects each connection until {@link #startAccepting}, in a way that tells the peer that this node is not down. */
     public void startReportingWalRead() {
+        isStarting = true;
         sockets.startAccepting(PORT_NAME);
     }
 
@@ -78,6 +80,7 @@ public final class PeerTransport implements PeerNetwork {
 
     /** Starts to accept peers ahead of clients. */
     public void startAccepting() {
+        isStarting = false;
         sockets.startAccepting(PORT_NAME);
         checkOwnAddress();
     }
@@ -125,10 +128,10 @@ public final class PeerTransport implements PeerNetwork {
         walReadReportMillisByNode.put(nodeId, TimeSource.SYSTEM.getMonotonicMillis());
     }
 
-    /** Returns why this node has no identity yet, or null once its storage is open. */
+    /** Returns why this node cannot handle a message yet, or null. */
     @Nullable
     String findStartupRefusal() {
-        if (admission != null) {
+        if (!isStarting) {
             return null;
         }
         return TimeSource.SYSTEM.getMonotonicMillis() - startMillis < MAX_WAL_READ_MILLIS

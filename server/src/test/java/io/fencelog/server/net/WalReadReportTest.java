@@ -5,19 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fencelog.protocol.PeerMessage;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WalReadReportTest {
-    @Test
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
     @Timeout(TestNode.TIMEOUT_SECONDS)
-    void nodeWithoutOpenStorageReportsItsWalReadAndReceivesNoMessage() throws Exception {
+    void startingNodeReportsItsWalReadAndReceivesNoMessage(boolean hasAdmission) throws Exception {
         try (TestNode dialer = new TestNode(1, null)) {
             PeerTransport starting = new PeerTransport(
                     new Sockets(dialer.loop, TestNode.CLUSTER_ID, 2, null), dialer, dialer.peers.getOptions());
             InetSocketAddress address = starting.listen(TestNode.ANY_PORT);
             dialer.runOnLoop(starting::startReportingWalRead);
             dialer.setPeerAddress(2, address);
+            if (hasAdmission) {
+                dialer.runOnLoop(() -> starting.setAdmission(dialer.peers.getAdmission()));
+            }
 
             while (!dialer.loop.submit(() -> dialer.peers.isReadingWal(2)).get()) {
                 dialer.sendToPeer(2, new PeerMessage.TopologyPoll(1));
