@@ -1,6 +1,7 @@
 package io.fencelog.ledger.client;
 
 import io.fencelog.api.MessageStream;
+import io.fencelog.api.RequestId;
 import io.fencelog.api.internal.Futures;
 import io.fencelog.api.table.Hashing;
 import io.fencelog.client.LogOperations;
@@ -47,11 +48,16 @@ record OrphanRanges(ShardPair pair, List<MessageRange> applied, List<MessageRang
                 });
     }
 
-    /** See {@link AcceptedLoss#orphanHash}. */
+    /** See {@link AcceptedLoss#orphanHash}. The high 32 bits cover {@code lost}, and the low 32 bits {@code applied}. */
     long computeHash() {
-        return Stream.concat(applied.stream(), lost.stream())
+        return (hashRanges(lost) << Integer.SIZE) | hashRanges(applied);
+    }
+
+    /** Returns an unsigned 32-bit hash. */
+    private static long hashRanges(List<MessageRange> ranges) {
+        return Integer.toUnsignedLong(Long.hashCode(ranges.stream()
                 .flatMapToLong(range -> LongStream.of(range.generation(), range.firstNumber(), range.lastNumber()))
-                .reduce(lost.size(), Hashing::combine);
+                .reduce(ranges.size(), Hashing::combine)));
     }
 
     /** Returns one sentence per difference from what an administrator has accepted. */
@@ -60,8 +66,10 @@ record OrphanRanges(ShardPair pair, List<MessageRange> applied, List<MessageRang
         if (acceptedHash.equals(Optional.of(computeHash()))) {
             return List.of();
         }
-        List<String> violations =
-                new ArrayList<>(lost.stream().map(this::describeLostRange).toList());
+        List<String> violations = new ArrayList<>();
+        if (acceptedHash.isEmpty() || (acceptedHash.get() >>> Integer.SIZE) != hashRanges(lost)) {
+            lost.forEach(range -> violations.add(describeLostRange(range)));
+        }
         if (acceptedHash.isPresent() && !applied.isEmpty()) {
             violations.add(
                     "the orphaned credits from shard %d to shard %d differ from those that `fencelog ledger accept-losses` accepted"
@@ -70,14 +78,19 @@ record OrphanRanges(ShardPair pair, List<MessageRange> applied, List<MessageRang
         return violations;
     }
 
+    /** No record of {@code range} survives, so the source may have delivered the same transfers under other request IDs. */
     private String describeLostRange(MessageRange range) {
         MessageStream stream = new MessageStream(pair.source(), range.generation());
-        return "shard %d has lost the orphaned credits %s to %s, which shard %d cannot deliver again; pay their payees, then run `fencelog ledger accept-losses`"
+        RequestId firstId = stream.getRequestId(pair.target(), range.firstNumber());
+        return ("shard %d has lost the credits %s to %s, which shard %d has lost too; their payees may already be paid. "
+                        + "Repair a credit only if an earlier audit listed it as orphaned and your own records show its payee as unpaid, "
+                        + "under the key `repair:` plus its request ID, such as `repair:%s`. Then run `fencelog ledger accept-losses`")
                 .formatted(
                         pair.target(),
-                        stream.getRequestId(pair.target(), range.firstNumber()),
+                        firstId,
                         stream.getRequestId(pair.target(), range.lastNumber()),
-                        pair.source());
+                        pair.source(),
+                        firstId);
     }
 
     private static Stream<ShardPair> streamPairs(int source, int shardCount) {

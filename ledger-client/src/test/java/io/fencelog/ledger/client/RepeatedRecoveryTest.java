@@ -278,6 +278,44 @@ class RepeatedRecoveryTest {
     }
 
     @Test
+    void auditOrdersNoPaymentForALostReplayWhoseOriginalIsDelivered() throws Exception {
+        Copy payeeCopy = copyShard(PAYEE_SHARD);
+        Copy original = loseUndeliveredTransfers(() -> postTransfer("rent", PAYEE, 1250));
+        payTransfer("rent", PAYEE, 1250);
+        restoreCopies(original);
+        assertThat(runAudit().orphanedCredits()).isEmpty();
+
+        restoreCopies(payeeCopy);
+
+        waitUntil("the original credit", () -> getBalance(PAYEE) == 1250);
+        assertThat(runAudit().violations())
+                .singleElement()
+                .asString()
+                .contains("may already be paid", "only if an earlier audit listed it as orphaned");
+    }
+
+    @Test
+    void laterOrphanDoesNotReportAnAcceptedLostOrphanAgain() throws Exception {
+        Copy payeeCopy = copyShard(PAYEE_SHARD);
+        createOrphan();
+        String creditId = runAudit().orphanedCredits().get(0).requestId().toString();
+        String repairKey = "repair:" + creditId;
+        restoreCopies(payeeCopy);
+        List<String> violationsBeforeRepair = runAudit().violations();
+        payTransfer(repairKey, PAYEE, 1250);
+        LedgerAudit.acceptLosses(log).join();
+        Copy payerCopy = copyShard(PAYER_SHARD);
+        payTransfer("other", OTHER_PAYEE, 3);
+
+        restoreCopies(payerCopy);
+
+        assertThat(runAudit().violations()).isNotEmpty().noneMatch(violation -> violation.contains(creditId));
+        assertThat(violationsBeforeRepair).singleElement().asString().contains(repairKey);
+        payTransfer(repairKey, PAYEE, 1250);
+        assertThat(getBalance(PAYEE)).isEqualTo(1250);
+    }
+
+    @Test
     void matchContinuesAfterATrimPassesItsNextRead() {
         payTransfer("rent", PAYEE, 1250);
         CreditCalls calls = new ClientCreditCalls(log);
