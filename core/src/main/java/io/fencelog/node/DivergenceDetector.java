@@ -44,6 +44,9 @@ final class DivergenceDetector implements StateVerifier {
     /** The shards whose state derives from a peer's snapshot, and has not had a majority since. */
     private final StoredShardSet unconfirmedCopies;
 
+    /** The shards in which so many voters have reported a replay mismatch that the others are no majority. */
+    private final Set<Integer> commonMismatchShards = new HashSet<>();
+
     private final Map<Integer, PeerMessage.HashReport> latestReportsByPeer = new HashMap<>();
     private final Map<Integer, OpenHashChecks> checksByShard = new HashMap<>();
     private final Map<Integer, String> problemsByShard = new TreeMap<>();
@@ -214,11 +217,13 @@ final class DivergenceDetector implements StateVerifier {
         SortedMap<Integer, String> otherHashesByNode = new TreeMap<>();
         HashVoteCounter votes = new HashVoteCounter(membership.voters().size());
         int consistentCount = 0;
+        int mismatchCount = 0;
         for (int voterId : membership.voters()) {
             HashVote vote = votesByNode.get(voterId);
             if (vote != null) {
                 votes.addVote(vote);
                 consistentCount += digest.equals(vote.digest()) && !vote.replayMismatch() ? 1 : 0;
+                mismatchCount += digest.equals(vote.digest()) && vote.replayMismatch() ? 1 : 0;
                 if (!digest.equals(vote.digest())) {
                     otherHashesByNode.put(
                             voterId, "%016x".formatted(vote.digest().stateHash()));
@@ -233,11 +238,14 @@ final class DivergenceDetector implements StateVerifier {
             }
         } else if (votes.isConfirmed(digest.stateHash())) {
             unconfirmedCopies.setMember(shard, false);
-            if (!ownVote.replayMismatch()) {
+            if (membership.voters().size() - mismatchCount < membership.getMajority()) {
+                // A voter that later restarts from a newer snapshot reports no mismatch, but keeps its stored results.
+                commonMismatchShards.add(shard);
+            }
+            if (!ownVote.replayMismatch() || commonMismatchShards.contains(shard)) {
                 checkedIndexes.setIndex(shard, digest.index());
-            } else if (consistentCount > 0) {
-                // The replayed results are the shard's, and a peer stores them. Without such a peer, all replicas would
-                // halt for good.
+            } else if (consistentCount >= membership.getMajority()) {
+                // The halt is permanent, so the voters without a mismatch must be a quorum.
                 outvoted.addShard(shard);
             }
             checks.confirmThrough(digest);

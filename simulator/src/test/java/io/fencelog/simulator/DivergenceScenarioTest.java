@@ -348,6 +348,40 @@ class DivergenceScenarioTest extends Scenario {
         wipeNodes(List.of(3));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void replayMismatchOfAMajorityHaltsNoReplicaDuringARollingRestart(int mismatchCount) {
+        List<Integer> mismatchIds = ALL_NODE_IDS.subList(1, 1 + mismatchCount);
+        writeAndCompareHashes();
+        ActiveFault silence = network.dropPackets(packet -> packet.message() instanceof PeerMessage.HashReport);
+        cluster.getHistory(SHARD).setResultsChecked(false);
+        for (int nodeId : mismatchIds) {
+            DivergentMachine.invertOddTransfers(getReplica(nodeId));
+            cluster.replicaChecker.recordDivergence(nodeId, SHARD);
+        }
+        commitOddTransfer();
+        events.runFor(3000);
+        crashNodes(ALL_NODE_IDS);
+        silence.heal();
+        startNodes(ALL_NODE_IDS);
+        writeAndCompareHashes();
+        assertThat(mismatchIds).allMatch(nodeId -> getReplica(nodeId).hasReplayMismatch());
+        assertThat(findHaltedNodeIds()).isEmpty();
+
+        for (int nodeId : mismatchIds) {
+            getReplica(nodeId).saveSnapshot();
+            events.runFor(3000);
+            crashNodes(List.of(nodeId));
+            startNodes(List.of(nodeId));
+            writeAndCompareHashes();
+
+            assertThat(getReplica(nodeId).hasReplayMismatch()).isFalse();
+            assertThat(findHaltedNodeIds()).isEmpty();
+        }
+        // The final checks permit no wrong stored results.
+        startDefaultCluster();
+    }
+
     @Test
     void confirmedCopiesOutvoteTheirDonor() {
         startCluster(Profile.createFixed(1).withNodes(3, 3));
