@@ -8,3 +8,4 @@ The violation now says that the payees may already be paid. It prescribes a repa
 The audit still fails in this case until `ledger accept-losses`. Omitting the range would need its kind in the log and the snapshot; no format changed.
 
 `RepeatedRecoveryTest.auditOrdersNoPaymentForALostReplayWhoseOriginalIsDelivered` shows it.
+The script `audit-orders-payment-of-redelivered-credit` repairs every credit that the audit reports as lost, so it stays an expected failure.
