@@ -36,9 +36,16 @@ final class DiskCatchUp {
     /** How much the log grew during the last read. */
     private long growthBytes;
 
+    private boolean isLagGrowing;
+
     DiskCatchUp(ShardContext context) {
         this.context = context;
         base = context.log().getBaseAt(context.log().getBaseIndex());
+    }
+
+    /** While the follower's lag grows, {@link #growthBytes} is too low an estimate, so each read has the largest size. */
+    void setLagGrowing(boolean isLagGrowing) {
+        this.isLagGrowing = isLagGrowing;
     }
 
     long getBaseIndex() {
@@ -118,7 +125,8 @@ final class DiskCatchUp {
         double cacheShare = Math.min(1, (double) cachedBytes / context.node().logCacheBytes());
         long maxExtraBytes =
                 (long) (cacheShare * MAX_READ_WINDOWS * context.node().maxInFlightBytes());
-        long maxBytes = context.node().chunkBytes() + Math.min(2 * growthBytes, maxExtraBytes);
+        long maxBytes =
+                context.node().chunkBytes() + (isLagGrowing ? maxExtraBytes : Math.min(2 * growthBytes, maxExtraBytes));
         context.owner().readAppliedEntries(previousIndex, (int) maxBytes, result -> {
             reading = false;
             readEntries = result;

@@ -135,6 +135,9 @@ final class Progress {
         }
         if (trend != null) {
             trend.addSample(nowMillis, state != State.SNAPSHOT, matchIndex, log.getLastIndex());
+            if (diskCatchUp != null) {
+                diskCatchUp.setLagGrowing(trend.needsThrottle());
+            }
         }
     }
 
