@@ -1,9 +1,11 @@
 # A fenced client still sent keyed appends
 
-A model suspected it, during an independent test of the Java client. A client that had already received `FENCED` sent new appends with an idempotency key.
+A model suspected it, during an independent test of the Java client. A fenced client's new appends committed if they had an idempotency key.
 
-Only the appends of a session checked the flag. Keyed appends now fail with `FENCED` too. After a loss of history they are still sent, because repeating one is how an application learns its verdict.
+A keyed append names no session, so no reply told the client of the fence, and only a session's appends checked the flag.
+A `FencelogClient` now sends a keyed append only after a linearizable `CheckSession` on its shard. Appends that are submitted together share one check.
+Naming the session in the append instead would refuse the retry of an append that may have committed. After a loss of history the check is omitted, because repeating an append is how an application learns its verdict.
 
-This is a partial fix. A keyed append names no session on the wire, so it still commits until a read or an append without a key has told the client of the fence. It commits at most once.
+The cost is one round trip without an fsync before such an append. A transport and `withoutSession()` have no fence, and no such cost.
 
-`EpochEndTest.fencedClientRefusesKeyedAppends` fails without the fix.
+`SessionReadTest.fenceEndsTheCallsOfAClientThatOnlyAppendsWithKeys` fails without the fix. `EpochEndTest` covers shared checks and pending appends.

@@ -1,8 +1,9 @@
-# Open: two slow links stall a Java client
+# Two slow links stalled a Java client
 
 A model found this in an independent test of the Java client.
 With 20 kB/s from the leader and one follower, 811 and 974 of 1,000 appends stayed unknown. 1e01aa45 had none.
 
-The client takes a second slow link for a shared bottleneck, and stops bypassing the first. A candidate is to assume that only when a majority of the links is slow.
+The client took a second slow link for a shared bottleneck, and stopped bypassing the first. It now concludes that only from more slow links than a shard tolerates faults.
+The cost is one more partial copy of a large frame on a link that really is shared.
 
-Expected failure: `client-stalls-on-two-slow-links`.
+`SlowLinkTest.bypassesTwoSlowLinksOfFive` fails without the fix. In `client-stalls-on-two-slow-links`, no append stays unknown.

@@ -251,7 +251,8 @@
   <sbe:message name="Relay" id="137" description="Followed by one request">
     <field name="relayCount" id="1" type="int32"/>
   </sbe:message>
-  <sbe:message name="SessionRead" id="163" description="Followed by one Read or Query">
+  <sbe:message name="CheckSession" id="164" description="Only after SessionRead"/>
+  <sbe:message name="SessionRead" id="163" description="Followed by one Read, Query or CheckSession">
     <field name="epoch" id="1" type="int64"/>
     <data name="clientId" id="2" type="text"/>
   </sbe:message>

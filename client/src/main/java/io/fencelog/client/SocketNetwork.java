@@ -76,7 +76,7 @@ final class SocketNetwork implements ClientNetwork {
         Connection connection = connections.get(nodeId);
         if (connection != null) {
             connection.detach();
-            connection.channel.close("closed by the client");
+            connection.channel.abort("closed by the client");
         }
     }
 

@@ -170,6 +170,8 @@ final class ReadQueue {
                     read.maxRecords(),
                     Math.min(read.maxBytes(), read.waitMillis() == 0 ? MAX_READ_BYTES : MAX_POLL_BYTES),
                     callback);
+        } else if (request instanceof Request.CheckSession) {
+            callback.accept(new Reply.Done());
         } else if (request instanceof Request.GetEpoch get) {
             callback.accept(new Reply.Epoch(false, applied.state.getGrantedEpoch(get.clientId())));
         } else if (request instanceof Request.DescribeMessages) {

@@ -61,6 +61,14 @@ public sealed interface Request
         SessionRead withSession(SessionId reader);
     }
 
+    /** A linearizable read of nothing but whether {@code session} has ended; answered with {@link Reply.Done} if not. */
+    record CheckSession(SessionId session) implements SessionRead {
+        @Override
+        public CheckSession withSession(SessionId reader) {
+            return new CheckSession(reader);
+        }
+    }
+
     /**
      * An administrator's repetition of a keyed append or Resolve that a shard may have lost with its history. A closed shard
      * settles it too. It is answered, and logged, as {@code request} alone would be.

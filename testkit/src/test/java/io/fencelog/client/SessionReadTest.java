@@ -52,6 +52,17 @@ class SessionReadTest {
     }
 
     @Test
+    void fenceEndsTheCallsOfAClientThatOnlyAppendsWithKeys() {
+        FencelogClient fenced = transport.connectClient("payouts").join();
+        fenced.append(KEY, KEY, "record-1").join();
+        FencelogClient successor = transport.connectClient("payouts").join();
+
+        assertThatThrownBy(fenced.append(KEY, KEY, "record-2")::join).hasMessageContaining("FENCED");
+        successor.append(KEY, KEY, "record-3").join();
+        assertThat(successor.read(0, 0, 10).join().records()).hasSize(2);
+    }
+
+    @Test
     void checkedExceptionOfAListenerEndsItsSubscription() {
         transport.append(KEY, KEY, "record-1").join();
         Subscription subscription = transport.subscribe(0, 0, page -> throwUndeclared(new IOException("scripted")));

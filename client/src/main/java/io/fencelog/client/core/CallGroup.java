@@ -24,13 +24,15 @@ final class CallGroup {
         return callsByNumber.isEmpty();
     }
 
-    void startCall(int shard, Request request, long startMillis, Consumer<Reply> callback) {
+    RetriedCall startCall(int shard, Request request, long startMillis, Consumer<Reply> callback) {
         long callNumber = nextCallNumber++;
-        callsByNumber.put(callNumber, context.startCall(shard, request, startMillis, reply -> {
+        RetriedCall call = context.startCall(shard, request, startMillis, reply -> {
             callsByNumber.remove(callNumber);
             callback.accept(reply);
             notifyIfEmpty();
-        }));
+        });
+        callsByNumber.put(callNumber, call);
+        return call;
     }
 
     /** Runs {@code listener} once, as soon as no call is pending. */

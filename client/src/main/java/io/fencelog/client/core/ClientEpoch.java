@@ -25,6 +25,7 @@ public final class ClientEpoch {
     private final SessionId sessionId;
     private final AtomicLongArray lastSequences;
     private final CallGroup keyedAppends;
+    private final FenceChecks fenceChecks;
 
     /** By shard: the last settled sequence of a session that has no writer. */
     private final long[] settledSequences;
@@ -48,6 +49,7 @@ public final class ClientEpoch {
         this.sessionId = sessionId;
         lastSequences = new AtomicLongArray(shardCount);
         keyedAppends = new CallGroup(context);
+        fenceChecks = new FenceChecks(sessionId, keyedAppends);
         settledSequences = new long[shardCount];
         writers = new SessionWriter[shardCount];
     }
@@ -81,12 +83,24 @@ public final class ClientEpoch {
         }
     }
 
-    /** Sends an append that uses no session. {@link #close} waits for its reply, and {@link #abandon} cancels it. */
+    /**
+     * Sends an append that uses no session, once the shard has confirmed that this epoch has not ended. A later fence does
+     * not stop its retries, so it gets its verdict. {@link #close} waits for its reply, and {@link #abandon} cancels it.
+     */
     public void sendKeyedAppend(int shard, Request append, long startMillis, Consumer<Reply> callback) {
         // After a loss of history, repeating a keyed append is how the application learns its verdict.
         if (fenced && historyLoss == null) {
             callback.accept(createFencedFailure());
-        } else if (isWritable()) {
+        } else if (historyLoss != null || !isWritable()) {
+            startKeyedAppend(shard, append, startMillis, callback);
+        } else {
+            Consumer<Reply> onConfirmed = unused -> startKeyedAppend(shard, append, startMillis, callback);
+            fenceChecks.checkSession(shard, startMillis, detectFence(Replies.splitReply(onConfirmed, callback)));
+        }
+    }
+
+    private void startKeyedAppend(int shard, Request append, long startMillis, Consumer<Reply> callback) {
+        if (isWritable()) {
             keyedAppends.startCall(shard, append, startMillis, callback);
         } else {
             callback.accept(RetriedCall.CLOSED);
@@ -247,15 +261,19 @@ public final class ClientEpoch {
         }
     }
 
-    /** A client that only reads learns from the reply that it is fenced. */
     private void startRead(int shard, Request request, long startMillis, Consumer<Reply> callback) {
         Request scoped = request instanceof Request.SessionRead read ? read.withSession(sessionId) : request;
-        context.startCall(shard, scoped, startMillis, reply -> {
+        context.startCall(shard, scoped, startMillis, detectFence(callback));
+    }
+
+    /** A client that sends no request in its sessions learns from other replies that it is fenced. */
+    private Consumer<Reply> detectFence(Consumer<Reply> callback) {
+        return reply -> {
             if (reply instanceof Reply.Failure failure && failure.code() == ErrorCode.FENCED) {
                 onFenced();
             }
             callback.accept(reply);
-        });
+        };
     }
 
     private boolean isWritable() {

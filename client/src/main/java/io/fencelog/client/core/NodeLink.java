@@ -22,6 +22,9 @@ final class NodeLink {
     /** How long a link counts as slow after its last slow frame. */
     private static final int SLOW_LINK_MILLIS = 30_000;
 
+    /** Stretches the timeout for silence: on a congested link, each resend would make the next node look silent too. */
+    private static final int CONGESTED_TIMEOUT_FACTOR = 5;
+
     private static final long NO_PARTIAL_FRAME = -1;
 
     private final int nodeId;
@@ -71,6 +74,10 @@ final class NodeLink {
 
     boolean isSlow(long nowMillis) {
         return nowMillis < slowUntilMillis;
+    }
+
+    boolean hasSlowFrame() {
+        return hasSlowFrame;
     }
 
     boolean isBypassed() {
@@ -179,12 +186,14 @@ final class NodeLink {
         attempts.rerouteAttempts(filter);
     }
 
-    void tick(long nowMillis, long elapsedMillis) {
+    /** @param mayBeCongested whether any link has a slow frame, which may delay the bytes of this one */
+    void tick(long nowMillis, long elapsedMillis, boolean mayBeCongested) {
         if (state == State.CONNECTED) {
             if (frameTransitMillis != NO_PARTIAL_FRAME) {
                 frameTransitMillis += elapsedMillis;
             }
-            detectSilence(nowMillis, elapsedMillis);
+            int timeoutFactor = mayBeCongested && !silence.isSilent() ? CONGESTED_TIMEOUT_FACTOR : 1;
+            detectSilence(nowMillis, Math.round((double) elapsedMillis / timeoutFactor));
             if (attempts.expireAttempts(nowMillis)) {
                 sendPing();
             }

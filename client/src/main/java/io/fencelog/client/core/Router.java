@@ -68,9 +68,15 @@ final class Router {
         return route;
     }
 
-    /** Returns the best usable link, or null if there is none. It is {@code avoided} only if no other is usable. */
+    /**
+     * Returns the best usable link, or null if there is none. It is {@code avoided} only if no other is usable, or if its slow
+     * frame shares a bottleneck with the other links, so that a copy on them would delay it.
+     */
     @Nullable
     NodeLink selectLink(Route route, @Nullable NodeLink avoided, boolean prefersLeader, long nowMillis) {
+        if (avoided != null && avoided.isUsable() && avoided.hasSlowFrame()) {
+            return avoided;
+        }
         NodeLink leader = findPreferredLink(route, prefersLeader);
         if (leader != null && leader != avoided) {
             return leader;
@@ -187,11 +193,25 @@ final class Router {
         }
     }
 
-    /** A second slow link indicates a shared bottleneck, on which a resend would only add another copy. */
     private boolean canBypassSlowLink(NodeLink slowLink) {
+        return links.values().stream().anyMatch(link -> link != slowLink && link.isUsable()) && !hasSharedBottleneck();
+    }
+
+    /** More slow links than a shard tolerates faults indicate one bottleneck, on which a resend only adds another copy. */
+    private boolean hasSharedBottleneck() {
         long nowMillis = scheduler.getNowMillis();
-        return links.values().stream().anyMatch(link -> link != slowLink && link.isUsable())
-                && links.values().stream().noneMatch(link -> link != slowLink && link.isSlow(nowMillis));
+        int toleratedCount = metadata == null ? 1 : Math.max(1, (metadata.replicaCount() - 1) / 2);
+        return links.values().stream().filter(link -> link.isSlow(nowMillis)).count() > toleratedCount;
+    }
+
+    private void endBypass(NodeLink link, long nowMillis) {
+        if (links.values().stream().anyMatch(other -> other.isUsable() && other.hasSlowFrame())) {
+            // Its attempts were rerouted, so its frames only take bandwidth from their copies.
+            link.disconnect(nowMillis);
+        } else {
+            link.setBypassed(false);
+            resumeAllTasks();
+        }
     }
 
     void onTopology(ClusterMetadata update) {
@@ -222,13 +242,13 @@ final class Router {
         long nowMillis = scheduler.getNowMillis();
         long elapsedMillis = Math.min(nowMillis - lastTickMillis, MAX_TICK_MILLIS);
         lastTickMillis = nowMillis;
+        boolean mayBeCongested = links.values().stream().anyMatch(NodeLink::hasSlowFrame);
         for (NodeLink link : links.values()) {
-            link.tick(nowMillis, elapsedMillis);
+            link.tick(nowMillis, elapsedMillis, mayBeCongested);
         }
         for (NodeLink link : links.values()) {
             if (link.isBypassed() && !canBypassSlowLink(link)) {
-                link.setBypassed(false);
-                resumeAllTasks();
+                endBypass(link, nowMillis);
             }
             if (link.isUsable() && !link.isResponsive()) {
                 link.rerouteAttempts(this::canBypassFollower);

@@ -37,10 +37,30 @@ class EpochEndTest {
     void fencedClientRefusesKeyedAppends() {
         epoch.read(0, new Request.Query(new byte[1]), reply -> {});
         cluster.refuse(cluster.takeCall(), ErrorCode.FENCED);
-        byte[] key = {1};
-        epoch.sendKeyedAppend(
-                0, KeyedBatch.createAppend(KeyId.of(key, "payment-1"), key, key, "payment-1"), 0, replies::add);
+        sendKeyedAppend("payment-1");
         cluster.expectCalls();
         assertThat(replies).containsExactly(epoch.createFencedFailure());
+    }
+
+    @Test
+    void keyedAppendsShareOnlyAnUnsentCheckAndKeepTheirVerdicts() {
+        sendKeyedAppend("payment-1");
+        sendKeyedAppend("payment-2");
+        ScriptedCluster.SentCall firstCheck = cluster.takeCall();
+        sendKeyedAppend("payment-3");
+        cluster.refuse(cluster.takeCall(), ErrorCode.FENCED);
+        assertThat(replies).containsExactly(new Reply.Failure(ErrorCode.FENCED, "scripted"));
+        assertThat(epoch.isFenced()).isTrue();
+
+        replies.clear();
+        cluster.reply(firstCheck, new Reply.Done());
+        cluster.takeCalls().forEach(append -> cluster.reply(append, new Reply.Done()));
+        assertThat(replies).containsExactly(new Reply.Done(), new Reply.Done());
+    }
+
+    private void sendKeyedAppend(String idempotencyKey) {
+        byte[] key = {1};
+        epoch.sendKeyedAppend(
+                0, KeyedBatch.createAppend(KeyId.of(key, idempotencyKey), key, key, idempotencyKey), 0, replies::add);
     }
 }

@@ -26,7 +26,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** Records what a core sends to three connected nodes, and lets a test reply and advance time. Node 1 leads. */
+/** Records what a core sends to its connected nodes, three by default, and lets a test reply and advance time. Node 1 leads. */
 final class ScriptedCluster implements ClientNetwork, TimeSource {
     static final int SHARD_COUNT = 2;
 
@@ -42,8 +42,12 @@ final class ScriptedCluster implements ClientNetwork, TimeSource {
     private long nowMillis;
 
     ScriptedCluster(ClientOptions options) {
+        this(options, List.of(1, 2, 3));
+    }
+
+    ScriptedCluster(ClientOptions options, List<Integer> nodeIds) {
         core = new ClientCore(options, this, this, new SplittableRandom(1));
-        core.onTopology(createMetadata(1, List.of(1, 2, 3)));
+        core.onTopology(createMetadata(1, nodeIds));
         connectedNodeIds.forEach(core::onConnected);
         connectedNodeIds.clear();
         for (int shard = 0; shard < SHARD_COUNT; shard++) {

@@ -6,12 +6,13 @@ import io.fencelog.client.core.ScriptedCluster.SentCall;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SlowLinkTest {
-    private final ScriptedCluster cluster = new ScriptedCluster(ClientOptions.DEFAULT);
+    private ScriptedCluster cluster = new ScriptedCluster(ClientOptions.DEFAULT);
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
@@ -30,9 +31,47 @@ class SlowLinkTest {
         transferSlowFrame(1, false);
         int followerId = cluster.takeCall().nodeId();
         transferSlowFrame(followerId, false);
-        cluster.core.onPartialFrame(1);
+        assertThat(cluster.disconnectedNodeIds).containsExactly(1);
+        cluster.core.onConnected(1);
         cluster.expectCalls();
         assertThat(startPoll().nodeId()).isEqualTo(1);
+    }
+
+    @Test
+    void bypassesTwoSlowLinksOfFive() {
+        cluster = new ScriptedCluster(ClientOptions.DEFAULT, List.of(1, 2, 3, 4, 5));
+        startPoll();
+        transferSlowFrame(1, false);
+        int followerId = cluster.takeCall().nodeId();
+        transferSlowFrame(followerId, false);
+        assertThat(cluster.takeCall().nodeId()).isNotIn(1, followerId);
+        assertThat(startPoll().nodeId()).isNotIn(1, followerId);
+    }
+
+    @Test
+    void retryOnASharedBottleneckQueuesBehindTheUpload() {
+        cluster.core.call(0, new Request.Query(new byte[1]), reply -> {});
+        cluster.takeCall();
+        transferSlowFrame(1, true);
+        int followerId = cluster.takeCall().nodeId();
+        for (int millis = 0; millis <= ClientOptions.DEFAULT.requestTimeoutMillis(); millis += 200) {
+            transferSlowFrame(followerId, true);
+        }
+        assertThat(cluster.takeCall().nodeId()).isEqualTo(followerId);
+    }
+
+    @Test
+    void silenceBesideASlowFrameHasALongerTimeout() {
+        startPoll();
+        cluster.silentNodeIds.addAll(List.of(2, 3));
+        transferSlowFrame(1, true);
+        int followerId = cluster.takeCall().nodeId();
+        transferSlowFrame(1, true);
+        transferSlowFrame(1, true);
+        cluster.expectCalls();
+        transferSlowFrame(1, true);
+        transferSlowFrame(1, true);
+        assertThat(cluster.takeCall().nodeId()).isNotIn(1, followerId);
     }
 
     @Test

@@ -17,6 +17,8 @@ import io.fencelog.protocol.codec.sbe.AwaitReceiptDecoder;
 import io.fencelog.protocol.codec.sbe.AwaitReceiptEncoder;
 import io.fencelog.protocol.codec.sbe.CheckGrowthDecoder;
 import io.fencelog.protocol.codec.sbe.CheckGrowthEncoder;
+import io.fencelog.protocol.codec.sbe.CheckSessionDecoder;
+import io.fencelog.protocol.codec.sbe.CheckSessionEncoder;
 import io.fencelog.protocol.codec.sbe.CloseDecoder;
 import io.fencelog.protocol.codec.sbe.CloseEncoder;
 import io.fencelog.protocol.codec.sbe.DescribeDecoder;
@@ -78,6 +80,7 @@ final class RequestCodec {
     private final AdministerEncoder administerEncoder = new AdministerEncoder();
     private final EncodedCommandEncoder encodedCommandEncoder = new EncodedCommandEncoder();
     private final SessionReadEncoder sessionReadEncoder = new SessionReadEncoder();
+    private final CheckSessionEncoder checkSessionEncoder = new CheckSessionEncoder();
     private final GetEpochEncoder getEpochEncoder = new GetEpochEncoder();
     private final DescribeEncoder describeEncoder = new DescribeEncoder();
     private final GetMembershipEncoder getMembershipEncoder = new GetMembershipEncoder();
@@ -103,6 +106,7 @@ final class RequestCodec {
     private final AdministerDecoder administerDecoder = new AdministerDecoder();
     private final EncodedCommandDecoder encodedCommandDecoder = new EncodedCommandDecoder();
     private final SessionReadDecoder sessionReadDecoder = new SessionReadDecoder();
+    private final CheckSessionDecoder checkSessionDecoder = new CheckSessionDecoder();
     private final GetEpochDecoder getEpochDecoder = new GetEpochDecoder();
     private final DescribeDecoder describeDecoder = new DescribeDecoder();
     private final GetMembershipDecoder getMembershipDecoder = new GetMembershipDecoder();
@@ -172,6 +176,8 @@ final class RequestCodec {
             output.begin(getEpochEncoder).clientId(getEpoch.clientId());
         } else if (request instanceof Request.Describe) {
             output.begin(describeEncoder);
+        } else if (request instanceof Request.CheckSession) {
+            output.begin(checkSessionEncoder);
         } else if (request instanceof Request.GetMembership) {
             output.begin(getMembershipEncoder);
         } else if (request instanceof Request.TransferLeader transferLeader) {
@@ -341,6 +347,10 @@ final class RequestCodec {
             case SessionReadDecoder.TEMPLATE_ID -> {
                 SessionReadDecoder fields = input.begin(sessionReadDecoder);
                 SessionId reader = new SessionId(input.readText(), fields.epoch());
+                if (input.peekTemplateId() == CheckSessionDecoder.TEMPLATE_ID) {
+                    input.begin(checkSessionDecoder);
+                    yield new Request.CheckSession(reader);
+                }
                 if (input.peekTemplateId() != ReadDecoder.TEMPLATE_ID
                         && input.peekTemplateId() != QueryDecoder.TEMPLATE_ID) {
                     throw input.createUnknownTemplateError("SessionRead");

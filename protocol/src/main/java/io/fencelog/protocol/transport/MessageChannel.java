@@ -14,6 +14,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
@@ -166,6 +167,14 @@ public final class MessageChannel {
             writer.discard();
             channel.close();
         }
+    }
+
+    /** Like {@link #close}, and also drops the bytes in the socket's send buffer, which would keep a slow link busy. */
+    public void abort(String reason) {
+        if (channel.isOpen()) {
+            channel.config().setOption(ChannelOption.SO_LINGER, 0);
+        }
+        close(reason);
     }
 
     private void deliverMessages() {
