@@ -44,15 +44,17 @@ final class DivergenceDetector implements StateVerifier {
     /** The shards whose state derives from a peer's snapshot, and has not had a majority since. */
     private final StoredShardSet unconfirmedCopies;
 
-    /** The shards in which so many voters have reported a replay mismatch that the others are no majority. */
-    private final Set<Integer> commonMismatchShards = new HashSet<>();
+    /** Stored, because neither the loss of a voter nor a restart shows which side is right. */
+    private final StoredShardSet tiedShards;
+
+    private final ReplayMismatches mismatches;
 
     private final Map<Integer, PeerMessage.HashReport> latestReportsByPeer = new HashMap<>();
     private final Map<Integer, OpenHashChecks> checksByShard = new HashMap<>();
     private final Map<Integer, String> problemsByShard = new TreeMap<>();
-    private final Set<Integer> tiedShards = new HashSet<>();
+    private final Set<Integer> minorityShards = new HashSet<>();
     private final CheckedIndexes checkedIndexes;
-    private boolean hasMinorityReplica;
+    private boolean hasUnsharedMismatch;
 
     DivergenceDetector(int ownId, ReplicaSet replicas, PeerNetwork network, Storage storage) {
         this.ownId = ownId;
@@ -61,6 +63,8 @@ final class DivergenceDetector implements StateVerifier {
         checkedIndexes = new CheckedIndexes(storage);
         outvoted = new OutvotedReplicas(storage, replicas);
         unconfirmedCopies = new StoredShardSet(storage, NodeValue.UNCONFIRMED_COPIES);
+        tiedShards = new StoredShardSet(storage, NodeValue.TIED_SHARDS);
+        mismatches = new ReplayMismatches(storage);
     }
 
     @Override
@@ -84,7 +88,12 @@ final class DivergenceDetector implements StateVerifier {
 
     @Override
     public boolean isTied(int shard) {
-        return !tiedShards.isEmpty() && tiedShards.contains(shard);
+        return tiedShards.contains(shard);
+    }
+
+    @Override
+    public boolean hasDisputedResults(int shard) {
+        return mismatches.isUndecided(shard) || (isTied(shard) && minorityShards.contains(shard));
     }
 
     @Override
@@ -98,6 +107,11 @@ final class DivergenceDetector implements StateVerifier {
             checkedIndexes.setIndex(shard, snapshotIndex);
             unconfirmedCopies.setMember(shard, true);
         }
+    }
+
+    /** Precedes every other input. */
+    void onReplicasLoaded() {
+        replicas.getAll().forEach(mismatches::addReplica);
     }
 
     void onReport(int senderId, PeerMessage.HashReport report) {
@@ -118,12 +132,14 @@ final class DivergenceDetector implements StateVerifier {
 
     void tick(long nowMillis, Set<Integer> peerIds) {
         outvoted.tick();
+        tiedShards.removeDeletedShards(replicas);
+        mismatches.removeDeletedShards(replicas);
         if (!reportInterval.tryRestart(nowMillis)) {
             return;
         }
         problemsByShard.clear();
-        tiedShards.clear();
-        hasMinorityReplica = false;
+        minorityShards.clear();
+        hasUnsharedMismatch = false;
         checksByShard.keySet().removeIf(shard -> replicas.find(shard) == null);
         SortedMap<Integer, HashVote> votesByShard = new TreeMap<>();
         for (Replica replica : replicas.getAll()) {
@@ -133,7 +149,7 @@ final class DivergenceDetector implements StateVerifier {
                         digest,
                         unconfirmedCopies.contains(replica.getShard()),
                         replica.getMembership().getMajority() == 1 || isReportedByPeer(replica.getShard(), digest),
-                        replica.hasReplayMismatch());
+                        mismatches.hasMismatch(replica.getShard()));
                 if (vote.confirmed() && !vote.replayMismatch()) {
                     checkedIndexes.setIndex(replica.getShard(), digest.index());
                 }
@@ -142,6 +158,7 @@ final class DivergenceDetector implements StateVerifier {
                 checks.addVote(ownId, vote);
                 compareWithVoters(replica, checks);
             }
+            reportStoredProblem(replica);
         }
         checkedIndexes.saveIfDue(nowMillis);
         PeerMessage.HashReport report = new PeerMessage.HashReport(votesByShard);
@@ -160,9 +177,26 @@ final class DivergenceDetector implements StateVerifier {
         return problemsByShard.values();
     }
 
-    /** Returns whether most voters differ from a replica of this node, but cannot outvote it because some are copies. */
+    /**
+     * Returns whether most voters differ from a replica of this node, but cannot outvote it because some are copies, or whether a
+     * voter lacks its undecided replay mismatch.
+     */
     boolean hasMinorityReplica() {
-        return hasMinorityReplica;
+        return !minorityShards.isEmpty() || hasUnsharedMismatch;
+    }
+
+    private void reportStoredProblem(Replica replica) {
+        int shard = replica.getShard();
+        if (replica.getHaltReason() == null && isTied(shard)) {
+            problemsByShard.putIfAbsent(
+                    shard,
+                    "the replicas of shard=" + shard + " have different states, and no majority has decided their tie");
+        } else if (replica.getHaltReason() == null && mismatches.isUndecided(shard)) {
+            problemsByShard.putIfAbsent(
+                    shard,
+                    "the stored results of shard=" + shard
+                            + " differ from their replay, and no majority has decided; start the other voters");
+        }
     }
 
     /** The receiver of this node's snapshot may have no link to that peer. */
@@ -238,22 +272,30 @@ final class DivergenceDetector implements StateVerifier {
             }
         } else if (votes.isConfirmed(digest.stateHash())) {
             unconfirmedCopies.setMember(shard, false);
-            if (membership.voters().size() - mismatchCount < membership.getMajority()) {
-                // A voter that later restarts from a newer snapshot reports no mismatch, but keeps its stored results.
-                commonMismatchShards.add(shard);
+            if (digest.equals(checks.ownCheck.findDigest())) {
+                tiedShards.setMember(shard, false);
             }
-            if (!ownVote.replayMismatch() || commonMismatchShards.contains(shard)) {
+            if (membership.voters().size() - mismatchCount < membership.getMajority()) {
+                mismatches.markAsCommon(shard);
+            }
+            if (!mismatches.isUndecided(shard)) {
                 checkedIndexes.setIndex(shard, digest.index());
             } else if (consistentCount >= membership.getMajority()) {
                 // The halt is permanent, so the voters without a mismatch must be a quorum.
                 outvoted.addShard(shard);
+            } else {
+                // The check stays open for the voters that have not reported.
+                hasUnsharedMismatch |= consistentCount > 0 && replica.getHaltReason() == null;
+                return true;
             }
             checks.confirmThrough(digest);
         } else {
             if (votesByNode.keySet().containsAll(membership.voters()) && !votes.isAnyHashConfirmed()) {
-                tiedShards.add(shard);
+                tiedShards.setMember(shard, true);
             }
-            hasMinorityReplica |= otherHashesByNode.size() >= membership.getMajority();
+            if (otherHashesByNode.size() >= membership.getMajority()) {
+                minorityShards.add(shard);
+            }
             return false;
         }
         return true;

@@ -262,6 +262,7 @@ public final class Node {
                 environment.formatVersion());
         ReplicaLoader.loadAll(replicaContext, environment.storage(), recoveryExecutor)
                 .forEach(replicas::add);
+        divergence.onReplicasLoaded();
         commitMarks = new CommitMarks(environment.storage(), replicas);
         commitMarks.restoreCommitIndexes();
         applyMetadata();

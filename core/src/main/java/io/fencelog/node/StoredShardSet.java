@@ -1,5 +1,6 @@
 package io.fencelog.node;
 
+import io.fencelog.replica.Replica;
 import io.fencelog.storage.NodeValue;
 import io.fencelog.storage.Storage;
 import java.util.BitSet;
@@ -17,12 +18,20 @@ final class StoredShardSet {
     }
 
     boolean contains(int shard) {
-        return shards.get(shard);
+        return shard >= 0 && shards.get(shard);
     }
 
     /** Returns the first member from {@code fromShard} on, or -1. */
     int findNextShard(int fromShard) {
         return shards.nextSetBit(fromShard);
+    }
+
+    /** Includes the shards whose replica was replaced by an empty one. */
+    void removeDeletedShards(ReplicaSet replicas) {
+        for (int shard = findNextShard(0); shard >= 0; shard = findNextShard(shard + 1)) {
+            Replica replica = replicas.find(shard);
+            setMember(shard, replica != null && !replica.isLogEmpty());
+        }
     }
 
     void setMember(int shard, boolean member) {

@@ -234,6 +234,9 @@ final class ChunkDonor {
                     read.maxBytes,
                     read.receiverId == BACKUP_RECEIVER_ID ? BACKUP_LEASE_MILLIS : PEER_LEASE_MILLIS,
                     read::finish);
+        } else if (replica.hasDisputedResults()
+                && (read.request instanceof FetchHistory || read.request instanceof FetchKeys)) {
+            read.finish(Chunk.UNAVAILABLE);
         } else if (read.request instanceof FetchHistory fetch
                 && isCurrent
                 && fetch.generation() == replica.getState().getLostGeneration()) {
@@ -246,6 +249,12 @@ final class ChunkDonor {
                     new FetchHistory(fetch.generation(), fetch.fromIndex(), fetch.toIndex(), fetch.fromOffset()),
                     read,
                     nextIndex -> new FetchResults(fetch.generation(), nextIndex, fetch.toIndex(), fetch.fromOffset()));
+        } else if (read.request instanceof ChunkRequest.CompareKeys comparison
+                && read.receiverId != BACKUP_RECEIVER_ID) {
+            KeyComparison.answerRequest(
+                    comparison,
+                    store.getKeyIndex(),
+                    answer -> read.finish(Chunk.of(replica.getTerm(), replica.getAppliedIndex(), null, answer)));
         } else if (read.request instanceof FetchKeys fetch
                 && isCurrent
                 && fetch.generation() == getKeyGeneration(read)) {

@@ -287,11 +287,12 @@ public final class Replica {
 
     /** Serves a client's request. Requires {@link #isServing}. */
     public void serve(Request request, Consumer<Reply> callback) {
-        if (context.host().getStateVerifier().isTied(shard)) {
-            callback.accept(new Reply.Failure(
-                    ErrorCode.UNAVAILABLE,
-                    "the replicas of shard=" + shard
-                            + " have different states, and no majority decides; stop the wrong ones"));
+        if (isTied()) {
+            callback.accept(
+                    new Reply.Failure(
+                            ErrorCode.UNAVAILABLE,
+                            "the replicas of shard=" + shard
+                                    + " have different states, and no majority decides; restart the wrong ones on empty directories"));
             return;
         }
         Objects.requireNonNull(service).serve(request, callback);
@@ -510,6 +511,16 @@ public final class Replica {
     /** Returns whether the replay at start-up computed other results than the segments hold. */
     public boolean hasReplayMismatch() {
         return applier.hasReplayMismatch();
+    }
+
+    /** See {@link StateVerifier#isTied}. A tied leader refuses every request. */
+    public boolean isTied() {
+        return context.host().getStateVerifier().isTied(shard);
+    }
+
+    /** See {@link StateVerifier#hasDisputedResults}. Such a replica gives no records or keys to peers. */
+    public boolean hasDisputedResults() {
+        return context.host().getStateVerifier().hasDisputedResults(shard);
     }
 
     public @Nullable String getHaltReason() {

@@ -1,6 +1,7 @@
 package io.fencelog.replica;
 
 import io.fencelog.protocol.AppliedEntry;
+import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.Chunk;
 import io.fencelog.protocol.ChunkRequest;
 import io.fencelog.protocol.ChunkRequest.FetchResults;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Compares the stored results that no peer's state hash has confirmed with those of the donor of a snapshot. */
 final class ResultComparison extends ChunkReceiver {
@@ -31,18 +33,34 @@ final class ResultComparison extends ChunkReceiver {
     private Outcome outcome;
     private boolean hasLastChunk;
     private int pendingChunkCount;
+    private final long timeoutMillis;
+
+    /** The donor has trimmed the records of the range below this offset. */
+    private long firstDonorOffset = Long.MAX_VALUE;
+
+    private @Nullable KeyComparison keys;
 
     ResultComparison(Replica replica, ReplicaContext context, int donorId, FetchResults range, long timeoutMillis) {
         super(replica, context, DiskWork.STATE_FETCH, timeoutMillis);
         this.donorId = donorId;
         this.range = range;
+        this.timeoutMillis = timeoutMillis;
         boolean isEmpty = range.fromIndex() > range.toIndex()
                 || range.fromOffset() >= replica.getState().getEndOffset();
         outcome = isEmpty ? Outcome.EQUAL : Outcome.PENDING;
     }
 
-    Outcome getOutcome() {
-        return outcome;
+    /** Compares the records, and then the keys of those that the donor has trimmed. */
+    Outcome advanceComparison() {
+        advanceTransfer();
+        if (outcome == Outcome.EQUAL && keys == null) {
+            keys = new KeyComparison(replica, context, donorId, range, firstDonorOffset, timeoutMillis);
+        }
+        return keys == null ? outcome : keys.advanceComparison();
+    }
+
+    void dispatchReply(CatchUpMessage.ChunkReply reply) {
+        (keys == null ? this : keys).onReply(reply);
     }
 
     long getLastIndex() {
@@ -76,6 +94,9 @@ final class ResultComparison extends ChunkReceiver {
         // The empty chunk of a timeout has no term.
         if (chunk.isEmpty() ? chunk.term() == 0 : !tryDecodeChunk(chunk.bytes(), entriesByOffset)) {
             setOutcome(Outcome.DONOR_FAILED);
+        }
+        if (!entriesByOffset.isEmpty()) {
+            firstDonorOffset = Math.min(firstDonorOffset, entriesByOffset.firstKey());
         }
         hasLastChunk |= chunk.findNextRequest() == null;
         pendingChunkCount++;

@@ -151,7 +151,7 @@ final class SnapshotReceiver extends ChunkReceiver {
 
     void onHistoryReply(CatchUpMessage.ChunkReply reply) {
         if (comparison != null) {
-            comparison.onReply(reply);
+            comparison.dispatchReply(reply);
         }
     }
 
@@ -236,8 +236,7 @@ final class SnapshotReceiver extends ChunkReceiver {
                     generation, checkedIndex + 1, replica.getAppliedIndex(), donorState.getTrimOffset());
             comparison = new ResultComparison(replica, context, donorId, range, DONOR_TIMEOUT_MILLIS);
         }
-        comparison.advanceTransfer();
-        return comparison.getOutcome();
+        return comparison.advanceComparison();
     }
 
     /** A donor that no longer stores this replica's last committed index passes the comparison of digests. */

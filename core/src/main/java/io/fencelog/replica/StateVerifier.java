@@ -21,8 +21,11 @@ public interface StateVerifier {
     /** Stores that the state of {@code shard} derives from a peer's. Must precede the write that installs the snapshot. */
     void markStateAsCopied(int shard, long snapshotIndex);
 
-    /** Returns whether all voters have reported their hashes for one entry, and no majority decides between them. */
+    /** Returns whether no majority decided between the hashes of all voters for one entry, and none has confirmed a later one. */
     boolean isTied(int shard);
+
+    /** Returns whether the stored results differ from their replay or from most voters', and no majority has decided. */
+    boolean hasDisputedResults(int shard);
 
     /** Returns the index through which a peer has the same results, as far as this or an earlier boot has noted one. */
     OptionalLong findCheckedIndex(int shard);

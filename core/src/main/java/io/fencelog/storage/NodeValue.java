@@ -13,7 +13,9 @@ public enum NodeValue {
     /** Written only to test that the disk responds. */
     DISK_PROBE(30),
     OUTVOTED_SHARDS(42),
-    UNCONFIRMED_COPIES(43);
+    UNCONFIRMED_COPIES(43),
+    REPLAY_MISMATCHES(71),
+    TIED_SHARDS(72);
 
     private final int key;
 

@@ -18,7 +18,8 @@ public final class BackupLayouts {
             BackupRequest.KeyCount.class,
             BackupRequest.DescribeAbandoned.class,
             ChunkRequest.FetchLostKeys.class,
-            ChunkRequest.FetchResults.class);
+            ChunkRequest.FetchResults.class,
+            ChunkRequest.CompareKeys.class);
 
     private static final List<CommandLayout> LAYOUTS =
             TYPES.stream().map(CommandLayout::new).toList();

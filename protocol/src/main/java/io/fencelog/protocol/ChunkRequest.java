@@ -1,5 +1,8 @@
 package io.fencelog.protocol;
 
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
 /** A position in a shard's stored data, from which a peer or a backup fetches a {@link Chunk}. */
 public sealed interface ChunkRequest extends BackupRequest.OfGeneration {
     /** Requests checksummed segment blocks with the applied entries from {@code fromIndex} through {@code toIndex}, from {@code fromOffset} on. */
@@ -20,4 +23,23 @@ public sealed interface ChunkRequest extends BackupRequest.OfGeneration {
 
     /** Like {@link FetchHistory}, for a peer that only compares the results of equal entries. So a recovering donor answers too. */
     record FetchResults(long generation, long fromIndex, long toIndex, long fromOffset) implements ChunkRequest {}
+
+    /**
+     * Asks whether a peer's key index has another result for any of {@code rows}.
+     *
+     * @param rows per key: 3 int64 of its {@link KeyId}, int64 offset, int32 CRC32C of the result (little-endian)
+     */
+    record CompareKeys(long generation, byte[] rows) implements ChunkRequest {
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof CompareKeys request
+                    && generation == request.generation
+                    && Arrays.equals(rows, request.rows);
+        }
+
+        @Override
+        public int hashCode() {
+            return Arrays.hashCode(rows);
+        }
+    }
 }

@@ -6,7 +6,7 @@ import io.fencelog.replica.Replica;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Makes one replica at a time diverge, requires that it halts or, in a tie, stops leading, and then restarts its node on an empty directory. */
+/** Makes one replica at a time diverge, requires that it halts or, in a tie, that its shard stops serving, and then restarts its node on an empty directory. */
 final class DivergenceFault {
     private final Simulation simulation;
     private final DataLossFaults dataLoss;
@@ -49,7 +49,10 @@ final class DivergenceFault {
         divergedNode = null;
     }
 
-    /** Returns whether {@code replica} has halted, or has stopped leading while at most one other voter has computed its state. */
+    /**
+     * Returns whether {@code replica} has halted. If at most one other voter has computed its state, no hash shows which is wrong.
+     * The effects of a halt are then required: it does not lead or donate, and neither it nor any other voter would serve.
+     */
     static boolean isContained(SimulatedCluster cluster, SimulatedNode node, Replica replica) {
         if (replica.getHaltReason() != null) {
             return true;
@@ -62,7 +65,16 @@ final class DivergenceFault {
                 .filter(peer -> !peer.isRunning()
                         || !getStatus(peer).problems().toString().contains(copiedProblem))
                 .count();
-        return computedCount <= 1 && getStatus(node).health() == Health.DEGRADED && !replica.isLeading();
+        boolean isServiceRefused = replica.getMembership().voters().stream()
+                .allMatch(nodeId -> cluster.getNode(nodeId)
+                        .findReplica(replica.getShard())
+                        .filter(Replica::isTied)
+                        .isPresent());
+        return computedCount <= 1
+                && isServiceRefused
+                && replica.hasDisputedResults()
+                && getStatus(node).health() == Health.DEGRADED
+                && !replica.isLeading();
     }
 
     private static NodeStatus getStatus(SimulatedNode node) {

@@ -382,6 +382,69 @@ class DivergenceScenarioTest extends Scenario {
         startDefaultCluster();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void followerHaltsOnlyIfTheKeyOfATrimmedRecordHasAWrongResult(boolean isWrong) {
+        writeAndCompareHashes();
+        ActiveFault silence = network.dropPackets(packet -> packet.message() instanceof PeerMessage.HashReport);
+        if (isWrong) {
+            divergeFollower(3);
+        }
+        callWithRetries(
+                KeyedPayment.createUnordered(simulation.context, createOddTransfer())
+                        .createAppend(),
+                SHARD);
+        events.runFor(200);
+        ActiveFault partition = network.partitionNodes(List.of(3));
+        commitPayments(300);
+        trimBefore(getEndOffset());
+        commitPayments(100);
+        silence.heal();
+        partition.heal();
+        events.runFor(10_000);
+
+        assertThat(findHaltedNodeIds()).isEqualTo(isWrong ? List.of(3) : List.of());
+        wipeNodes(findHaltedNodeIds());
+    }
+
+    @Test
+    void undecidedReplayMismatchOutlivesASnapshotAndARestart() {
+        storeWrongResultAndStartBareMajority();
+        getReplica(3).saveSnapshot();
+        events.runFor(3000);
+        crashNodes(List.of(3));
+        startNodes(List.of(3, 4, 5));
+        writeAndCompareHashes();
+
+        assertThat(getReplica(3).hasReplayMismatch()).isFalse();
+        assertThat(findHaltedNodeIds()).containsExactly(3);
+        wipeNodes(List.of(3));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tieOutlivesTheLossOfAVoterUntilOneSideIsWiped(boolean restartsOthers) {
+        startCluster(Profile.createFixed(1).withNodes(3, 3));
+        ActiveFault silence = installUnconfirmedSnapshots(List.of(3), List.of(2));
+        DivergentMachine.injectError(getReplica(2), 1);
+        writeAndCompareHashes();
+        silence.heal();
+        events.runFor(4000);
+        cluster.getNode(2).crash(SimulatedNode.CrashMode.KILL);
+        if (restartsOthers) {
+            crashNodes(List.of(1, 3));
+            startNodes(List.of(1, 3));
+        }
+        events.runFor(8000);
+
+        assertThat(awaitReply(sendCall(1, createResolve(1, 1))))
+                .isInstanceOfSatisfying(
+                        Reply.Failure.class,
+                        failure -> assertThat(failure.message()).contains("no majority decides"));
+        assertThat(getStatus(1).problems()).anyMatch(problem -> problem.contains("have different states"));
+        wipeNodes(List.of(2));
+    }
+
     @Test
     void confirmedCopiesOutvoteTheirDonor() {
         startCluster(Profile.createFixed(1).withNodes(3, 3));
@@ -412,10 +475,35 @@ class DivergenceScenarioTest extends Scenario {
     }
 
     private void commitOddTransfer() {
-        long[] accounts = LedgerModel.findAccounts(SHARD, 1);
-        engine.submitPayment(Payment.create(
-                simulation.context, new LedgerOperation.Transfer(accounts[0], accounts[1], (1L << 40) + 1), 0));
+        engine.submitPayment(createOddTransfer());
         simulation.waitUntil("payment-commits", engine::isSettled);
+    }
+
+    private Payment createOddTransfer() {
+        long[] accounts = LedgerModel.findAccounts(SHARD, 1);
+        return Payment.create(
+                simulation.context, new LedgerOperation.Transfer(accounts[0], accounts[1], (1L << 40) + 1), 0);
+    }
+
+    private void divergeFollower(int nodeId) {
+        cluster.getHistory(SHARD).setResultsChecked(false);
+        DivergentMachine.invertOddTransfers(getReplica(nodeId));
+        cluster.replicaChecker.recordDivergence(nodeId, SHARD);
+    }
+
+    /** Leaves nodes 1, 2 and 3 running, of which node 3 has a replay mismatch. */
+    private void storeWrongResultAndStartBareMajority() {
+        writeAndCompareHashes();
+        ActiveFault silence = network.dropPackets(packet -> packet.message() instanceof PeerMessage.HashReport);
+        divergeFollower(3);
+        commitOddTransfer();
+        events.runFor(3000);
+        crashNodes(ALL_NODE_IDS);
+        silence.heal();
+        startNodes(List.of(1, 2, 3));
+        writeAndCompareHashes();
+        assertThat(getReplica(3).hasReplayMismatch()).isTrue();
+        assertThat(getReplica(3).getHaltReason()).isNull();
     }
 
     /** Makes the majority depend on {@code recipientIds}. No hashes are compared until the result is healed. */
