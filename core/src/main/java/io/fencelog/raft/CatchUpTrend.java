@@ -5,7 +5,7 @@ final class CatchUpTrend {
     private static final long SAMPLE_INTERVAL_MILLIS = 1000;
 
     /** A slow follower gains in bursts, so only a longer interval shows that it cannot catch up. */
-    private static final long FAILURE_INTERVAL_MILLIS = 5000;
+    static final long FAILURE_INTERVAL_MILLIS = 5000;
 
     private long sampleMillis;
     private long sampledMatchIndex;

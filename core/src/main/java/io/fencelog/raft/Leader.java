@@ -226,11 +226,13 @@ public final class Leader implements Role, Leadership {
         long nowMillis = context.getNowMillis();
         boolean majorityBlocked = getMajorityValue(1, follower -> follower.canStoreEntries() ? 1 : 0) == 0;
         boolean needsThrottle = false;
+        boolean isThrottleInsufficient = false;
         for (Progress follower : followers) {
             follower.tick(majorityBlocked);
             needsThrottle |= follower.needsThrottle();
+            isThrottleInsufficient |= follower.needsThrottle() && follower.isFallingBehind();
         }
-        throttle.tick(nowMillis, needsThrottle);
+        throttle.tick(nowMillis, needsThrottle, isThrottleInsufficient);
         laggingIndex.addSample(log.getCommitIndex(), nowMillis);
         if (caughtUpIndex.addSample(log.getCommitIndex(), nowMillis)) {
             for (Progress follower : followers) {
