@@ -25,6 +25,7 @@ final class LeftoverFiles {
     private final StorageContext context;
     private final Map<Integer, DiskShardStore> shards;
     private final LostHistory lostHistory;
+    private final SegmentReimports reimports;
     private List<PreservedFiles.Leftover> leftovers = List.of();
     private List<String> preservedNames = List.of();
     private final Map<Integer, Long> removedGenerationsByShard = new HashMap<>();
@@ -37,6 +38,7 @@ final class LeftoverFiles {
         this.context = context;
         this.shards = shards;
         this.lostHistory = lostHistory;
+        reimports = new SegmentReimports(context, shards);
     }
 
     void setDirectoryListing(List<String> names) {
@@ -94,6 +96,7 @@ final class LeftoverFiles {
     }
 
     private void startImports() {
+        reimports.startImports(leftovers);
         Map<String, String> currentNames = new HashMap<>();
         leftovers.forEach(file -> currentNames.put(file.originalName(), file.name()));
         importersByShard.forEach((shard, importer) -> {

@@ -2,14 +2,18 @@ package io.fencelog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.protocol.KeyId;
 import io.fencelog.raft.DiskTrust;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.MemoryDisk;
 import io.fencelog.storage.file.DiskWork;
+import io.fencelog.storage.keys.KeyIndex;
+import io.fencelog.storage.keys.KeyLookup;
 import java.io.IOException;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ReadErrorTest {
@@ -69,6 +73,48 @@ class ReadErrorTest {
 
         node.runUntil(() -> !node.getStore().getGaps().isEmpty());
         assertThat(node.storage.getScheduler().isDue(DiskWork.HISTORY_FETCH)).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"segment, false", "segment, true", "open, false", "open, true"})
+    void recordsReturnOnceReadErrorsEnd(String fileKind, boolean restarts) throws IOException {
+        node.applyEntries(41, 150);
+        node.saveSnapshot(150);
+        Runnable endReadErrors = node.disk.failReads(node.listFiles(fileKind).get(0), 0, Integer.MAX_VALUE, false);
+        node.runUntil(() -> !node.getStore().getGaps().isEmpty());
+        node.runMillis(10_000);
+        assertThat(node.getStore().getGaps()).isNotEmpty();
+        if (restarts) {
+            node.stop();
+            endReadErrors.run();
+            node.start();
+        } else {
+            endReadErrors.run();
+        }
+
+        node.runUntil(() -> node.listFiles("damaged_").isEmpty());
+
+        node.stop();
+        assertThat(node.start().hardState().trust()).isEqualTo(DiskTrust.INTACT);
+        node.assertHistory(1, 150);
+    }
+
+    @Test
+    void keysReturnOnceReadErrorsEnd() {
+        KeyIndex keys = node.getStore().getKeyIndex();
+        KeyId id = new KeyId(1, 2, 3);
+        keys.addKey(id, KeyLookup.Settled.FENCE);
+        node.saveSnapshot(40);
+        Runnable endReadErrors = node.disk.failReads(node.listFiles("keys").get(0), 0, Disk.PAGE_BYTES, false);
+        node.runUntil(() -> !keys.getGaps().isEmpty());
+        node.runMillis(10_000);
+        assertThat(keys.getGaps()).isNotEmpty();
+        endReadErrors.run();
+
+        node.runUntil(() -> keys.getGaps().isEmpty());
+
+        assertThat(node.<KeyLookup>awaitResult(callback -> keys.lookUpKey(id, callback)))
+                .isInstanceOf(KeyLookup.Settled.class);
     }
 
     private void restartAndWrite() throws IOException {

@@ -42,6 +42,11 @@ public final class PreservedFiles {
      * @param generation {@link #NO_GENERATION} for a file of directory format 4, which did not record it
      */
     public record Leftover(String name, String originalName, long generation) {
+        /** Returns whether the file was set aside because it failed verification. */
+        public boolean isDamaged() {
+            return name.startsWith(DAMAGED_PREFIX);
+        }
+
         public static Optional<Leftover> parseName(String name) {
             Matcher fields = LEFTOVER_NAME.matcher(name);
             return fields.matches()

@@ -76,6 +76,7 @@ public final class KeyIndexes {
         if (nowMillis >= nextPlanningMillis) {
             nextPlanningMillis = nowMillis + PLANNING_INTERVAL_MILLIS;
             flushTables();
+            indexes.forEach(index -> index.runs.restoreIntactRuns());
             rebalanceFilters();
             startMerge();
         }

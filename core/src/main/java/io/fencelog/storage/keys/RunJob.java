@@ -47,6 +47,10 @@ final class RunJob {
         this.retainableFilterBytes = retainableFilterBytes;
     }
 
+    boolean overlapsRun(KeyRun run) {
+        return fromOrdinal < run.endOrdinal && run.fromOrdinal < endOrdinal;
+    }
+
     void runStep(Step step, Consumer<Progress> callback) {
         if (isCancelled) {
             node.context.snapshotWriter.postCompletion(() -> callback.accept(Progress.FAILED));

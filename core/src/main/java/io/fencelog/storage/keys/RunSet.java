@@ -30,7 +30,7 @@ final class RunSet {
     private final List<KeyRun> runs = new ArrayList<>();
 
     /** These stay on disk until their ordinals are stored again, since a read error may pass. */
-    private final List<FileName> damagedFiles = new ArrayList<>();
+    private final List<DamagedRun> damagedFiles = new ArrayList<>();
 
     /** The runs beyond the recovered snapshot. They must be gone before another snapshot takes effect. */
     private final List<FileName> laterFiles = new ArrayList<>();
@@ -153,9 +153,10 @@ final class RunSet {
             }
         }
         addRun(created);
-        for (FileName name : List.copyOf(damagedFiles)) {
+        for (DamagedRun damaged : List.copyOf(damagedFiles)) {
+            FileName name = damaged.name;
             if (isCovered(name)) {
-                damagedFiles.remove(name);
+                damagedFiles.remove(damaged);
                 if (mayHoldAbandonedKeys(name)) {
                     context.snapshotWriter.execute(() -> preserveFile(name));
                 } else {
@@ -177,6 +178,18 @@ final class RunSet {
                     }
                 },
                 callback);
+    }
+
+    /** Returns the damaged runs to service that verify again. A job for their ordinals ends first, because it may abandon them. */
+    void restoreIntactRuns() {
+        for (DamagedRun damaged : List.copyOf(damagedFiles)) {
+            KeyRun run = damaged.pollIntactRun();
+            if (run != null && !isCovered(run.name) && jobs.stream().noneMatch(job -> job.overlapsRun(run))) {
+                LOGGER.warn("{} verifies again, and returns to service", run.name);
+                damagedFiles.remove(damaged);
+                addRun(run);
+            }
+        }
     }
 
     /** Turns the ordinals of {@code run} into a gap. Called from any thread. */
@@ -250,7 +263,7 @@ final class RunSet {
 
     private void recordDamage(FileName name, DamagedFileException damage) {
         LOGGER.error("{} is damaged, and its keys will be fetched from a peer: {}", name, damage.getMessage());
-        damagedFiles.add(name);
+        damagedFiles.add(new DamagedRun(context, name));
     }
 
     private void deleteDurably(List<FileName> names) throws IOException {

@@ -244,9 +244,19 @@ final class HistoryWriter {
         Segment current = findCurrent(damage.segment);
         if (current != null) {
             Quarantine.logDamage(current.getFileName(replica), damage.description);
-            removeSegment(current);
-            quarantineFile(current.getFileName(replica), generation);
+            Segment removed = trySealSegment(current);
+            removeSegment(removed);
+            quarantineFile(removed.getFileName(replica), generation);
             finishRenames();
+        }
+    }
+
+    /** Only a sealed file can be read again after a transient error. Returns {@code segment} if it cannot be sealed. */
+    private Segment trySealSegment(Segment segment) throws IOException {
+        try {
+            return sealIfOpen(segment);
+        } catch (DiskFullException | DamagedFileException e) {
+            return segment;
         }
     }
 

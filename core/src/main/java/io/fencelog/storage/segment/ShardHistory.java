@@ -203,6 +203,13 @@ public final class ShardHistory {
                 () -> callback.accept(new SharedPrefix(resources, replica, catalog.getReadableSegments(), lastIndex)));
     }
 
+    /** Returns nothing if the sealed segment {@code originalName} belonged to another replica. */
+    public Optional<QuarantinedSegment> findQuarantinedSegment(FileName originalName, String currentName) {
+        return replica.isOwnerOf(originalName)
+                ? Optional.of(new QuarantinedSegment(resources, replica, originalName, currentName))
+                : Optional.empty();
+    }
+
     public boolean hasUnquarantinedFiles() {
         return quarantine.isPending();
     }
