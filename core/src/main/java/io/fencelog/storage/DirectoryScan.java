@@ -55,6 +55,9 @@ final class DirectoryScan {
     /** The files that may hold records which the replay has missed. They stay part of {@link #layout}. */
     final List<FileName> damagedWalFiles;
 
+    /** See {@link WalReplay#areAllReplicasKnown}. */
+    final boolean areAllReplicasKnown;
+
     /** See {@link WalReplay#findDetachedEntries}. */
     final SortedMap<Integer, List<List<LogEntry>>> detachedEntries;
 
@@ -117,7 +120,11 @@ final class DirectoryScan {
         Stream<FileName> unreadFiles = layout.liveFiles().isEmpty() && !shards.isEmpty()
                 ? layout.releasedFiles().stream()
                 : replay.damagedFiles.stream();
-        damagedWalFiles = unreadFiles.filter(name -> !name.isReferable()).toList();
+        areAllReplicasKnown = replay.areAllReplicasKnown;
+        // A replica is deleted only after its entries are redundant or set aside.
+        damagedWalFiles = areAllReplicasKnown && shards.isEmpty()
+                ? List.of()
+                : unreadFiles.filter(name -> !name.isReferable()).toList();
     }
 
     /** Returns the generation in which the replicas must become complete to make the file {@code name} redundant. */

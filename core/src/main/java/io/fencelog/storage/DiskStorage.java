@@ -104,7 +104,7 @@ public final class DiskStorage implements Storage, AutoCloseable {
                 context.scheduler.commits);
         wal = new WriteAheadLog(walWriter, context.walWriter, context.time, this::onWalFileReleased);
         pool = new WalFilePool(wal, walFiles, context.reader, context.deleter, context.scheduler, context.options);
-        marker = new MarkerFile(context, wal, identity.generation(), scan.markers);
+        marker = new MarkerFile(context, wal, identity.generation(), scan.markers, shards.keySet());
         keyIndexes = new KeyIndexes(context, identity.salt(), space::isFull, space::getFreeBytes);
         nodeValues = scan.nodeValues;
         checkpointer = new Checkpointer(wal, context.options, shards.values(), this::releaseWalFilesBefore);
@@ -231,7 +231,7 @@ public final class DiskStorage implements Storage, AutoCloseable {
             // files.
             wal.flushAtStartup();
             UnreplayedData.setAsideFiles(context, scan, scan.damagedWalFiles);
-            leftoverFiles.setDirectoryListing(context.disk.listFiles());
+            leftoverFiles.addDamagedWalFiles(context.disk.listFiles(), scan.areAllReplicasKnown);
             releaseWalFilesBefore(wal.getProgress().headSequence());
         }
         List<FileName> obsoleteFiles = scan.obsoleteFiles;

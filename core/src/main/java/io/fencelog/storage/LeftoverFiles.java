@@ -11,13 +11,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
  * Decides about the files that {@link PreservedFiles} has set aside. One is redundant once its replica is trusted and complete
  * in the same generation. After a later generation, or with abandoned records or keys, it is preserved. A file of the WAL
- * depends on all replicas. Event loop only, after start-up.
+ * depends on all replicas that may have written to it. Event loop only, after start-up.
  */
 final class LeftoverFiles {
     private static final int LIST_INTERVAL_MILLIS = 500;
@@ -30,6 +31,10 @@ final class LeftoverFiles {
     private List<String> preservedNames = List.of();
     private final Map<Integer, Long> removedGenerationsByShard = new HashMap<>();
     private final Map<Integer, PrefixImporter> importersByShard = new TreeMap<>();
+
+    /** The only shards whose records a damaged WAL file can hold, where this boot has proof of that. */
+    private final Map<PreservedFiles.Leftover, Set<Integer>> shardsByWalFile = new HashMap<>();
+
     private long listedChangeCount = -1;
     private long nextListMillis = Long.MIN_VALUE;
 
@@ -46,6 +51,17 @@ final class LeftoverFiles {
                 .flatMap(name -> PreservedFiles.Leftover.parseName(name).stream())
                 .toList();
         preservedNames = names.stream().filter(PreservedFiles::isPreserved).toList();
+    }
+
+    /** Like {@link #setDirectoryListing}, for the listing that follows the start-up's renames of damaged WAL files. */
+    void addDamagedWalFiles(List<String> names, boolean areAllReplicasKnown) {
+        Set<PreservedFiles.Leftover> earlierFiles = Set.copyOf(leftovers);
+        setDirectoryListing(names);
+        for (PreservedFiles.Leftover file : leftovers) {
+            if (areAllReplicasKnown && !earlierFiles.contains(file)) {
+                shardsByWalFile.put(file, Set.copyOf(shards.keySet()));
+            }
+        }
     }
 
     /** Notes that a complete majority of {@code generation} has replaced the replica of {@code shard}. */
@@ -108,10 +124,10 @@ final class LeftoverFiles {
     }
 
     private void deleteOrPreserve(PreservedFiles.Leftover file) {
-        Collection<DiskShardStore> owners = findShard(file)
-                .<Collection<DiskShardStore>>map(
-                        shard -> Stream.ofNullable(shards.get(shard)).toList())
-                .orElse(shards.values());
+        Collection<DiskShardStore> owners =
+                findShard(file).map(Set::of).orElse(shardsByWalFile.getOrDefault(file, shards.keySet())).stream()
+                        .flatMap(shard -> Stream.ofNullable(shards.get(shard)))
+                        .toList();
         if (owners.isEmpty() && areOwnersReplaced(file)) {
             deleteFile(file);
         } else if (owners.isEmpty()

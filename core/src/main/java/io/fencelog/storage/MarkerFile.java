@@ -14,6 +14,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -37,6 +38,7 @@ final class MarkerFile {
     private final StorageContext context;
     private final WriteAheadLog wal;
     private final int generation;
+    private final Set<Integer> storedShards;
 
     private long inodeId;
 
@@ -57,8 +59,14 @@ final class MarkerFile {
     private long observedWriteId;
     private long observedWriteMillis;
 
-    /** Adopts the newest of the {@code stored} markers. */
-    MarkerFile(StorageContext context, WriteAheadLog wal, int generation, List<FileName> stored) {
+    /** Adopts the newest of the {@code stored} markers. {@code storedShards} is a live view, which each record lists. */
+    MarkerFile(
+            StorageContext context,
+            WriteAheadLog wal,
+            int generation,
+            List<FileName> stored,
+            Set<Integer> storedShards) {
+        this.storedShards = storedShards;
         this.context = context;
         this.wal = wal;
         this.generation = generation;
@@ -129,7 +137,7 @@ final class MarkerFile {
     }
 
     void appendRecord() {
-        recordWriteId = wal.append(WalRecord.ofMarkerFile(generation, name.getFileId(), inodeId));
+        recordWriteId = wal.append(WalRecord.ofMarkerFile(generation, name.getFileId(), inodeId, storedShards));
     }
 
     /** Makes every earlier copy recognizable before this boot acknowledges a write. The record must be durable. */

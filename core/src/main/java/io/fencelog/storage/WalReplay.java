@@ -37,6 +37,9 @@ final class WalReplay implements WalReader.Listener {
     @Nullable
     WalRecord originRecord;
 
+    /** Whether a record after the last damage shows that no replica lies wholly in the missing records. */
+    boolean areAllReplicasKnown;
+
     private long writeId;
 
     private Map<Integer, ReplayedEntries> entriesByShard = new HashMap<>();
@@ -65,13 +68,18 @@ final class WalReplay implements WalReader.Listener {
             }
             case DELETE_SHARD -> removeShard(key);
             case NODE_VALUE -> nodeValues.put(key, record.data());
-            case BOOT, MARKER_FILE -> originRecord = record;
+            case BOOT -> originRecord = record;
+            case MARKER_FILE -> {
+                originRecord = record;
+                areAllReplicasKnown |= record.listsOnlyShards(manifests.keySet());
+            }
             case MARKER, RELEASE -> {}
         }
     }
 
     @Override
     public void onDamage(String description) {
+        areAllReplicasKnown = false;
         if (damage.isEmpty()) {
             entriesBeforeDamage = entriesByShard;
         }
@@ -94,6 +102,7 @@ final class WalReplay implements WalReader.Listener {
 
     @Override
     public void onReadError(String description) {
+        areAllReplicasKnown = false;
         damage.add(description);
     }
 

@@ -225,6 +225,41 @@ class PreservedFilesTest {
     }
 
     @Test
+    void damagedWalFileIsNotKeptByNodeWithoutReplicas() throws IOException {
+        node.storage.deleteShard(0);
+        node.runMillis(1000);
+        node.stop();
+        damageFile("wal", 202);
+        assertThat(DirectoryInspector.inspectDirectory(node.disk).damage()).isNotEmpty();
+
+        node.open();
+        node.runMillis(2000);
+
+        assertThat(node.disk.listFiles()).noneMatch(name -> name.matches("(leftover|preserved|lost-history)_.*"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void newReplicaPreservesDamagedWalFileOnlyIfItsPredecessorWasInIt(boolean hasPredecessor) throws IOException {
+        if (hasPredecessor) {
+            LogEntry entry = node.createApplied(300, 1).entry();
+            node.waitUntilDurable(
+                    node.storage.createShard(1).appendEntry(new LogEntry(1, 1, entry.kind(), entry.data())));
+        }
+        node.stop();
+        damageFile("wal", hasPredecessor ? 300 : 202);
+        node.start();
+        assertThat(node.listFiles("leftover_wal")).isNotEmpty();
+
+        node.storage.createShard(1).saveHardState(new HardState(NEW_TERM, StorageFixture.NODE_ID, DiskTrust.INTACT));
+        node.getStore().getKeyIndex().recover(1);
+        node.getStore().saveHardState(new HardState(2, StorageFixture.NODE_ID, DiskTrust.INTACT));
+        node.runUntil(() -> node.listFiles("leftover_").isEmpty());
+
+        assertThat(node.listFiles("preserved_wal")).hasSize(hasPredecessor ? 1 : 0);
+    }
+
+    @Test
     void damagedWalRevivesNoEntryOfRemovedReplica() throws IOException {
         // Another shard's entry keeps the WAL from releasing the later records.
         node.storage.createShard(1).appendEntry(node.createApplied(1, 1).entry());

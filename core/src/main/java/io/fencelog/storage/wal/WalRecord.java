@@ -6,7 +6,9 @@ import io.fencelog.protocol.LogEntry;
 import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.file.EntryKinds;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * One write. It refers to its data without copying it.
@@ -22,6 +24,7 @@ public record WalRecord(Type type, int key, EntrySlice body) {
     static final int HEADER_BYTES = 26;
     static final int MAX_DATA_BYTES = 32 << 20;
 
+    private static final int SHARD_BIT_OFFSET = 2;
     private static final List<Type> TYPES = List.of(Type.values());
 
     /** Files store the position of each constant, so constants are only appended. */
@@ -58,8 +61,18 @@ public record WalRecord(Type type, int key, EntrySlice body) {
         return of(type, key, number, 0, new byte[0]);
     }
 
-    public static WalRecord ofMarkerFile(int generation, long fileId, long inodeId) {
-        return of(Type.MARKER_FILE, generation, fileId, inodeId, new byte[0]);
+    /** The data is a bit set. Bit 0 tells it from the empty data of earlier releases, and the metadata shard has bit 1. */
+    public static WalRecord ofMarkerFile(int generation, long fileId, long inodeId, Set<Integer> storedShards) {
+        BitSet bits = new BitSet();
+        bits.set(0);
+        storedShards.forEach(shard -> bits.set(shard + SHARD_BIT_OFFSET));
+        return of(Type.MARKER_FILE, generation, fileId, inodeId, bits.toByteArray());
+    }
+
+    /** Returns whether this {@link Type#MARKER_FILE} record proves that the node had no replica outside {@code shards}. */
+    public boolean listsOnlyShards(Set<Integer> shards) {
+        BitSet bits = BitSet.valueOf(data());
+        return bits.get(0) && bits.stream().skip(1).allMatch(bit -> shards.contains(bit - SHARD_BIT_OFFSET));
     }
 
     private static WalRecord of(Type type, int key, long index, long term, byte[] data) {
