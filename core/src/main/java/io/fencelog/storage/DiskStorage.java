@@ -57,6 +57,7 @@ public final class DiskStorage implements Storage, AutoCloseable {
     final NavigableMap<Integer, DiskShardStore> shards = new TreeMap<>();
     private final SortedMap<Integer, byte[]> nodeValues;
     private final SpaceManager space;
+    private final QuotaProbe quotaProbe;
     private final KeyIndexes keyIndexes;
     private final Checkpointer checkpointer;
     private final List<Scrubber> scrubbers;
@@ -93,6 +94,7 @@ public final class DiskStorage implements Storage, AutoCloseable {
         segmentResources = new SegmentResources(context);
         compactor = new Compactor(segmentResources, unpinnedFiles::add);
         space = new SpaceManager(context.disk, context.reader, context.options, compactor, shards.values());
+        quotaProbe = new QuotaProbe(context);
         WalFiles walFiles = new WalFiles(context.disk, context.fileIds, context.openFiles, context.options);
         WalWriter walWriter = new WalWriter(
                 walFiles,
@@ -381,7 +383,9 @@ public final class DiskStorage implements Storage, AutoCloseable {
         keyIndexes.tick(nowMillis);
         lostHistory.tick(nowMillis);
         space.tick(nowMillis, getBacklogBytes());
-        pool.tick(nowMillis, space.isSpaceLow());
+        boolean isQuotaExhausted = context.disk.hasQuota() && space.isFull();
+        quotaProbe.tick(nowMillis, isQuotaExhausted);
+        pool.tick(nowMillis, space.isSpaceLow(), isQuotaExhausted);
         compactor.tick(nowMillis, space.selectPolicy());
         context.scheduler.tick();
         flush();

@@ -1,6 +1,7 @@
 package io.fencelog.storage;
 
 import io.fencelog.storage.file.StorageOptions;
+import io.fencelog.storage.wal.WalFilePool;
 import io.fencelog.storage.wal.WalProgress;
 import io.fencelog.storage.wal.WriteAheadLog;
 import java.util.Collection;
@@ -12,8 +13,6 @@ import java.util.function.LongConsumer;
  * where a copy of all of them might not fit. Event loop only.
  */
 final class IncrementalCheckpointer {
-    /** One file receives the moved entries, and one the concurrent writes. */
-    private static final int MIN_AVAILABLE_FILES = 2;
 
     private final WriteAheadLog wal;
     private final Collection<DiskShardStore> shards;
@@ -48,7 +47,7 @@ final class IncrementalCheckpointer {
             return;
         }
         WalProgress progress = wal.getProgress();
-        if (wal.countAvailableFiles() > MIN_AVAILABLE_FILES || progress.liveFileCount() < 2) {
+        if (wal.countAvailableFiles() > WalFilePool.MIN_AVAILABLE_FILES || progress.liveFileCount() < 2) {
             endSequence = 0;
         } else if (endSequence != 0 && progress.secondSequence() > endSequence) {
             endSequence = 0;

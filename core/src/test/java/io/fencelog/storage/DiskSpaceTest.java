@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskSpaceTest {
     private final StorageFixture node = StorageFixture.createWithEntries(100);
@@ -114,6 +116,56 @@ class DiskSpaceTest {
         assertThat(node.start().getLastIndex()).isEqualTo(150);
         node.assertHistory(146, 150);
         assertThat(node.listFiles("segment")).singleElement().asString().contains("_146_150_");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void trimFreesSpaceAtHiddenQuota(boolean restarts) throws IOException {
+        long lastIndex = fillHiddenQuota();
+        if (restarts) {
+            node.stop();
+            StorageFixture.Recovered recovered = node.start();
+            assertThat(recovered.getLastIndex()).isEqualTo(lastIndex);
+            node.applyEntries(recovered.appliedIndex() + 1, lastIndex);
+            node.runUntil(node.storage::isFull);
+            node.runMillis(3000);
+        }
+
+        node.saveSnapshot(lastIndex);
+        node.getStore().setTrimOffset(TestEntries.getEndOffset(lastIndex));
+
+        node.runUntil(() -> !node.storage.isFull());
+        node.applyEntries(lastIndex + 1, lastIndex + 100);
+        node.assertHistory(lastIndex + 1, lastIndex + 100);
+    }
+
+    @Test
+    void detectsThatHiddenQuotaWasRaised() {
+        long lastIndex = fillHiddenQuota();
+
+        node.disk.setCapacityBytes(Long.MAX_VALUE);
+
+        node.runUntil(
+                () -> !node.storage.isFull() && node.listFiles("allocating").isEmpty());
+        node.assertHistory(1, lastIndex);
+    }
+
+    /** Appends until storage is full, and returns the last index. The WAL must still circulate. */
+    private long fillHiddenQuota() {
+        node.runMillis(1000);
+        node.disk.hideCapacity();
+        node.disk.setCapacityBytes(node.disk.getUsedBytes() + (400 << 10));
+        long lastIndex = 100;
+        while (!node.storage.isFull()) {
+            lastIndex++;
+            node.applyEntries(lastIndex, lastIndex);
+        }
+        for (int term = 2; term <= 200; term++) {
+            node.waitUntilDurable(node.getStore().saveHardState(new HardState(term, 1, DiskTrust.INTACT)));
+            node.runMillis(100);
+            assertThat(node.storage.isFull()).isTrue();
+        }
+        return lastIndex;
     }
 
     @Test

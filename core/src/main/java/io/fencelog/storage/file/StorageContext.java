@@ -3,6 +3,7 @@ package io.fencelog.storage.file;
 import io.fencelog.protocol.TimeSource;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.FileSource;
+import io.fencelog.storage.disk.QuotaDisk;
 import io.fencelog.storage.disk.UncachedFiles;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -13,7 +14,7 @@ public final class StorageContext {
     /** The delay before a write that ran out of space is attempted again. */
     public static final int RETRY_MILLIS = 200;
 
-    public final Disk disk;
+    public final QuotaDisk disk;
     public final StorageOptions options;
     public final TimeSource time;
     public final FileHeader header;
@@ -36,13 +37,13 @@ public final class StorageContext {
     public final FileSource uncachedFiles;
 
     public StorageContext(
-            Disk disk,
+            Disk volume,
             StorageOptions options,
             StorageExecutors executors,
             TimeSource time,
             FileHeader header,
             int generation) {
-        this.disk = disk;
+        disk = new QuotaDisk(volume, options.walRetainedBytes());
         this.options = options;
         this.time = time;
         this.header = header;

@@ -21,6 +21,12 @@ public final class WalFilePool {
     /** Beyond the retained bytes: the partly released oldest file, the partly written head, and one spare. */
     private static final int EXTRA_FILES = 3;
 
+    /** One file receives the entries that move to the head of the log, and one the concurrent writes. */
+    public static final int MIN_AVAILABLE_FILES = 2;
+
+    /** Adds the oldest file and the head. */
+    private static final int MIN_CIRCULATING_FILES = MIN_AVAILABLE_FILES + 2;
+
     /** How long files beyond the reserve are kept after the log ran out of files. */
     private static final int REUSE_TIMEOUT_MILLIS = 5000;
 
@@ -35,6 +41,7 @@ public final class WalFilePool {
     private WalFiles.@Nullable Allocation allocation;
     private boolean isBusy;
     private boolean isSpaceLow;
+    private boolean isQuotaExhausted;
     private long nowMillis;
     private long nextPreparationMillis = Long.MIN_VALUE;
     private long nextAllocationMillis = Long.MIN_VALUE;
@@ -62,7 +69,9 @@ public final class WalFilePool {
         unusedFiles.add(name);
     }
 
-    public void tick(long nowMillis, boolean isSpaceLow) {
+    /** A quota shows only when nothing is left of it. So if {@code isQuotaExhausted}, the pool frees the space that a trim needs. */
+    public void tick(long nowMillis, boolean isSpaceLow, boolean isQuotaExhausted) {
+        this.isQuotaExhausted = isQuotaExhausted;
         this.nowMillis = nowMillis;
         this.isSpaceLow = isSpaceLow;
         if (log.isOutOfFiles()) {
@@ -83,13 +92,22 @@ public final class WalFilePool {
             freeFile(unusedFiles.remove());
         } else if (nowMillis >= nextAllocationMillis
                 && (isFileNeededSoon()
-                        || (files.getFreeCount() + progress.reserveFileCount() < reserveCount
+                        || (files.getFreeCount() + progress.reserveFileCount() < getTargetCount()
                                 && scheduler.tryAcquire(DiskWork.WAL_ALLOCATION, ioBytes)))) {
             extendPool();
         }
     }
 
+    private int getTargetCount() {
+        return isQuotaExhausted ? MIN_CIRCULATING_FILES : reserveCount;
+    }
+
     private void deleteSurplusFiles() {
+        if (isQuotaExhausted
+                && log.countAvailableFiles() > MIN_AVAILABLE_FILES
+                && files.getFreeCount() + log.getProgress().reserveFileCount() > getTargetCount()) {
+            files.takeFreeFile().ifPresent(deleter::deleteLater);
+        }
         if (isSpaceLow || nowMillis >= lastShortageMillis + REUSE_TIMEOUT_MILLIS) {
             while (files.getFreeCount() >= reserveCount && !unusedFiles.isEmpty()) {
                 deleter.deleteLater(unusedFiles.remove());

@@ -28,6 +28,7 @@ public final class MemoryDisk implements Disk {
     private Hook hook = (operation, name) -> {};
     private RemovalInterceptor removalInterceptor = (names, removal) -> removal.run();
     private long capacityBytes = Long.MAX_VALUE;
+    private boolean isCapacityHidden;
     private long lastFingerprint;
     private int processId;
     private boolean isLocked;
@@ -280,6 +281,11 @@ public final class MemoryDisk implements Disk {
         return () -> inode.badRange = BadRange.NONE;
     }
 
+    /** Makes the capacity a quota, which {@link #getFreeBytes} does not show. */
+    public void hideCapacity() {
+        isCapacityHidden = true;
+    }
+
     public void setInodeId(String name, long inodeId) {
         files.get(name).id = inodeId;
     }
@@ -390,7 +396,9 @@ public final class MemoryDisk implements Disk {
 
     @Override
     public long getFreeBytes() {
-        return capacityBytes == Long.MAX_VALUE ? capacityBytes : Math.max(0, capacityBytes - getUsedBytes());
+        return capacityBytes == Long.MAX_VALUE || isCapacityHidden
+                ? Long.MAX_VALUE
+                : Math.max(0, capacityBytes - getUsedBytes());
     }
 
     /** Every file has the same inode number, so only its times tell a copy. */
