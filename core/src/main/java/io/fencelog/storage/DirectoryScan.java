@@ -55,7 +55,7 @@ final class DirectoryScan {
     /** The files that may hold records which the replay has missed. They stay part of {@link #layout}. */
     final List<FileName> damagedWalFiles;
 
-    /** See {@link WalReplay#areAllReplicasKnown}. */
+    /** Whether the WAL proves that no replica lies wholly in its missing records. */
     final boolean areAllReplicasKnown;
 
     /** See {@link WalReplay#findDetachedEntries}. */
@@ -120,7 +120,7 @@ final class DirectoryScan {
         Stream<FileName> unreadFiles = layout.liveFiles().isEmpty() && !shards.isEmpty()
                 ? layout.releasedFiles().stream()
                 : replay.damagedFiles.stream();
-        areAllReplicasKnown = replay.areAllReplicasKnown;
+        areAllReplicasKnown = replay.markerAfterDamage != null && replay.markerAfterDamage.listsOnlyShards(shards.stream().map(StoredShard::shard).collect(Collectors.toSet()));
         // A replica is deleted only after its entries are redundant or set aside.
         damagedWalFiles = areAllReplicasKnown && shards.isEmpty()
                 ? List.of()

@@ -37,8 +37,8 @@ final class WalReplay implements WalReader.Listener {
     @Nullable
     WalRecord originRecord;
 
-    /** Whether a record after the last damage shows that no replica lies wholly in the missing records. */
-    boolean areAllReplicasKnown;
+    /** The last record of the marker file, unless records are missing after it. */
+@Nullable WalRecord markerAfterDamage;
 
     private long writeId;
 
@@ -71,7 +71,7 @@ final class WalReplay implements WalReader.Listener {
             case BOOT -> originRecord = record;
             case MARKER_FILE -> {
                 originRecord = record;
-                areAllReplicasKnown |= record.listsOnlyShards(manifests.keySet());
+                markerAfterDamage = record;
             }
             case MARKER, RELEASE -> {}
         }
@@ -79,7 +79,7 @@ final class WalReplay implements WalReader.Listener {
 
     @Override
     public void onDamage(String description) {
-        areAllReplicasKnown = false;
+        markerAfterDamage = null;
         if (damage.isEmpty()) {
             entriesBeforeDamage = entriesByShard;
         }
@@ -102,7 +102,7 @@ final class WalReplay implements WalReader.Listener {
 
     @Override
     public void onReadError(String description) {
-        areAllReplicasKnown = false;
+        markerAfterDamage = null;
         damage.add(description);
     }
 

@@ -127,8 +127,9 @@ class DiskSpaceTest {
             StorageFixture.Recovered recovered = node.start();
             assertThat(recovered.getLastIndex()).isEqualTo(lastIndex);
             node.applyEntries(recovered.appliedIndex() + 1, lastIndex);
-            node.runUntil(node.storage::isFull);
             node.runMillis(3000);
+lastIndex = appendUntilFull(lastIndex);
+node.runMillis(3000);
         }
 
         node.saveSnapshot(lastIndex);
@@ -150,16 +151,14 @@ class DiskSpaceTest {
         node.assertHistory(1, lastIndex);
     }
 
-    /** Appends until storage is full, and returns the last index. The WAL must still circulate. */
+    private long appendUntilFull(long appliedIndex) { long lastIndex = appliedIndex; while (!node.storage.isFull()) { lastIndex++; assertThat(lastIndex).isLessThan(10_000); node.applyEntries(lastIndex, lastIndex); } return lastIndex; }
+
+/** Appends until storage is full, and returns the last index. The WAL must still circulate. */
     private long fillHiddenQuota() {
         node.runMillis(1000);
         node.disk.hideCapacity();
         node.disk.setCapacityBytes(node.disk.getUsedBytes() + (400 << 10));
-        long lastIndex = 100;
-        while (!node.storage.isFull()) {
-            lastIndex++;
-            node.applyEntries(lastIndex, lastIndex);
-        }
+        long lastIndex = appendUntilFull(100);
         for (int term = 2; term <= 200; term++) {
             node.waitUntilDurable(node.getStore().saveHardState(new HardState(term, 1, DiskTrust.INTACT)));
             node.runMillis(100);

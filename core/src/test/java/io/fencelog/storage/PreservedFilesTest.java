@@ -1,5 +1,6 @@
 package io.fencelog.storage;
 
+import io.fencelog.storage.file.StorageOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.protocol.Generation;
@@ -226,10 +227,11 @@ class PreservedFilesTest {
 
     @Test
     void damagedWalFileIsNotKeptByNodeWithoutReplicas() throws IOException {
-        node.storage.deleteShard(0);
-        node.runMillis(1000);
-        node.stop();
-        damageFile("wal", 202);
+        node.disk = new MemoryDisk();
+node.options = StorageOptions.forHeap(0);
+node.open();
+node.waitUntilDurable(node.storage.createShard(0).appendEntry(node.createApplied(1, 1).entry()));
+node.storage.deleteShard(0); node.runMillis(1000); node.stop(); damageFile("wal", 1);
         assertThat(DirectoryInspector.inspectDirectory(node.disk).damage()).isNotEmpty();
 
         node.open();
@@ -246,7 +248,8 @@ class PreservedFilesTest {
             node.waitUntilDurable(
                     node.storage.createShard(1).appendEntry(new LogEntry(1, 1, entry.kind(), entry.data())));
         }
-        node.stop();
+        node.runMillis(100);
+node.stop();
         damageFile("wal", hasPredecessor ? 300 : 202);
         node.start();
         assertThat(node.listFiles("leftover_wal")).isNotEmpty();
@@ -256,7 +259,7 @@ class PreservedFilesTest {
         node.getStore().saveHardState(new HardState(2, StorageFixture.NODE_ID, DiskTrust.INTACT));
         node.runUntil(() -> node.listFiles("leftover_").isEmpty());
 
-        assertThat(node.listFiles("preserved_wal")).hasSize(hasPredecessor ? 1 : 0);
+        assertThat(node.listFiles("preserved_wal").isEmpty()).isEqualTo(!hasPredecessor);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.fencelog.storage;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.api.FuzzedDataProvider;
@@ -84,7 +85,7 @@ class WalReplayFuzzTest {
         }
         WalRecord record = input.consumeBoolean()
                 ? WalRecord.ofNumber(WalRecord.Type.BOOT, input.consumeInt(), inodeId)
-                : WalRecord.ofMarkerFile(input.consumeInt(), input.consumeLong(), inodeId);
+                : WalRecord.ofMarkerFile(input.consumeInt(), input.consumeLong(), inodeId, Set.of());
 
         if (MarkerFile.isOriginal(disk, markers, record)) {
             assertThat(markers).hasSize(1);

@@ -358,7 +358,7 @@ public final class MemoryDisk implements Disk {
     public DiskFile open(String name, Mode mode) throws IOException {
         if (mode.isWritable() && !files.containsKey(name)) {
             hook.beforeOperation(Operation.CREATE, name);
-            if (getFreeBytes() == 0) {
+            if (getUnusedBytes() == 0) {
                 throw new DiskFullException(name, null);
             }
             Inode created = new Inode();
@@ -396,9 +396,9 @@ public final class MemoryDisk implements Disk {
 
     @Override
     public long getFreeBytes() {
-        return capacityBytes == Long.MAX_VALUE || isCapacityHidden
-                ? Long.MAX_VALUE
-                : Math.max(0, capacityBytes - getUsedBytes());
+        return isCapacityHidden ? Long.MAX_VALUE : getUnusedBytes(); }
+
+private long getUnusedBytes() { return capacityBytes == Long.MAX_VALUE ? capacityBytes : Math.max(0, capacityBytes - getUsedBytes());
     }
 
     /** Every file has the same inode number, so only its times tell a copy. */
@@ -477,7 +477,7 @@ public final class MemoryDisk implements Disk {
                         "invalid write: mode=%s, position=%d, length=%d".formatted(mode, position, source.remaining()));
             }
             int start = (int) position;
-            int end = inode.allocateRange(start, start + source.remaining(), getFreeBytes());
+            int end = inode.allocateRange(start, start + source.remaining(), getUnusedBytes());
             if (start < end) {
                 inode.markDirty(start, end);
                 source.get(inode.bytes, start, end - start);
