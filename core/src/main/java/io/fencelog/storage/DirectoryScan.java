@@ -120,7 +120,9 @@ final class DirectoryScan {
         Stream<FileName> unreadFiles = layout.liveFiles().isEmpty() && !shards.isEmpty()
                 ? layout.releasedFiles().stream()
                 : replay.damagedFiles.stream();
-        areAllReplicasKnown = replay.markerAfterDamage != null && replay.markerAfterDamage.listsOnlyShards(shards.stream().map(StoredShard::shard).collect(Collectors.toSet()));
+        areAllReplicasKnown = replay.markerAfterDamage != null
+                && replay.markerAfterDamage.listsOnlyShards(
+                        shards.stream().map(StoredShard::shard).collect(Collectors.toSet()));
         // A replica is deleted only after its entries are redundant or set aside.
         damagedWalFiles = areAllReplicasKnown && shards.isEmpty()
                 ? List.of()

@@ -22,14 +22,14 @@ final class QuotaProbe {
     private long intervalMillis = MIN_INTERVAL_MILLIS;
     private long intervalStartMillis;
     private boolean isRunning;
-private boolean isQuotaExhausted;
+    private boolean isQuotaExhausted;
 
     QuotaProbe(StorageContext context) {
         this.context = context;
     }
 
     void tick(long nowMillis, boolean isQuotaExhausted) {
-this.isQuotaExhausted = isQuotaExhausted;
+        this.isQuotaExhausted = isQuotaExhausted;
         if (!isQuotaExhausted) {
             intervalMillis = MIN_INTERVAL_MILLIS;
         }
@@ -45,7 +45,7 @@ this.isQuotaExhausted = isQuotaExhausted;
 
     private void submitStep(FileName name, long position) {
         int ioBytes = context.options.ioBytes();
-boolean isNeeded = isQuotaExhausted;
+        boolean isNeeded = isQuotaExhausted;
         context.scheduler.submitStep(
                 DiskWork.SCAN,
                 completion -> context.reader.submit(() -> extendOrDeleteFile(name, position, isNeeded), isExtended -> {
@@ -58,7 +58,9 @@ boolean isNeeded = isQuotaExhausted;
     }
 
     /** Returns false if the probe has ended. */
-    private boolean extendOrDeleteFile(FileName name, long position, boolean isNeeded) throws IOException { boolean isExtended = isNeeded && context.disk.hasQuota()
+    private boolean extendOrDeleteFile(FileName name, long position, boolean isNeeded) throws IOException {
+        boolean isExtended = isNeeded
+                && context.disk.hasQuota()
                 && TaskRunner.tryRun(() -> {
                     if (position == 0) {
                         context.fileIds.storeBound(FileIds.Creator.READER);

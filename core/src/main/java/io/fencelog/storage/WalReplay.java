@@ -38,7 +38,8 @@ final class WalReplay implements WalReader.Listener {
     WalRecord originRecord;
 
     /** The last record of the marker file, unless records are missing after it. */
-@Nullable WalRecord markerAfterDamage;
+    @Nullable
+    WalRecord markerAfterDamage;
 
     private long writeId;
 

@@ -128,8 +128,8 @@ class DiskSpaceTest {
             assertThat(recovered.getLastIndex()).isEqualTo(lastIndex);
             node.applyEntries(recovered.appliedIndex() + 1, lastIndex);
             node.runMillis(3000);
-lastIndex = appendUntilFull(lastIndex);
-node.runMillis(3000);
+            lastIndex = appendUntilFull(lastIndex);
+            node.runMillis(3000);
         }
 
         node.saveSnapshot(lastIndex);
@@ -151,9 +151,17 @@ node.runMillis(3000);
         node.assertHistory(1, lastIndex);
     }
 
-    private long appendUntilFull(long appliedIndex) { long lastIndex = appliedIndex; while (!node.storage.isFull()) { lastIndex++; assertThat(lastIndex).isLessThan(10_000); node.applyEntries(lastIndex, lastIndex); } return lastIndex; }
+    private long appendUntilFull(long appliedIndex) {
+        long lastIndex = appliedIndex;
+        while (!node.storage.isFull()) {
+            lastIndex++;
+            assertThat(lastIndex).isLessThan(10_000);
+            node.applyEntries(lastIndex, lastIndex);
+        }
+        return lastIndex;
+    }
 
-/** Appends until storage is full, and returns the last index. The WAL must still circulate. */
+    /** Appends until storage is full, and returns the last index. The WAL must still circulate. */
     private long fillHiddenQuota() {
         node.runMillis(1000);
         node.disk.hideCapacity();

@@ -1,6 +1,5 @@
 package io.fencelog.storage;
 
-import io.fencelog.storage.file.StorageOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.protocol.Generation;
@@ -13,6 +12,7 @@ import io.fencelog.storage.disk.DiskFullException;
 import io.fencelog.storage.disk.MemoryDisk;
 import io.fencelog.storage.disk.RestoreTool;
 import io.fencelog.storage.file.FileBytes;
+import io.fencelog.storage.file.StorageOptions;
 import io.fencelog.storage.keys.KeyIndex;
 import io.fencelog.storage.keys.KeyLookup;
 import java.io.IOException;
@@ -228,10 +228,14 @@ class PreservedFilesTest {
     @Test
     void damagedWalFileIsNotKeptByNodeWithoutReplicas() throws IOException {
         node.disk = new MemoryDisk();
-node.options = StorageOptions.forHeap(0);
-node.open();
-node.waitUntilDurable(node.storage.createShard(0).appendEntry(node.createApplied(1, 1).entry()));
-node.storage.deleteShard(0); node.runMillis(1000); node.stop(); damageFile("wal", 1);
+        node.options = StorageOptions.forHeap(0);
+        node.open();
+        node.waitUntilDurable(
+                node.storage.createShard(0).appendEntry(node.createApplied(1, 1).entry()));
+        node.storage.deleteShard(0);
+        node.runMillis(1000);
+        node.stop();
+        damageFile("wal", 1);
         assertThat(DirectoryInspector.inspectDirectory(node.disk).damage()).isNotEmpty();
 
         node.open();
@@ -249,7 +253,7 @@ node.storage.deleteShard(0); node.runMillis(1000); node.stop(); damageFile("wal"
                     node.storage.createShard(1).appendEntry(new LogEntry(1, 1, entry.kind(), entry.data())));
         }
         node.runMillis(100);
-node.stop();
+        node.stop();
         damageFile("wal", hasPredecessor ? 300 : 202);
         node.start();
         assertThat(node.listFiles("leftover_wal")).isNotEmpty();

@@ -1,6 +1,5 @@
 package io.fencelog.storage;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.api.FuzzedDataProvider;
@@ -20,6 +19,7 @@ import io.fencelog.storage.wal.WalRecord;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.MethodSource;
 

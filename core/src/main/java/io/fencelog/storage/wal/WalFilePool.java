@@ -92,10 +92,14 @@ public final class WalFilePool {
             freeFile(unusedFiles.remove());
         } else if (nowMillis >= nextAllocationMillis
                 && (isFileNeededSoon()
-                        || (files.getFreeCount() + progress.reserveFileCount() < getTargetCount()
+                        || (countFiles() < getTargetCount()
                                 && scheduler.tryAcquire(DiskWork.WAL_ALLOCATION, ioBytes)))) {
             extendPool();
         }
+    }
+
+    private int countFiles() {
+        return files.getFreeCount() + log.getProgress().reserveFileCount();
     }
 
     private int getTargetCount() {
@@ -103,9 +107,11 @@ public final class WalFilePool {
     }
 
     private void deleteSurplusFiles() {
-        if (isQuotaExhausted
-                && log.countAvailableFiles() > MIN_AVAILABLE_FILES
-                && files.getFreeCount() + log.getProgress().reserveFileCount() > getTargetCount()) {
+        if (isQuotaExhausted && allocation != null && !isFileNeededSoon() && countFiles() >= getTargetCount()) {
+            deleter.deleteLater(allocation.name);
+            allocation = null;
+        }
+        if (isQuotaExhausted && log.countAvailableFiles() > MIN_AVAILABLE_FILES && countFiles() > getTargetCount()) {
             files.takeFreeFile().ifPresent(deleter::deleteLater);
         }
         if (isSpaceLow || nowMillis >= lastShortageMillis + REUSE_TIMEOUT_MILLIS) {

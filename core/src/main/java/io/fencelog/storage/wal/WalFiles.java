@@ -109,7 +109,7 @@ public final class WalFiles {
      */
     final class Allocation {
         private final FileIds.Creator creator;
-        private final long fileId = fileIds.allocateId();
+        final FileName name = FileName.of(FileName.Kind.ALLOCATING, fileIds.allocateId());
         private final int endPosition;
         private int position;
 
@@ -123,7 +123,7 @@ public final class WalFiles {
             if (position == 0) {
                 fileIds.storeBound(creator);
             }
-            FileName name = FileName.of(FileName.Kind.ALLOCATING, fileId);
+
             try (DiskFile file = disk.open(name.toString(), Disk.Mode.WRITE_DIRECT)) {
                 int length = Math.min(zeros.capacity(), endPosition - position);
                 file.write(zeros.slice(0, length), position);

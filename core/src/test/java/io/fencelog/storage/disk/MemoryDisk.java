@@ -396,9 +396,11 @@ public final class MemoryDisk implements Disk {
 
     @Override
     public long getFreeBytes() {
-        return isCapacityHidden ? Long.MAX_VALUE : getUnusedBytes(); }
+        return isCapacityHidden ? Long.MAX_VALUE : getUnusedBytes();
+    }
 
-private long getUnusedBytes() { return capacityBytes == Long.MAX_VALUE ? capacityBytes : Math.max(0, capacityBytes - getUsedBytes());
+    private long getUnusedBytes() {
+        return capacityBytes == Long.MAX_VALUE ? capacityBytes : Math.max(0, capacityBytes - getUsedBytes());
     }
 
     /** Every file has the same inode number, so only its times tell a copy. */
