@@ -6,7 +6,7 @@ A replica had moved away, and one flipped bit in the WAL then produced a `lost-h
 The replay kept the entries before the damage, although a later record deleted the replica. Such a record, or a reset, now removes them too: it is written only after its entries are redundant or set aside.
 This changes no format.
 
-The script still fails, because its node has no replica left and preserves the damaged WAL file. Such a node looks like one whose only replicas were in the unreadable records,
-so deleting the file could lose them.
+A node with no replica left still preserved the damaged WAL file, because it looked like one whose only replicas were in the unreadable records.
+The [marker's record](bug-new-replica-preserves-wal.md) now tells them apart.
 
-Test: `PreservedFilesTest.damagedWalRevivesNoEntryOfRemovedReplica`. Script: `removed-replica-reappears-as-lost-history`.
+Tests: `PreservedFilesTest.damagedWalRevivesNoEntryOfRemovedReplica` and `damagedWalFileIsNotKeptByNodeWithoutReplicas`. Script: `removed-replica-reappears-as-lost-history`.
