@@ -1,8 +1,11 @@
-# Open: a shard opens before a started lost node is read
+# A shard opened before a started lost node was read
 
 A model found this in an independent test of keys and credits.
-If `keys reconcile` directly follows the start of the lost nodes, it ignores them, and a cancelled key that they hold commits. It showed in 4 of 5 runs.
+If `keys reconcile` directly followed the start of the lost nodes, it ignored them, and a cancelled key that they held committed. It showed in 4 of 5 runs.
 
-`LostKeyImport` waits only for nodes that are connected. The manual now waits for them, which is no fix. Not tried yet: refuse the opening until each absent node answers or is named as lost.
+`LostKeyImport` waited only for nodes that were connected, and so took silence for an empty disk. A shard now opens only when each of its nodes has answered, or is named
+with `--lost`. The list of the recovery is not reused, because those are the nodes that the operator starts again. A named node that runs is still read.
 
-Expected failure: `opening-overtakes-started-lost-node`.
+The cost: an opening beside a stopped node needs the option.
+
+`LostKeyImportScenarioTest.openingWaitsForAnUnreachableNodeThatIsNotNamedAsLost` shows it. On processes: `tools/reproductions/run opening-overtakes-started-lost-node`.

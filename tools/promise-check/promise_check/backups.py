@@ -72,6 +72,6 @@ def read_restored_state(cluster: Cluster, writes: list[Call]) -> None:
     readers = [ShardReader(cluster, shard, writes) for shard in range(SHARD_COUNT)]
     with ThreadPoolExecutor(SHARD_COUNT) as executor:
         list(executor.map(read_shard, readers))
-        cluster.run_command("keys reconcile --yes")
+        cluster.run_command("keys reconcile --yes --new-keys-since 2020-01-01T00:00:00Z")
         list(executor.map(retry_writes, readers))
     cluster.wait_until_credited()

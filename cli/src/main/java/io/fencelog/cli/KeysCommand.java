@@ -1,5 +1,10 @@
 package io.fencelog.cli;
 
+import java.util.Set;
+import java.util.Objects;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Help.Visibility;
 import io.fencelog.api.Verdict;
 import io.fencelog.client.FencelogTransport;
 import io.fencelog.client.admin.ClusterAdmin;
@@ -40,7 +45,7 @@ final class KeysCommand {
 
     @Command(
             name = "reconcile",
-            description = "Opens the shards that have lost history. Absent keys then count as new.")
+            description = "Opens the shards that have lost history. Absent keys then count as new, unless they contain an earlier time.")
     void reconcileKeys(
             @Mixin ClusterOptions cluster,
             @Mixin ShardOptions shards,
@@ -57,11 +62,20 @@ final class KeysCommand {
                             description =
                                     "Allows replays without the orphaned credits that cannot be identified. The shards stay closed.")
                     boolean skipsOrphans,
+            @Option(names = "--lost", paramLabel = "NODE", split = ",", showDefaultValue = Visibility.NEVER,
+                            description = "The nodes whose data is gone. A shard waits for the lost keys on all its other nodes.")
+                    @Nullable Set<Integer> lostNodeIds,
+            @Option(names = "--new-keys-since", paramLabel = "TIME", showDefaultValue = Visibility.NEVER,
+                            description = "An absent UUIDv7 or ULID counts as new from this time on, such as 2026-05-04T12:00:00Z, instead of from the recovery.")
+                    @Nullable Instant newKeysSince,
             @Option(names = "--yes", description = "Confirms that the lost payments and cancellations are replayed.")
                     boolean confirmed)
             throws IOException {
         if (skipsOrphans && abandonedCount != 0) {
             throw new UsageException("--skip-orphans and --abandon-before exclude each other");
+        }
+        if ((skipsOrphans || abandonedCount != 0) && (lostNodeIds != null || newKeysSince != null)) {
+            throw new UsageException("--lost and --new-keys-since exclude --skip-orphans and --abandon-before");
         }
         if (skipsOrphans) {
             skipOrphans(cluster, shards, output, confirmed);
@@ -75,16 +89,20 @@ final class KeysCommand {
             List<Integer> selected =
                     abandonedCount == 0 ? shards.getShards(transport) : List.of(shards.getShard(transport));
             for (int shard : selected) {
-                new ClusterAdmin(transport)
-                        .reconcileKeys(shard, transport.describe(shard).join().generation(), abandonedCount)
-                        .join();
+                ClusterAdmin admin = new ClusterAdmin(transport);
+                long generation = transport.describe(shard).join().generation();
+                if (abandonedCount == 0) {
+                    admin.openShard(shard, generation, newKeysSince == null ? 0 : Math.max(1, newKeysSince.toEpochMilli()), lostNodeIds == null ? Set.of() : lostNodeIds).join();
+                } else {
+                    admin.reconcileKeys(shard, generation, abandonedCount).join();
+                }
             }
             output.printResult(
                     Map.of("shards", selected),
                     (abandonedCount == 0
                                     ? "Absent keys count as new on shards "
                                     : "The missing keys count as absent on shards ")
-                            + selected + ".");
+                            + selected + (abandonedCount == 0 ? ", except a UUIDv7 or ULID from before " + Objects.toString(newKeysSince, "the recovery") : "") + ".");
         }
     }
 

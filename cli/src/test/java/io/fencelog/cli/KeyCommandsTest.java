@@ -43,7 +43,7 @@ class KeyCommandsTest {
         }
         cluster.startNode(1);
         cluster.confirmCopy();
-        cluster.reconcileKeys();
+        runCommand(ExitCodes.SUCCESS, "keys reconcile --yes --new-keys-since 2022-02-22T19:22:22Z");
     }
 
     @AfterAll

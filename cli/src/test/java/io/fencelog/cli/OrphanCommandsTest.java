@@ -25,6 +25,7 @@ class OrphanCommandsTest {
 
     private EmbeddedCluster cluster;
     private int survivorId;
+    private String lostNodes;
     private String secondRequestId;
 
     @BeforeEach
@@ -48,6 +49,7 @@ class OrphanCommandsTest {
         runCommand(0, FIRST_TRANSFER);
         secondRequestId =
                 runJsonCommand(0, SECOND_TRANSFER).required("requestId").asString();
+        lostNodes = nodeIds.get(0) + "," + nodeIds.get(1);
         cluster.crashNode(nodeIds.get(0));
         cluster.crashNode(nodeIds.get(1));
         cluster.startNode(survivorId);
@@ -76,7 +78,7 @@ class OrphanCommandsTest {
                 "ledger transfer 1 999 20 --replay --idempotency-key "
                         + orphan.required("requestId").asString());
         runCommand(ExitCodes.FAILURE, SECOND_TRANSFER + " --replay");
-        runCommand(0, "keys reconcile --yes");
+        runCommand(0, "keys reconcile --yes --lost " + lostNodes);
         runCommand(ExitCodes.FAILURE, SECOND_TRANSFER);
 
         assertThat(readBalance(1)).isEqualTo(80);

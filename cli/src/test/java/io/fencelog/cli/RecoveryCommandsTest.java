@@ -60,7 +60,7 @@ class RecoveryCommandsTest {
 
         cluster.startNode(2);
         cluster.startNode(3);
-        assertThat(runOnline("keys reconcile --yes")).isZero();
+        assertThat(runOnline("keys reconcile --lost 1 --yes")).isZero();
         assertThat(runOnline("ledger deposit 1 3 --client-id engine")).isZero();
         assertThat(readBalance(1)).isEqualTo(123);
     }
@@ -74,7 +74,7 @@ class RecoveryCommandsTest {
         assertThat(runOnline("unsafe-recover --shard 0,1 --lost 1,2 --yes")).isZero();
 
         assertThat(runOnline("resolve engine:1:1:1")).isZero();
-        assertThat(runOnline("keys reconcile --yes")).isZero();
+        assertThat(runOnline("keys reconcile --lost 1,2 --yes")).isZero();
         assertThat(runOnline("ledger transfer 1 4 30 --client-id engine")).isZero();
         assertThat(runOnline("resolve engine:1:2:1")).isEqualTo(ExitCodes.FAILURE);
         assertThat(runOnline("read --shard 1 --from 2 --generation 0")).isEqualTo(ExitCodes.FAILURE);

@@ -8,7 +8,6 @@ import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Setting;
 import io.fencelog.replica.state.ShardState;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 
 /**
  * Advances a shard's key clock while it leads. The clock starts at the logged time at which the retention was set, and then gains no
@@ -73,12 +72,13 @@ final class KeyExpiry {
     }
 
     /**
-     * Runs {@code opening} once every key that the lost history can have expired is expired again. That history ended before its
-     * successor's generation began, and had the logged retention or the current one. A failure goes to {@code callback}.
+     * Runs {@code opening} once the current retention is applied through the start of the generation. The logged retention is
+     * not used, because the lost history may have changed it; {@code KeyState.findPossibleLoss} refuses the keys that expired
+     * under a shorter one. A failure goes to {@code callback}.
      */
-    void restoreHorizon(Command.ReconcileKeys reconciliation, Consumer<Reply> callback, Runnable opening) {
+    void restoreHorizon(long requestedGeneration, Consumer<Reply> callback, Runnable opening) {
         long generation = state.getLostGeneration();
-        if (canExpireKeys() || reconciliation.generation() != generation) {
+        if (canExpireKeys() || requestedGeneration != generation) {
             opening.run();
             return;
         }
@@ -97,11 +97,10 @@ final class KeyExpiry {
             }
             long clockMillis = Math.max(
                     state.getKeys().getClockMillis(), Math.min(wallMillis, Generation.getStartMillis(generation)));
-            LongStream.of(state.getKeys().getRetentionMillis(), metadata.getSetting(Setting.KEY_RETENTION_MILLIS))
-                    .filter(retentionMillis -> retentionMillis > 0)
-                    .min()
-                    .ifPresent(
-                            retentionMillis -> replica.propose(new Command.ExpireKeys(clockMillis, retentionMillis)));
+            long retentionMillis = metadata.getSetting(Setting.KEY_RETENTION_MILLIS);
+            if (retentionMillis > 0) {
+                replica.propose(new Command.ExpireKeys(clockMillis, retentionMillis));
+            }
             opening.run();
             replica.requestFlush();
         });

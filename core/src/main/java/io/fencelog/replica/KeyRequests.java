@@ -191,7 +191,8 @@ final class KeyRequests {
                     "requestId=%s is in a lost-history file, so it may have been answered; it has no verdict until an administrator replays it"
                             .formatted(id.toRequestId(replica.getShard())));
         }
-        return state.getKeys().findUnreconciledLoss(state.getLostGeneration());
+        Reply.Failure refusal = state.getKeys().findUnreconciledLoss(state.getLostGeneration());
+        return refusal != null || isReplay ? refusal : state.getKeys().findPossibleLoss(id, state.getLostGeneration());
     }
 
     private Reply.@Nullable Failure findRecordKeyRefusal(@Nullable IdempotencyKey key) {

@@ -1,5 +1,6 @@
 package io.fencelog.replica;
 
+import java.util.Set;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.BackupRequest;
 import io.fencelog.protocol.Command;
@@ -114,7 +115,9 @@ final class LeaderService {
                 && resolve.session().isKeyed()) {
             keys.resolve(resolve, isReplay, callback);
         } else if (request instanceof Command.ReconcileKeys reconciliation) {
-            reconcileKeys(reconciliation, callback);
+            reconcileKeys(reconciliation, reconciliation.generation(), Set.of(), callback);
+        } else if (request instanceof Command.OpenShard opening) {
+            reconcileKeys(opening, opening.generation(), opening.parseLostNodeIds(), callback);
         } else if (request instanceof Command.AbandonKeys abandonment) {
             keyAbandonment.abandonKeys(abandonment, callback);
         } else if (request instanceof Command.Trim && spellingScan.blocksTrims()) {
@@ -165,11 +168,11 @@ final class LeaderService {
         reads.failAll(failure);
     }
 
-    private void reconcileKeys(Command.ReconcileKeys command, Consumer<Reply> callback) {
-        Reply.Failure refusal = lostKeys.findOpeningRefusal();
+    private void reconcileKeys(Command command, long generation, Set<Integer> lostNodeIds, Consumer<Reply> callback) {
+        Reply.Failure refusal = lostKeys.findOpeningRefusal(lostNodeIds);
         if (refusal == null) {
             keyExpiry.restoreHorizon(
-                    command,
+                    generation,
                     callback,
                     () -> proposals.add(command, reply -> openingReport.sendReport(() -> callback.accept(reply))));
         } else {

@@ -72,8 +72,8 @@ final class LostKeyImport {
         }
     }
 
-    /** Returns why the shard must not open yet, or null. */
-    Reply.@Nullable Failure findOpeningRefusal() {
+    /** Returns why the shard must not open yet, or null. The files of {@code lostNodeIds} are awaited only while they run. */
+    Reply.@Nullable Failure findOpeningRefusal(Set<Integer> lostNodeIds) {
         if (state.getRecoveryStage() == RecoveryStage.ORPHANS) {
             // Apply refuses this too, but the search may end before the entry.
             return new Reply.Failure(
@@ -86,6 +86,15 @@ final class LostKeyImport {
             return null;
         }
         updateSources();
+        Set<Integer> absentIds = findHolderIds();
+        absentIds.removeAll(sourcesByNode.keySet());
+        absentIds.removeAll(lostNodeIds);
+        if (!absentIds.isEmpty()) {
+            return new Reply.Failure(
+                    ErrorCode.UNAVAILABLE,
+                    "nodes %s are unreachable, and may hold idempotency keys that shard=%d has lost; start them, or name them with --lost (lostNodes over HTTP) if their data is gone"
+                            .formatted(absentIds, replica.getShard()));
+        }
         List<Integer> pendingIds = sourcesByNode.entrySet().stream()
                 .filter(source -> !source.getValue().isComplete)
                 .map(Map.Entry::getKey)
@@ -98,9 +107,14 @@ final class LostKeyImport {
                                 .formatted(replica.getShard(), pendingIds));
     }
 
-    private void updateSources() {
+    private Set<Integer> findHolderIds() {
         Set<Integer> nodeIds = new TreeSet<>(context.host().getMetadata().getPlacement(replica.getShard()));
         nodeIds.addAll(replica.getMembership().getMembers());
+        return nodeIds;
+    }
+
+    private void updateSources() {
+        Set<Integer> nodeIds = findHolderIds();
         nodeIds.removeIf(nodeId ->
                 nodeId != context.raft().nodeId() && !context.raft().peers().isAlive(nodeId));
         sourcesByNode.keySet().retainAll(nodeIds);

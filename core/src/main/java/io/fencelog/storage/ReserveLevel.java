@@ -51,6 +51,7 @@ public enum ReserveLevel {
                     SKIP_ORPHANS,
                     ABANDON_RECORDS,
                     RECONCILE_KEYS,
+                    OPEN_SHARD,
                     ABANDON_KEYS,
                     ADVANCE_SPELLING_SCAN,
                     FINISH_ORPHANS -> ALWAYS;

@@ -1,5 +1,8 @@
 package io.fencelog.protocol;
 
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import io.fencelog.api.Limits;
 import io.fencelog.api.MessageStream;
 import io.fencelog.api.RequestId;
@@ -230,7 +233,7 @@ public sealed interface Command extends Request {
     record ExpireKeys(long clockMillis, long retentionMillis) implements Command {}
 
     /**
-     * Makes absent idempotency keys count as new after the loss of history at {@code generation}; answered with {@link Reply.Done}.
+     * Opens a shard after its loss of history at {@code generation}; answered with {@link Reply.Done}.
      *
      * @param abandonedCount 0, except in entries before format 4, which used this command for {@link AbandonKeys} too
      */
@@ -238,6 +241,34 @@ public sealed interface Command extends Request {
         @Override
         public void checkFields() {
             Limits.checkRange("abandonedCount", abandonedCount, 0, Long.MAX_VALUE);
+        }
+    }
+
+    /**
+     * A {@link ReconcileKeys} with what only the operator knows.
+     *
+     * @param newKeysSinceMillis absent keys that contain at least this time count as new; 0 for the start of {@code generation}
+     * @param lostNodes the comma-separated IDs of the nodes whose {@code lost-history} files are not awaited
+     */
+    record OpenShard(long generation, long newKeysSinceMillis, String lostNodes) implements Command {
+        private static final int MAX_LOST_NODES_LENGTH = 8192;
+
+        /** Returns a {@link ReconcileKeys} if that is equivalent, because every format with keys has it. */
+        public static Command createCommand(long generation, long newKeysSinceMillis, Set<Integer> lostNodeIds) {
+            return newKeysSinceMillis == 0 && lostNodeIds.isEmpty()
+                    ? new ReconcileKeys(generation, 0)
+                    : new OpenShard(generation, newKeysSinceMillis, lostNodeIds.stream().sorted().map(String::valueOf).collect(Collectors.joining(",")));
+        }
+
+        public Set<Integer> parseLostNodeIds() {
+            return lostNodes.isEmpty() ? Set.of() : Stream.of(lostNodes.split(",", -1)).map(Integer::valueOf).collect(Collectors.toSet());
+        }
+
+        @Override
+        public void checkFields() {
+            Limits.checkRange("newKeysSinceMillis", newKeysSinceMillis, 0, Long.MAX_VALUE);
+            Limits.checkRange("lostNodes length", lostNodes.length(), 0, MAX_LOST_NODES_LENGTH);
+            parseLostNodeIds().forEach(nodeId -> Limits.checkRange("lost node", nodeId, 1, Integer.MAX_VALUE));
         }
     }
 

@@ -37,6 +37,7 @@ public enum CommandType {
     SETTLE_ORPHANS(72, Command.SettleOrphans.class, Sender.LEADER, ReplicatedFormat.V4),
     SKIP_ORPHANS(73, Command.SkipOrphans.class, Sender.LEADER, ReplicatedFormat.V4),
     RESTART_STREAM(74, Command.RestartStream.class, Sender.NODE, ReplicatedFormat.V4),
+    OPEN_SHARD(69, Command.OpenShard.class, Sender.CLIENT, ReplicatedFormat.V4),
     ;
 
     /** Who may request a command. */

@@ -2,6 +2,10 @@ package io.fencelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import io.fencelog.protocol.SessionId;
+import io.fencelog.protocol.KeyId;
+import io.fencelog.api.RequestId;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.RecordVerdict;
@@ -33,7 +37,7 @@ class LostExpiryScenarioTest extends LostKeyScenario {
 
     @ParameterizedTest
     @ValueSource(longs = {20_000, 3_600_000, 0})
-    void keyThatExpiredInTheLostHistoryStaysExpired(long laterRetentionMillis) {
+    void keyThatExpiredInTheLostHistoryCannotCommit(long laterRetentionMillis) {
         changeSetting(Setting.KEY_RETENTION_MILLIS, 20_000);
         KeyedPayment expired = createPayment();
         stopSurvivor();
@@ -47,7 +51,50 @@ class LostExpiryScenarioTest extends LostKeyScenario {
         assertThat(awaitAnswer(new Request.Replay(lost.createAppend()))).isEqualTo(RecordVerdict.Status.APPLIED);
         operator.reconcileKeys();
 
+        boolean isRetentionUnchanged = laterRetentionMillis == 20_000;
+        assertThat(awaitAnswer(expired.createAppend())).isEqualTo(isRetentionUnchanged ? ErrorCode.KEY_EXPIRED : ErrorCode.HISTORY_LOST);
+        assertThat(awaitAnswer(lost.createAppend())).isEqualTo(isRetentionUnchanged ? ErrorCode.KEY_EXPIRED : RecordVerdict.Status.DUPLICATE);
+        assertThat(awaitAnswer(new Request.Replay(recent.createAppend()))).isEqualTo(RecordVerdict.Status.APPLIED);
+    }
+
+    @Test
+    void keyThatExpiredUnderALostRetentionCannotCommit() {
+        KeyedPayment expired = createPayment();
+        stopSurvivor();
+        changeSetting(Setting.KEY_RETENTION_MILLIS, 2000);
         assertThat(awaitAnswer(expired.createAppend())).isEqualTo(ErrorCode.KEY_EXPIRED);
-        assertThat(awaitAnswer(recent.createAppend())).isEqualTo(RecordVerdict.Status.APPLIED);
+
+        loseHistory();
+        operator.reconcileKeys();
+
+        assertThat(awaitAnswer(expired.createAppend())).isEqualTo(ErrorCode.HISTORY_LOST);
+    }
+
+    @Test
+    void absentKeyFromBeforeTheRecoveryNeedsAnAdministrator() {
+        stopSurvivor();
+        KeyedPayment lost = commitPayment();
+        simulation.context.events().runFor(2000);
+        KeyedPayment unsent = createPayment();
+        loseHistory();
+        operator.reconcileKeys();
+
+        assertThat(List.of(lost.createAppend(), lost.createResolve(), lost.createLookup(), unsent.createAppend()))
+                .map(this::awaitAnswer)
+                .containsOnly(ErrorCode.HISTORY_LOST);
+        commitPayment();
+
+        RequestId unsentId = unsent.getRequestId();
+        long outageMillis = KeyId.of(SessionId.of(unsentId), unsentId.sequence()).timeMillis();
+        for (long timeMillis : new long[] {outageMillis, Long.MAX_VALUE, 0}) {
+            checker.awaitReply(SHARD, new Command.OpenShard(getState().getLostGeneration(), timeMillis, ""));
+        }
+        operator.findOpenLeader(SHARD).orElseThrow().saveSnapshot();
+        stopSurvivor();
+        simulation.cluster.getNode(SURVIVOR_ID).start();
+
+        assertThat(awaitAnswer(unsent.createAppend())).isEqualTo(RecordVerdict.Status.APPLIED);
+        assertThat(awaitAnswer(lost.createAppend())).isEqualTo(ErrorCode.HISTORY_LOST);
+        assertThat(awaitAnswer(new Request.Replay(lost.createAppend()))).isEqualTo(RecordVerdict.Status.APPLIED);
     }
 }

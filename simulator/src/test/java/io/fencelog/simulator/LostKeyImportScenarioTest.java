@@ -2,6 +2,10 @@ package io.fencelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
+import java.util.concurrent.CompletableFuture;
+import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.Command;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.RecordVerdict;
@@ -13,14 +17,33 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The lost nodes return with their disks, and save the keys that the shard has lost. */
 class LostKeyImportScenarioTest extends LostKeyScenario {
+    @Test
+    void openingWaitsForAnUnreachableNodeThatIsNotNamedAsLost() {
+        stopSurvivor();
+        KeyedPayment cancelled = createUnorderedPayment();
+        assertThat(awaitAnswer(cancelled.createResolve())).isEqualTo(RecordVerdict.Status.NEVER);
+        loseHistory();
+
+        CompletableFuture<Reply> opening = checker.sendCall(SHARD, new Command.ReconcileKeys(getState().getLostGeneration(), 0));
+        CompletableFuture<Reply> openingWithoutOthers = checker.sendCall(SHARD, new Command.OpenShard(getState().getLostGeneration(), 0, "2,3,4"));
+        simulation.context.events().runFor(3000);
+        assertThat(List.of(opening, openingWithoutOthers)).noneMatch(CompletableFuture::isDone);
+        simulation.cluster.getNode(1).start();
+        simulation.pollUntil("call-answered", openingWithoutOthers::isDone);
+
+        assertThat(openingWithoutOthers.join()).isEqualTo(new Reply.Done());
+        assertThat(awaitAnswer(cancelled.createAppend())).isEqualTo(ErrorCode.HISTORY_LOST);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void savedKeysWaitForTheirReplaysOnAnOpenShard(boolean nodesReturnAfterOpening) {
         KeyedPayment surviving = commitPayment();
         stopSurvivor();
         List<KeyedPayment> paid =
-                Stream.generate(this::commitPayment).limit(100).toList();
-        KeyedPayment cancelled = createPayment();
+                Stream.generate(this::createUnorderedPayment).limit(100).toList();
+        assertThat(paid).map(payment -> awaitAnswer(payment.createAppend())).containsOnly(RecordVerdict.Status.APPLIED);
+        KeyedPayment cancelled = createUnorderedPayment();
         assertThat(awaitAnswer(cancelled.createResolve())).isEqualTo(RecordVerdict.Status.NEVER);
         loseHistory();
 
@@ -52,5 +75,10 @@ class LostKeyImportScenarioTest extends LostKeyScenario {
         assertThat(awaitAnswer(new Request.Replay(cancelled.createResolve()))).isEqualTo(RecordVerdict.Status.NEVER);
         assertThat(awaitAnswer(paid.get(0).createAppend())).isEqualTo(RecordVerdict.Status.DUPLICATE);
         assertThat(awaitAnswer(cancelled.createAppend())).isEqualTo(RecordVerdict.Status.NEVER);
+    }
+
+    /** A key that contains its time would be refused without any file. */
+    private KeyedPayment createUnorderedPayment() {
+        return KeyedPayment.createUnordered(simulation.context, Payment.createDeposit(simulation.context, SHARD, 200));
     }
 }

@@ -1,5 +1,6 @@
 package io.fencelog.simulator;
 
+import io.fencelog.protocol.CommandType;
 import io.fencelog.client.core.ClientOptions;
 import io.fencelog.node.GenerationPlanner;
 import io.fencelog.node.Node;
@@ -93,7 +94,7 @@ final class RecoveryOperator {
                         .allMatch(leader -> Generation.of(leader.getTerm()) >= plan.generation());
     }
 
-    /** Runs {@code keys reconcile} on the closed shards. */
+    /** Runs {@code keys reconcile} on the closed shards, with the stopped nodes as lost. */
     void reconcileKeys() {
         ClientProcess client = new ClientProcess(simulation.context, cluster, ClientOptions.DEFAULT);
         for (int index = 0; index < cluster.getMetadata().shardCount(); index++) {
@@ -103,12 +104,20 @@ final class RecoveryOperator {
             ShardState state = findOpenLeader(shard).orElseThrow().getState();
             if (state.getRecoveryStage() != RecoveryStage.OPEN) {
                 CompletableFuture<Reply> reply = new CompletableFuture<>();
-                client.core.call(shard, new Command.ReconcileKeys(state.getLostGeneration(), 0), reply::complete);
+                client.core.call(shard, createOpening(state), reply::complete);
                 simulation.pollUntil("call-answered", reply::isDone);
                 BackupChecker.checkEqual("reconciled-shard-opens", reply.join(), new Reply.Done());
             }
         }
         client.kill();
+    }
+
+    Command createOpening(ShardState state) {
+                Set<Integer> lostNodeIds = cluster.getNodes().stream()
+                        .filter(node -> !node.isRunning() && state.supports(CommandType.OPEN_SHARD))
+                        .map(node -> node.id)
+                        .collect(Collectors.toSet());
+return Command.OpenShard.createCommand(state.getLostGeneration(), 0, lostNodeIds);
     }
 
     /** Waits until every placed replica votes, and has the state and the records of its leader. */

@@ -208,7 +208,7 @@ public final class EmbeddedCluster implements AutoCloseable {
         return startGeneration(false);
     }
 
-    /** Does what {@code fencelog keys reconcile} does, which opens the shards that a recovery or a restore has closed. */
+    /** Does what {@code fencelog keys reconcile} does, which opens the shards that a recovery or a restore has closed. The stopped nodes count as lost. */
     public void reconcileKeys() {
         ClientBuilder builder = FencelogClient.builder().servers(getServers()).deadline(WAIT_TIMEOUT);
         Optional.ofNullable(config.nodes().get(0).tls())
@@ -216,7 +216,7 @@ public final class EmbeddedCluster implements AutoCloseable {
         try (FencelogTransport transport = builder.connectTransport()) {
             for (int shard = 0; shard < config.shards(); shard++) {
                 new ClusterAdmin(transport)
-                        .reconcileKeys(shard, transport.describe(shard).join().generation(), 0)
+                        .openShard(shard, transport.describe(shard).join().generation(), 0, findStoppedIds())
                         .join();
             }
         }
@@ -241,11 +241,15 @@ public final class EmbeddedCluster implements AutoCloseable {
         checkNoFatalError();
     }
 
-    private long startGeneration(boolean wholeCopy) throws IOException, InterruptedException {
-        Set<Integer> stoppedIds = config.nodes().stream()
+    private Set<Integer> findStoppedIds() {
+        return config.nodes().stream()
                 .map(NodeConfig::id)
                 .filter(nodeId -> !servers.containsKey(nodeId))
                 .collect(Collectors.toSet());
+    }
+
+    private long startGeneration(boolean wholeCopy) throws IOException, InterruptedException {
+        Set<Integer> stoppedIds = findStoppedIds();
         awaitCurrentStatus();
         awaitValue(
                 "the running replicas to notice the stopped nodes",

@@ -1,5 +1,6 @@
 package io.fencelog.client.admin;
 
+import java.util.Set;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.FencelogException;
 import io.fencelog.api.Limits;
@@ -114,14 +115,25 @@ public final class ClusterAdmin {
     }
 
     /**
-     * Makes a shard treat absent idempotency keys as new again, after its loss of history at {@code generation}.
+     * Opens a shard after its loss of history at {@code generation}, once it has read the lost keys on each of its nodes.
+     *
+     * @param newKeysSinceMillis an absent UUIDv7 or ULID with an earlier time gets {@code HISTORY_LOST} until its replay; 0 for
+     *     the start of {@code generation}. A later call can lower it
+     * @param lostNodeIds the nodes whose data is gone, and which may therefore be unreachable
+     */
+    public CompletableFuture<@Nullable Void> openShard(int shard, long generation, long newKeysSinceMillis, Set<Integer> lostNodeIds) {
+        return log.call(shard, Command.OpenShard.createCommand(generation, newKeysSinceMillis, lostNodeIds)).thenAccept(done -> {});
+    }
+
+    /**
+     * As {@link #openShard}, without a time or lost nodes.
      *
      * @param abandonedCount normally 0. Otherwise the call opens no shard, but gives up those of the shard's first keys that
      *     neither a replica's index nor a retained record has
      */
     public CompletableFuture<@Nullable Void> reconcileKeys(int shard, long generation, long abandonedCount) {
         if (abandonedCount == 0) {
-            return log.call(shard, new Command.ReconcileKeys(generation, 0)).thenAccept(done -> {});
+            return openShard(shard, generation, 0, Set.of());
         }
         // A delayed attempt must not give up keys that are lost later.
         return log.call(shard, new Request.Describe())

@@ -1,5 +1,6 @@
 package io.fencelog.replica.state;
 
+import io.fencelog.protocol.Generation;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.StateMachine;
 import io.fencelog.api.table.Hashing;
@@ -37,6 +38,9 @@ public final class KeyState {
     private long retentionMillis;
     private long spellingScanIndex;
 
+    /** See {@link Command.OpenShard}. Unless it is 0, a snapshot has it, and the complement of {@link #retentionMillis}. */
+    private long newKeysSinceMillis;
+
     private record SettledKey(KeyId id, KeyLookup.Settled verdict) {}
 
     /** Returns the number of keys that were ever settled, which is the ordinal of the next one. */
@@ -51,11 +55,6 @@ public final class KeyState {
 
     public long getHorizonMillis() {
         return horizonMillis;
-    }
-
-    /** Returns the retention of the last {@link Command.ExpireKeys}, or 0 while the clock is stopped. */
-    public long getRetentionMillis() {
-        return retentionMillis;
     }
 
     /** See {@link Command.AdvanceSpellingScan}. */
@@ -104,6 +103,28 @@ public final class KeyState {
                 new FailureDetails.ClosedShard());
     }
 
+    /**
+     * Returns {@code HISTORY_LOST} if the time in the absent key {@code id} shows that the lost history may have settled or
+     * expired it, or null.
+     */
+    public Reply.@Nullable Failure findPossibleLoss(KeyId id, long lostGeneration) {
+        long minTimeMillis = newKeysSinceMillis == 0 ? Generation.getStartMillis(lostGeneration) : newKeysSinceMillis;
+        if (lostGeneration == 0 || !id.hasTime() || id.timeMillis() >= minTimeMillis) {
+            return null;
+        }
+        return new Reply.Failure(
+                ErrorCode.HISTORY_LOST,
+                "the idempotency key reads as a ULID or UUIDv7 with time=%s, and the shard may have lost requests from before %s; it has no verdict until an administrator replays it, or runs `fencelog keys reconcile --new-keys-since`"
+                        .formatted(Instant.ofEpochMilli(id.timeMillis()), Instant.ofEpochMilli(minTimeMillis)));
+    }
+
+    /** Within a generation the time only decreases, so a delayed command changes nothing. */
+    void acceptKeysSince(long timeMillis) {
+        if (timeMillis != 0 && (newKeysSinceMillis == 0 || timeMillis < newKeysSinceMillis)) {
+            newKeysSinceMillis = timeMillis;
+        }
+    }
+
     void settleKey(KeyId id, KeyLookup.Settled verdict) {
         unindexedKeys.add(new SettledKey(id, verdict));
         contentHash = Hashing.combine(contentHash, id.lowBits());
@@ -138,7 +159,7 @@ public final class KeyState {
         return new Reply.Done();
     }
 
-    /** An earlier snapshot lacks the retention, so every replica continues from its lower bound. */
+    /** An earlier snapshot lacks the retention, so every replica continues from one estimate. Only the state hash uses it. */
     void raiseFormat(int formatVersion) {
         if (!hasFormat4 && formatVersion >= ReplicatedFormat.V4) {
             hasFormat4 = true;
@@ -169,6 +190,9 @@ public final class KeyState {
         if (mismatch != null) {
             return mismatch;
         }
+        if (!isReconciled(lostGeneration)) {
+            newKeysSinceMillis = 0;
+        }
         reconciledGeneration = lostGeneration;
         return new Reply.Done();
     }
@@ -191,13 +215,23 @@ public final class KeyState {
         if (hasFormat4) {
             retentionMillis = input.readLong();
             spellingScanIndex = input.readLong();
+            if (retentionMillis < 0) {
+                retentionMillis = ~retentionMillis;
+                newKeysSinceMillis = input.readLong();
+            }
         }
     }
 
     private long[] getFields() {
         return LongStream.concat(
                         LongStream.of(count, contentHash, clockMillis, horizonMillis, reconciledGeneration),
-                        hasFormat4 ? LongStream.of(retentionMillis, spellingScanIndex) : LongStream.empty())
+                        hasFormat4 ? getFormat4Fields() : LongStream.empty())
                 .toArray();
+    }
+
+    private LongStream getFormat4Fields() {
+        return newKeysSinceMillis == 0
+                ? LongStream.of(retentionMillis, spellingScanIndex)
+                : LongStream.of(~retentionMillis, spellingScanIndex, newKeysSinceMillis);
     }
 }

@@ -675,6 +675,7 @@ public final class ShardState {
             case RESUME_MESSAGES -> resumeMessages((Command.ResumeMessages) command);
             case EXPIRE_KEYS -> keys.expireKeys((Command.ExpireKeys) command);
             case RECONCILE_KEYS -> reconcileKeys((Command.ReconcileKeys) command);
+            case OPEN_SHARD -> openShard((Command.OpenShard) command);
             case STORE_KEY -> keys.storeKey((Command.StoreKey) command);
             case ADVANCE_SPELLING_SCAN -> keys.advanceSpellingScan((Command.AdvanceSpellingScan) command);
             // The leader then fills the gaps of its key index, which is no part of this state.
@@ -779,6 +780,14 @@ public final class ShardState {
         Reply reply = keys.reconcileKeys(reconciliation, getLostGeneration());
         if (opensShard && reply instanceof Reply.Done) {
             recovery.openShard();
+        }
+        return reply;
+    }
+
+    private Reply openShard(Command.OpenShard opening) {
+        Reply reply = reconcileKeys(new Command.ReconcileKeys(opening.generation(), 0));
+        if (reply instanceof Reply.Done && getLostGeneration() != 0) {
+            keys.acceptKeysSince(opening.newKeysSinceMillis());
         }
         return reply;
     }

@@ -1,5 +1,7 @@
 package io.fencelog.server.http;
 
+import java.util.Set;
+import java.util.stream.Collectors;
 import io.fencelog.api.Limits;
 import io.fencelog.api.RequestId;
 import java.util.Base64;
@@ -75,6 +77,15 @@ final class JsonBody {
         return IntStream.range(0, array.size())
                 .mapToObj(index -> ofObject(name + "[" + index + "]", array.get(index), knownFields))
                 .toList();
+    }
+
+    /** Returns an optional array of node IDs, which is empty by default. */
+    Set<Integer> getNodeIds(String name) {
+        JsonNode array = fields.path(name);
+        if (hasField(name) && !(array.isArray() && array.valueStream().allMatch(JsonNode::isInt))) {
+            throw createTypeError(name, array, "an array of node IDs");
+        }
+        return array.valueStream().map(JsonNode::intValue).collect(Collectors.toSet());
     }
 
     static JsonBody ofParameters(Map<String, String> parameters) {

@@ -1,5 +1,6 @@
 package io.fencelog.server.http;
 
+import java.util.Set;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.internal.Futures;
 import io.fencelog.protocol.Command;
@@ -19,7 +20,7 @@ final class RetentionRoutes {
                     RetentionRoutes::reconcileKeys,
                     "generation",
                     "abandonedCount",
-                    "skipOrphans"),
+                    "skipOrphans", "lostNodes", "newKeysSinceMillis"),
             Route.of("GET /v1/shards/{shard}", exchange -> callForDescription(exchange, new Request.Describe())),
             Route.of("POST /v1/shards/{shard}/trim?trimLimit", RetentionRoutes::trimShard, "beforeOffset"),
             Route.of("GET /v1/shards/{shard}/consumers/{consumer}", RetentionRoutes::getCheckpoint),
@@ -100,12 +101,17 @@ final class RetentionRoutes {
         if (skipsOrphans && abandonedCount != 0) {
             throw new IllegalArgumentException("skipOrphans and abandonedCount exclude each other");
         }
+        Set<Integer> lostNodeIds = body.getNodeIds("lostNodes");
+        long newKeysSinceMillis = body.hasField("newKeysSinceMillis") ? body.getLong("newKeysSinceMillis", 1) : 0;
+        if ((skipsOrphans || abandonedCount != 0) && (!lostNodeIds.isEmpty() || newKeysSinceMillis != 0)) {
+            throw new IllegalArgumentException("lostNodes and newKeysSinceMillis exclude skipOrphans and abandonedCount");
+        }
         CompletableFuture<Command> command = abandonedCount != 0
                 ? createAbandonment(exchange, generation, abandonedCount)
                 : CompletableFuture.completedFuture(
                         skipsOrphans
                                 ? new Command.FinishOrphans(generation)
-                                : new Command.ReconcileKeys(generation, 0));
+                                : Command.OpenShard.createCommand(generation, newKeysSinceMillis, lostNodeIds));
         return command.thenCompose(request -> exchange.gateway().call(exchange.getShard(), request, Reply.Done.class))
                 .thenApply(done -> Response.ofJson(Map.of("generation", generation)));
     }

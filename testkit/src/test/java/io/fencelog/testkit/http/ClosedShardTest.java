@@ -43,7 +43,7 @@ class ClosedShardTest {
             node.call("GET /v1/ledger/accounts/1").assertBody("{'account':1,'balance':0}");
 
             sendRequests(node, "?replay=true");
-            node.call("POST /v1/shards/0/keys/reconcile", "{'generation':%d}".formatted(generation))
+            node.call("POST /v1/shards/0/keys/reconcile", "{'generation':%d,'lostNodes':[1,2]}".formatted(generation))
                     .assertSuccess();
 
             assertThat(node.withKeys("cancelled")
