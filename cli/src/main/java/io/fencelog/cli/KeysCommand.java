@@ -1,19 +1,19 @@
 package io.fencelog.cli;
 
-import java.util.Set;
-import java.util.Objects;
-import java.time.Instant;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Help.Visibility;
 import io.fencelog.api.Verdict;
 import io.fencelog.client.FencelogTransport;
 import io.fencelog.client.admin.ClusterAdmin;
 import io.fencelog.protocol.KeyScope;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -45,7 +45,8 @@ final class KeysCommand {
 
     @Command(
             name = "reconcile",
-            description = "Opens the shards that have lost history. Absent keys then count as new, unless they contain an earlier time.")
+            description =
+                    "Opens the shards that have lost history. Absent keys then count as new, unless they contain an earlier time.")
     void reconcileKeys(
             @Mixin ClusterOptions cluster,
             @Mixin ShardOptions shards,
@@ -62,12 +63,23 @@ final class KeysCommand {
                             description =
                                     "Allows replays without the orphaned credits that cannot be identified. The shards stay closed.")
                     boolean skipsOrphans,
-            @Option(names = "--lost", paramLabel = "NODE", split = ",", showDefaultValue = Visibility.NEVER,
-                            description = "The nodes whose data is gone. A shard waits for the lost keys on all its other nodes.")
-                    @Nullable Set<Integer> lostNodeIds,
-            @Option(names = "--new-keys-since", paramLabel = "TIME", showDefaultValue = Visibility.NEVER,
-                            description = "An absent UUIDv7 or ULID counts as new from this time on, such as 2026-05-04T12:00:00Z, instead of from the recovery.")
-                    @Nullable Instant newKeysSince,
+            @Option(
+                            names = "--lost",
+                            paramLabel = "NODE",
+                            split = ",",
+                            showDefaultValue = Visibility.NEVER,
+                            description =
+                                    "The nodes whose data is gone. A shard waits for the lost keys on all other nodes.")
+                    @Nullable
+                    Set<Integer> lostNodeIds,
+            @Option(
+                            names = "--new-keys-since",
+                            paramLabel = "TIME",
+                            showDefaultValue = Visibility.NEVER,
+                            description =
+                                    "An absent UUIDv7 or ULID counts as new from this time on, such as 2026-05-04T12:00:00Z, instead of from the recovery.")
+                    @Nullable
+                    Instant newKeysSince,
             @Option(names = "--yes", description = "Confirms that the lost payments and cancellations are replayed.")
                     boolean confirmed)
             throws IOException {
@@ -92,7 +104,12 @@ final class KeysCommand {
                 ClusterAdmin admin = new ClusterAdmin(transport);
                 long generation = transport.describe(shard).join().generation();
                 if (abandonedCount == 0) {
-                    admin.openShard(shard, generation, newKeysSince == null ? 0 : Math.max(1, newKeysSince.toEpochMilli()), lostNodeIds == null ? Set.of() : lostNodeIds).join();
+                    admin.openShard(
+                                    shard,
+                                    generation,
+                                    newKeysSince == null ? 0 : Math.max(1, newKeysSince.toEpochMilli()),
+                                    lostNodeIds == null ? Set.of() : lostNodeIds)
+                            .join();
                 } else {
                     admin.reconcileKeys(shard, generation, abandonedCount).join();
                 }
@@ -102,7 +119,12 @@ final class KeysCommand {
                     (abandonedCount == 0
                                     ? "Absent keys count as new on shards "
                                     : "The missing keys count as absent on shards ")
-                            + selected + (abandonedCount == 0 ? ", except a UUIDv7 or ULID from before " + Objects.toString(newKeysSince, "the recovery") : "") + ".");
+                            + selected
+                            + (abandonedCount == 0
+                                    ? ", except a UUIDv7 or ULID from before "
+                                            + Objects.toString(newKeysSince, "the recovery")
+                                    : "")
+                            + ".");
         }
     }
 

@@ -8,6 +8,7 @@ import io.fencelog.node.flow.CallScheduler;
 import io.fencelog.node.flow.TimeSlice;
 import io.fencelog.node.metadata.MetadataMachine;
 import io.fencelog.protocol.CatchUpMessage;
+import io.fencelog.protocol.ChunkRequest;
 import io.fencelog.protocol.ClientMessage;
 import io.fencelog.protocol.ClusterIdentity;
 import io.fencelog.protocol.ClusterMetadata;
@@ -27,6 +28,7 @@ import io.fencelog.protocol.ShardLeader;
 import io.fencelog.protocol.admin.MetadataChange;
 import io.fencelog.raft.RaftContext;
 import io.fencelog.replica.Admission;
+import io.fencelog.replica.LostKeyDonor;
 import io.fencelog.replica.Replica;
 import io.fencelog.replica.ReplicaContext;
 import io.fencelog.replica.ReplicaHost;
@@ -38,9 +40,11 @@ import io.fencelog.storage.LostHistory;
 import io.fencelog.storage.Storage;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +77,7 @@ public final class Node {
     private final Enrollment enrollment;
     private final MetadataStore metadataStore;
     private final ReplicaContext replicaContext;
+    private final Map<Integer, LostKeyDonor> unplacedKeyDonors = new TreeMap<>();
     private final LeaderDirectory directory;
     private final Forwarder forwarder;
     private final CallRouter router;
@@ -331,6 +336,11 @@ public final class Node {
             Replica replica = replicas.find(catchUp.shard());
             if (replica != null) {
                 replica.onMessage(senderId, catchUp);
+            } else if (catchUp instanceof CatchUpMessage.ChunkFetch fetch
+                    && fetch.request() instanceof ChunkRequest.FetchLostKeys request) {
+                unplacedKeyDonors
+                        .computeIfAbsent(fetch.shard(), shard -> new LostKeyDonor(shard, null, replicaContext))
+                        .onFetch(senderId, fetch.nonce(), request);
             }
         } else if (message instanceof Message.Leaders leaders) {
             leaders.leaders().forEach(directory::update);

@@ -71,14 +71,22 @@ record ShardContext(
     /**
      * Two logs that both hold entries of a term are equal through the first of those (Raft section 5.3). So a term that occurs
      * in both after a conflict had two leaders, and this log's entries may have committed under one of them. A generation starts
-     * without a majority, so the entries that it replaces may have committed too.
+     * without a majority, so the entries that it replaces may have committed too, unless an elected leader had replaced them before.
      */
     private boolean isForkedAt(long conflictIndex, List<EntrySlice> entries, long peerLastTerm) {
-        return Generation.of(log.getEntry(conflictIndex).term()) < Generation.of(peerLastTerm)
+        return isReplacedByGeneration(conflictIndex, entries, peerLastTerm)
                 || log.hasTermFrom(conflictIndex, peerLastTerm)
                 || entries.stream()
                         .anyMatch(entry ->
                                 entry.index() >= conflictIndex && log.hasTermFrom(conflictIndex, entry.term()));
+    }
+
+    private boolean isReplacedByGeneration(long conflictIndex, List<EntrySlice> entries, long peerLastTerm) {
+        long generation = Generation.of(log.getEntry(conflictIndex).term());
+        return generation < Generation.of(peerLastTerm)
+                && entries.stream()
+                        .noneMatch(
+                                entry -> entry.term() > log.getLastTerm() && Generation.of(entry.term()) == generation);
     }
 
     /**

@@ -34,7 +34,7 @@ final class CatchUp {
         lostRecords = new LostRecords(replica, context);
         history = new HistoryReceiver(replica, context, store, lostRecords);
         keys = new KeyReceiver(replica, context);
-        lostKeyDonor = new LostKeyDonor(replica, context);
+        lostKeyDonor = new LostKeyDonor(replica.getShard(), replica, context);
         digests = new EntryDigests(replica, context, store);
         tailSaver = new TailSaver(replica, context);
         conflicts = new ConflictResolver(replica, context, digests, tailSaver);

@@ -1,6 +1,5 @@
 package io.fencelog.replica;
 
-import java.util.Set;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.BackupRequest;
 import io.fencelog.protocol.Command;
@@ -13,6 +12,7 @@ import io.fencelog.raft.RaftLog;
 import io.fencelog.replica.state.ShardState;
 import io.fencelog.storage.segment.HistoryGap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

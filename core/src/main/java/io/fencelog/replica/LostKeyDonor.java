@@ -18,16 +18,20 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the idempotency keys of one shard's {@code lost-history} files on this node, for a {@link LostKeyImport}. */
-final class LostKeyDonor {
+public final class LostKeyDonor {
     private static final int ID_BYTES = 3 * Long.BYTES;
 
-    private final Replica replica;
+    private final int shard;
+    private final @Nullable Replica replica;
     private final ReplicaContext context;
     private boolean isReading;
 
-    LostKeyDonor(Replica replica, ReplicaContext context) {
+    /** {@code replica} is null if this node has none, since the files outlast it. */
+    public LostKeyDonor(int shard, @Nullable Replica replica, ReplicaContext context) {
+        this.shard = shard;
         this.replica = replica;
         this.context = context;
     }
@@ -41,14 +45,14 @@ final class LostKeyDonor {
         return ids;
     }
 
-    void onFetch(int receiverId, long nonce, ChunkRequest.FetchLostKeys request) {
+    public void onFetch(int receiverId, long nonce, ChunkRequest.FetchLostKeys request) {
         readKeys(
                 request,
                 chunk -> context.network()
                         .send(
                                 receiverId,
                                 TrafficClass.BULK,
-                                new CatchUpMessage.ChunkReply(replica.getShard(), nonce, true, request, chunk)));
+                                new CatchUpMessage.ChunkReply(shard, nonce, true, request, chunk)));
     }
 
     /** The chunk's next request equals {@code request} after the last file, and is null if this node cannot answer yet. */
@@ -59,7 +63,7 @@ final class LostKeyDonor {
         }
         LostHistory lostHistory = context.host().getLostHistory();
         List<LostHistoryFile> files = lostHistory.getFiles().stream()
-                .filter(file -> file.shard() == replica.getShard())
+                .filter(file -> file.shard() == shard)
                 .sorted(Comparator.comparing(LostHistoryFile::getName))
                 .toList();
         long listingHash = files.stream()
@@ -88,7 +92,8 @@ final class LostKeyDonor {
 
     /** A replica saves the entries of a lost history before it applies the generation that replaces them. */
     private boolean holdsUnsavedHistory(long generation) {
-        return replica.getHaltReason() == null
+        return replica != null
+                && replica.getHaltReason() == null
                 && !replica.isLogEmpty()
                 && replica.getState().getLostGeneration() < generation;
     }

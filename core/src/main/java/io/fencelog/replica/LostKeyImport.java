@@ -16,10 +16,11 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stores a replay marker for each absent key in the {@code lost-history} files of a shard's running nodes. Such a request may have
+ * Stores a replay marker for each absent key in the {@code lost-history} files of the running nodes. Such a request may have
  * been answered, so its retry must not count as new. Every step is idempotent, so each leader starts from the beginning.
  */
 final class LostKeyImport {
@@ -39,6 +40,22 @@ final class LostKeyImport {
         ChunkRequest.FetchLostKeys request = new ChunkRequest.FetchLostKeys(state.getLostGeneration(), 0, 0, 0);
         long dueMillis = Long.MIN_VALUE;
         boolean isComplete;
+        boolean isAlive;
+        long replyDeadlineMillis = Long.MIN_VALUE;
+
+        /** A node that shares no shard with this one sends no heartbeats, so its replies count too. */
+        boolean isRunning() {
+            return isAlive || context.getNowMillis() < replyDeadlineMillis;
+        }
+
+        /** A node may return with other files. */
+        void setAlive(boolean isAliveNow) {
+            if (isAliveNow && !isAlive) {
+                isComplete = false;
+                dueMillis = Long.MIN_VALUE;
+            }
+            isAlive = isAliveNow;
+        }
     }
 
     LostKeyImport(Replica replica, ReplicaContext context, ProposalQueue proposals) {
@@ -86,19 +103,16 @@ final class LostKeyImport {
             return null;
         }
         updateSources();
-        Set<Integer> absentIds = findHolderIds();
-        absentIds.removeAll(sourcesByNode.keySet());
-        absentIds.removeAll(lostNodeIds);
+        List<Integer> absentIds = findIncompleteIds(false)
+                .filter(nodeId -> !lostNodeIds.contains(nodeId))
+                .toList();
         if (!absentIds.isEmpty()) {
             return new Reply.Failure(
                     ErrorCode.UNAVAILABLE,
                     "nodes %s are unreachable, and may hold idempotency keys that shard=%d has lost; start them, or name them with --lost (lostNodes over HTTP) if their data is gone"
                             .formatted(absentIds, replica.getShard()));
         }
-        List<Integer> pendingIds = sourcesByNode.entrySet().stream()
-                .filter(source -> !source.getValue().isComplete)
-                .map(Map.Entry::getKey)
-                .toList();
+        List<Integer> pendingIds = findIncompleteIds(true).toList();
         return pendingIds.isEmpty() && repairs.isIdle()
                 ? null
                 : new Reply.Failure(
@@ -107,18 +121,24 @@ final class LostKeyImport {
                                 .formatted(replica.getShard(), pendingIds));
     }
 
-    private Set<Integer> findHolderIds() {
-        Set<Integer> nodeIds = new TreeSet<>(context.host().getMetadata().getPlacement(replica.getShard()));
-        nodeIds.addAll(replica.getMembership().getMembers());
-        return nodeIds;
+    private Stream<Integer> findIncompleteIds(boolean isRunning) {
+        return sourcesByNode.entrySet().stream()
+                .filter(source ->
+                        !source.getValue().isComplete && source.getValue().isRunning() == isRunning)
+                .map(Map.Entry::getKey);
     }
 
+    /** Any node may have held the shard, in the lost history or before a move. */
     private void updateSources() {
-        Set<Integer> nodeIds = findHolderIds();
-        nodeIds.removeIf(nodeId ->
-                nodeId != context.raft().nodeId() && !context.raft().peers().isAlive(nodeId));
+        Set<Integer> nodeIds = new TreeSet<>(replica.getMembership().getMembers());
+        context.host().getMetadata().nodes().forEach(node -> nodeIds.add(node.id()));
         sourcesByNode.keySet().retainAll(nodeIds);
-        nodeIds.forEach(nodeId -> sourcesByNode.computeIfAbsent(nodeId, unused -> new Source()));
+        for (int nodeId : nodeIds) {
+            sourcesByNode
+                    .computeIfAbsent(nodeId, unused -> new Source())
+                    .setAlive(nodeId == context.raft().nodeId()
+                            || context.raft().peers().isAlive(nodeId));
+        }
     }
 
     private void fetchIfDue(int nodeId, Source source) {
@@ -146,6 +166,8 @@ final class LostKeyImport {
         if (!request.equals(source.request)) {
             return;
         }
+        source.replyDeadlineMillis =
+                context.getNowMillis() + 2L * context.tuning().quorumTimeoutMillis();
         if (chunk.findNextRequest() instanceof ChunkRequest.FetchLostKeys next) {
             LostKeyDonor.decodeIds(chunk).forEach(repairs::storeReplayMarker);
             source.isComplete = next.equals(request);

@@ -95,9 +95,12 @@ final class TailResolver {
         return !isForked || saver.trySaveForkedEntries(commitIndex + 1);
     }
 
-    /** A generation starts without a majority, so an earlier entry that it lacks may have committed. */
+    /** A generation starts without a majority, so an earlier entry that it lacks may have committed, unless a later elected leader lacked it too. */
     private boolean precedesGeneration(LogEntry entry) {
-        return Generation.of(entry.term()) < Generation.of(replica.getTerm());
+        long generation = Generation.of(entry.term());
+        long maxTerm = Generation.getBase(Math.max(Generation.MIN, generation + 1)) - 1;
+        return generation < Generation.of(replica.getTerm())
+                && terms.findEndIndex(maxTerm) == terms.findEndIndex(entry.term());
     }
 
     /** If this log holds a later entry of a term without the committed ones, that term had two leaders. */

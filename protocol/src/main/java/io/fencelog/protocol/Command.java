@@ -1,12 +1,12 @@
 package io.fencelog.protocol;
 
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import io.fencelog.api.Limits;
 import io.fencelog.api.MessageStream;
 import io.fencelog.api.RequestId;
 import java.util.HexFormat;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A request that takes effect through the log. Each record has a constant in {@link CommandType}. */
@@ -257,11 +257,16 @@ public sealed interface Command extends Request {
         public static Command createCommand(long generation, long newKeysSinceMillis, Set<Integer> lostNodeIds) {
             return newKeysSinceMillis == 0 && lostNodeIds.isEmpty()
                     ? new ReconcileKeys(generation, 0)
-                    : new OpenShard(generation, newKeysSinceMillis, lostNodeIds.stream().sorted().map(String::valueOf).collect(Collectors.joining(",")));
+                    : new OpenShard(
+                            generation,
+                            newKeysSinceMillis,
+                            lostNodeIds.stream().sorted().map(String::valueOf).collect(Collectors.joining(",")));
         }
 
         public Set<Integer> parseLostNodeIds() {
-            return lostNodes.isEmpty() ? Set.of() : Stream.of(lostNodes.split(",", -1)).map(Integer::valueOf).collect(Collectors.toSet());
+            return lostNodes.isEmpty()
+                    ? Set.of()
+                    : Stream.of(lostNodes.split(",", -1)).map(Integer::valueOf).collect(Collectors.toSet());
         }
 
         @Override

@@ -237,7 +237,11 @@ class GenerationScenarioTest {
         cluster.getNode(5).start();
         startClosedGeneration(Access.ONLINE, createDecision(1, 2, 3, 4));
         checker.awaitReply(
-                SHARD, Command.OpenShard.createCommand(getLeader().getState().getLostGeneration(), 0, release == Release.CURRENT ? Set.of(1, 2, 3, 4) : Set.of()));
+                SHARD,
+                Command.OpenShard.createCommand(
+                        getLeader().getState().getLostGeneration(),
+                        0,
+                        release == Release.CURRENT ? Set.of(1, 2, 3, 4) : Set.of()));
         List<KeyedPayment> later =
                 Stream.generate(() -> commitKeyed(true)).limit(600).toList();
         // No entry remains by which the returning nodes could recognize their history as lost.

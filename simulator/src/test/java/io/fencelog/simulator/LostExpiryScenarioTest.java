@@ -2,18 +2,18 @@ package io.fencelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
-import io.fencelog.protocol.SessionId;
-import io.fencelog.protocol.KeyId;
-import io.fencelog.api.RequestId;
 import io.fencelog.api.ErrorCode;
+import io.fencelog.api.RequestId;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
+import io.fencelog.protocol.SessionId;
 import io.fencelog.protocol.Setting;
 import io.fencelog.replica.Replica;
 import io.fencelog.replica.state.RecoveryStage;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,8 +52,10 @@ class LostExpiryScenarioTest extends LostKeyScenario {
         operator.reconcileKeys();
 
         boolean isRetentionUnchanged = laterRetentionMillis == 20_000;
-        assertThat(awaitAnswer(expired.createAppend())).isEqualTo(isRetentionUnchanged ? ErrorCode.KEY_EXPIRED : ErrorCode.HISTORY_LOST);
-        assertThat(awaitAnswer(lost.createAppend())).isEqualTo(isRetentionUnchanged ? ErrorCode.KEY_EXPIRED : RecordVerdict.Status.DUPLICATE);
+        assertThat(awaitAnswer(expired.createAppend()))
+                .isEqualTo(isRetentionUnchanged ? ErrorCode.KEY_EXPIRED : ErrorCode.HISTORY_LOST);
+        assertThat(awaitAnswer(lost.createAppend()))
+                .isEqualTo(isRetentionUnchanged ? ErrorCode.KEY_EXPIRED : RecordVerdict.Status.DUPLICATE);
         assertThat(awaitAnswer(new Request.Replay(recent.createAppend()))).isEqualTo(RecordVerdict.Status.APPLIED);
     }
 
@@ -85,7 +87,8 @@ class LostExpiryScenarioTest extends LostKeyScenario {
         commitPayment();
 
         RequestId unsentId = unsent.getRequestId();
-        long outageMillis = KeyId.of(SessionId.of(unsentId), unsentId.sequence()).timeMillis();
+        long outageMillis =
+                KeyId.of(SessionId.of(unsentId), unsentId.sequence()).timeMillis();
         for (long timeMillis : new long[] {outageMillis, Long.MAX_VALUE, 0}) {
             checker.awaitReply(SHARD, new Command.OpenShard(getState().getLostGeneration(), timeMillis, ""));
         }

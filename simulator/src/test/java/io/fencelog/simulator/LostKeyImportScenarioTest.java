@@ -2,16 +2,17 @@ package io.fencelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.CompletableFuture;
-import io.fencelog.protocol.Reply;
-import io.fencelog.protocol.Command;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.CatchUpMessage;
+import io.fencelog.protocol.Command;
 import io.fencelog.protocol.RecordVerdict;
+import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
+import io.fencelog.protocol.admin.MetadataChange;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -24,14 +25,34 @@ class LostKeyImportScenarioTest extends LostKeyScenario {
         assertThat(awaitAnswer(cancelled.createResolve())).isEqualTo(RecordVerdict.Status.NEVER);
         loseHistory();
 
-        CompletableFuture<Reply> opening = checker.sendCall(SHARD, new Command.ReconcileKeys(getState().getLostGeneration(), 0));
-        CompletableFuture<Reply> openingWithoutOthers = checker.sendCall(SHARD, new Command.OpenShard(getState().getLostGeneration(), 0, "2,3,4"));
+        CompletableFuture<Reply> opening =
+                checker.sendCall(SHARD, new Command.ReconcileKeys(getState().getLostGeneration(), 0));
+        CompletableFuture<Reply> openingWithoutOthers =
+                checker.sendCall(SHARD, new Command.OpenShard(getState().getLostGeneration(), 0, "2,3,4"));
         simulation.context.events().runFor(3000);
         assertThat(List.of(opening, openingWithoutOthers)).noneMatch(CompletableFuture::isDone);
         simulation.cluster.getNode(1).start();
         simulation.pollUntil("call-answered", openingWithoutOthers::isDone);
 
         assertThat(openingWithoutOthers.join()).isEqualTo(new Reply.Done());
+        assertThat(awaitAnswer(cancelled.createAppend())).isEqualTo(ErrorCode.HISTORY_LOST);
+    }
+
+    /** Without a delay, the cancellation follows the stored commit index. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 500})
+    void keysAreReadOnANodeThatTheShardHasLeft(int crashDelayMillis) {
+        stopSurvivor();
+        KeyedPayment cancelled = createUnorderedPayment();
+        assertThat(awaitAnswer(cancelled.createResolve())).isEqualTo(RecordVerdict.Status.NEVER);
+        simulation.context.events().runFor(crashDelayMillis);
+        loseHistory();
+        simulation.cluster.addNode().start();
+        changeMetadata(version -> new MetadataChange.ReplaceNode(version, 1, SimulatedCluster.createNodeInfo(6)));
+
+        simulation.cluster.getNode(1).start();
+        operator.reconcileKeys();
+
         assertThat(awaitAnswer(cancelled.createAppend())).isEqualTo(ErrorCode.HISTORY_LOST);
     }
 

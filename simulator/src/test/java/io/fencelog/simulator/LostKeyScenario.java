@@ -14,6 +14,7 @@ import io.fencelog.protocol.codec.MetadataCodec;
 import io.fencelog.replica.state.ShardState;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.BeforeEach;
 
 /** The base of directed tests in which node 5 stops, and later becomes the only survivor of its shard. */
@@ -51,13 +52,17 @@ abstract class LostKeyScenario {
     }
 
     final void changeSetting(Setting setting, long value) {
+        changeMetadata(version -> new MetadataChange.SetSetting(version, setting.getKey(), value));
+    }
+
+    final void changeMetadata(LongFunction<MetadataChange> changeForVersion) {
         ClusterMetadata metadata = MetadataCodec.decode(
                 ((Reply.Value) checker.awaitReply(ClusterMetadata.METADATA_SHARD, new Request.Query(new byte[0])))
                         .bytes());
         checker.awaitReply(
                 ClusterMetadata.METADATA_SHARD,
                 new Command.Administer(
-                        new MetadataChange.SetSetting(metadata.version(), setting.getKey(), value).encode()));
+                        changeForVersion.apply(metadata.version()).encode()));
         simulation.context.events().runFor(4000);
     }
 

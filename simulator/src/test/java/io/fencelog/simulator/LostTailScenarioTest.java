@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.RequestId;
 import io.fencelog.node.GenerationPlanner;
+import io.fencelog.protocol.RaftMessage;
+import io.fencelog.protocol.Reply;
 import io.fencelog.storage.NodeValue;
 import java.util.List;
 import java.util.Set;
@@ -48,6 +50,40 @@ class LostTailScenarioTest {
         assertThat(holders.stream()
                         .filter(node -> ForkedHistory.readLostIds(node).contains(lostId)))
                 .hasSizeGreaterThanOrEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 600})
+    void tailThatAnElectedLeaderReplacedIsNotSaved(int laterCount) {
+        operator.awaitConvergence();
+        simulation.context.events().runFor(3000);
+        SimulatedNode deposed = cluster.findLeader(SHARD).orElseThrow();
+        KeyedPayment unanswered =
+                KeyedPayment.createUnordered(simulation.context, Payment.createDeposit(simulation.context, SHARD, 200));
+        ActiveFault loss = cluster.network.dropPackets(packet -> packet.message() instanceof RaftMessage.AppendEntries);
+        deposed.findReplica(SHARD).orElseThrow().serve(unanswered.createAppend(), reply -> {});
+        simulation.context.events().runFor(100);
+        deposed.crash(SimulatedNode.CrashMode.KILL);
+        loss.heal();
+        for (int count = 0; count < laterCount; count++) {
+            commitRecord();
+        }
+        SimulatedNode survivor = cluster.findLeader(SHARD).orElseThrow();
+        simulation.context.events().runFor(500);
+        cluster.getNodes().stream()
+                .filter(SimulatedNode::isRunning)
+                .forEach(node -> node.crash(SimulatedNode.CrashMode.KILL));
+        survivor.start();
+        operator.startGeneration(
+                RecoveryOperator.Access.ONLINE,
+                new GenerationPlanner.Decision(Set.of(SHARD), Set.copyOf(Scenario.ALL_NODE_IDS), false));
+        operator.reconcileKeys();
+
+        simulation.healAll();
+        operator.awaitConvergence();
+
+        assertThat(ForkedHistory.readLostIds(deposed)).isEmpty();
+        assertThat(checker.awaitReply(SHARD, unanswered.createAppend())).isInstanceOf(Reply.Applied.class);
     }
 
     private RequestId commitRecord() {

@@ -1,12 +1,12 @@
 package io.fencelog.simulator;
 
-import io.fencelog.protocol.CommandType;
 import io.fencelog.client.core.ClientOptions;
 import io.fencelog.node.GenerationPlanner;
 import io.fencelog.node.Node;
 import io.fencelog.node.NodeStatus;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.NodeInfo;
@@ -113,11 +113,11 @@ final class RecoveryOperator {
     }
 
     Command createOpening(ShardState state) {
-                Set<Integer> lostNodeIds = cluster.getNodes().stream()
-                        .filter(node -> !node.isRunning() && state.supports(CommandType.OPEN_SHARD))
-                        .map(node -> node.id)
-                        .collect(Collectors.toSet());
-return Command.OpenShard.createCommand(state.getLostGeneration(), 0, lostNodeIds);
+        Set<Integer> lostNodeIds = cluster.getNodes().stream()
+                .filter(node -> !node.isRunning() && state.supports(CommandType.OPEN_SHARD))
+                .map(node -> node.id)
+                .collect(Collectors.toSet());
+        return Command.OpenShard.createCommand(state.getLostGeneration(), 0, lostNodeIds);
     }
 
     /** Waits until every placed replica votes, and has the state and the records of its leader. */

@@ -1,6 +1,5 @@
 package io.fencelog.client.admin;
 
-import java.util.Set;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.FencelogException;
 import io.fencelog.api.Limits;
@@ -16,6 +15,7 @@ import io.fencelog.protocol.admin.MetadataCalls;
 import io.fencelog.protocol.admin.MetadataChange;
 import io.fencelog.protocol.admin.ShardMembers;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -115,14 +115,16 @@ public final class ClusterAdmin {
     }
 
     /**
-     * Opens a shard after its loss of history at {@code generation}, once it has read the lost keys on each of its nodes.
+     * Opens a shard after its loss of history at {@code generation}, once it has read the lost keys on each node.
      *
      * @param newKeysSinceMillis an absent UUIDv7 or ULID with an earlier time gets {@code HISTORY_LOST} until its replay; 0 for
      *     the start of {@code generation}. A later call can lower it
      * @param lostNodeIds the nodes whose data is gone, and which may therefore be unreachable
      */
-    public CompletableFuture<@Nullable Void> openShard(int shard, long generation, long newKeysSinceMillis, Set<Integer> lostNodeIds) {
-        return log.call(shard, Command.OpenShard.createCommand(generation, newKeysSinceMillis, lostNodeIds)).thenAccept(done -> {});
+    public CompletableFuture<@Nullable Void> openShard(
+            int shard, long generation, long newKeysSinceMillis, Set<Integer> lostNodeIds) {
+        return log.call(shard, Command.OpenShard.createCommand(generation, newKeysSinceMillis, lostNodeIds))
+                .thenAccept(done -> {});
     }
 
     /**

@@ -1,11 +1,11 @@
 package io.fencelog.replica.state;
 
-import io.fencelog.protocol.Generation;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.StateMachine;
 import io.fencelog.api.table.Hashing;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.FailureDetails;
+import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.ReplicatedFormat;

@@ -1,12 +1,12 @@
 package io.fencelog.server.http;
 
-import java.util.Set;
-import java.util.stream.Collectors;
 import io.fencelog.api.Limits;
 import io.fencelog.api.RequestId;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadConstraints;

@@ -1,6 +1,5 @@
 package io.fencelog.server.http;
 
-import java.util.Set;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.internal.Futures;
 import io.fencelog.protocol.Command;
@@ -9,6 +8,7 @@ import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -20,7 +20,9 @@ final class RetentionRoutes {
                     RetentionRoutes::reconcileKeys,
                     "generation",
                     "abandonedCount",
-                    "skipOrphans", "lostNodes", "newKeysSinceMillis"),
+                    "skipOrphans",
+                    "lostNodes",
+                    "newKeysSinceMillis"),
             Route.of("GET /v1/shards/{shard}", exchange -> callForDescription(exchange, new Request.Describe())),
             Route.of("POST /v1/shards/{shard}/trim?trimLimit", RetentionRoutes::trimShard, "beforeOffset"),
             Route.of("GET /v1/shards/{shard}/consumers/{consumer}", RetentionRoutes::getCheckpoint),
@@ -104,7 +106,8 @@ final class RetentionRoutes {
         Set<Integer> lostNodeIds = body.getNodeIds("lostNodes");
         long newKeysSinceMillis = body.hasField("newKeysSinceMillis") ? body.getLong("newKeysSinceMillis", 1) : 0;
         if ((skipsOrphans || abandonedCount != 0) && (!lostNodeIds.isEmpty() || newKeysSinceMillis != 0)) {
-            throw new IllegalArgumentException("lostNodes and newKeysSinceMillis exclude skipOrphans and abandonedCount");
+            throw new IllegalArgumentException(
+                    "lostNodes and newKeysSinceMillis exclude skipOrphans and abandonedCount");
         }
         CompletableFuture<Command> command = abandonedCount != 0
                 ? createAbandonment(exchange, generation, abandonedCount)

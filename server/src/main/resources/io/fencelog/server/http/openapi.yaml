@@ -302,7 +302,7 @@ paths:
                 generation: {$ref: '#/components/schemas/Generation'}
                 abandonedCount: {type: integer, format: int64, minimum: 0, default: 0, description: Gives up those of the shard's first keys that neither a replica's index nor a retained record has}
                 skipOrphans: {type: boolean, default: false, description: 'Allows replays without the orphaned credits that cannot be identified, and leaves the shard closed'}
-                lostNodes: {type: array, items: {type: integer, minimum: 1}, description: The nodes whose data is gone. The shard waits for the lost keys on all its other nodes}
+                lostNodes: {type: array, items: {type: integer, minimum: 1}, description: The nodes whose data is gone. The shard waits for the lost keys on all other nodes}
                 newKeysSinceMillis: {type: integer, format: int64, minimum: 1, description: 'An absent UUIDv7 or ULID counts as new from this time on, instead of from the recovery'}
       responses:
         '200':
