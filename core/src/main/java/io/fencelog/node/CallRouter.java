@@ -82,9 +82,9 @@ final class CallRouter {
         heldCalls.remove(shard);
     }
 
-    /** Returns how long the oldest held call has waited for a leader. */
+    /** Returns how long the oldest held call has waited for a leader, or the oldest reply for the followers. */
     long getLongestHoldMillis() {
-        long holdMillis = 0;
+        long holdMillis = replicas.getLongestConfirmationDelayMillis();
         for (Queue<HeldCall> calls : heldCalls.values()) {
             holdMillis = Math.max(
                     holdMillis,

@@ -53,7 +53,10 @@ final class FollowerApplyQueue {
             Replica replica = loopReplicas.remove();
             canApply |= !replica.isLeading() && replica.applyEntries(isOver);
             addIfUnfinished(replica);
-            if (remaining > 1 && isOver.getAsBoolean()) {
+            // Like its leader, a follower that replies wait for applies one entry per iteration at least.
+            if (remaining > 1
+                    && isOver.getAsBoolean()
+                    && !loopReplicas.element().isAwaitedForResults()) {
                 return true;
             }
         }

@@ -102,9 +102,9 @@ final class Forwarder {
         }
     }
 
-    /** A reply takes one round trip to the target, and one more for the commit or for a new connection. */
+    /** A reply takes one round trip to the target, one for the commit or for a new connection, and one to confirm the results. */
     private boolean isExpired(ForwardedCall call) {
-        long transitMillis = 2 * peers.getRoundTripMillis(call.targetId());
+        long transitMillis = 3 * peers.getRoundTripMillis(call.targetId());
         return clock.getNowMillis() >= call.deadlineMillis() + transitMillis
                 || getUnansweredMillis(call) > PROBE_AFTER_MILLIS + tuning.quorumTimeoutMillis() + transitMillis;
     }

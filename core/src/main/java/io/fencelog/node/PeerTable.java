@@ -167,6 +167,13 @@ final class PeerTable implements Peers {
         if (replication) {
             getPeer(nodeId).replicationIteration = iteration;
         }
+        if (message instanceof RaftMessage.VoteRequest request
+                && !request.preVote()
+                && getRoundTripMillis(nodeId) >= tuning.heartbeatMillis()) {
+            // This copy opens the replication connection during the election, so that the term fence needs no slow
+            // handshake.
+            network.send(nodeId, TrafficClass.REPLICATION, message);
+        }
         if (message instanceof RaftMessage.Row row) {
             bundles.addRow(nodeId, row);
         } else if (message instanceof RaftMessage.LogChunk) {

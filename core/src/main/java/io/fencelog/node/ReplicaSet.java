@@ -89,6 +89,14 @@ final class ReplicaSet {
         awaitingDisk.clear();
     }
 
+    long getLongestConfirmationDelayMillis() {
+        long delayMillis = 0;
+        for (Replica replica : all) {
+            delayMillis = Math.max(delayMillis, replica.getConfirmationDelayMillis());
+        }
+        return delayMillis;
+    }
+
     boolean hasReadBacklog() {
         for (Replica replica : flushQueue) {
             if (replica.hasReadBacklog()) {

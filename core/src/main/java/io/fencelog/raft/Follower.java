@@ -83,6 +83,12 @@ final class Follower implements Role {
         return append.entries().subList(0, (int) Math.max(0, append.commitIndex() - append.previousIndex()));
     }
 
+    void onCommitNotice(long commitIndex) {
+        if (!isInConflict()) {
+            log.commitThrough(Math.min(commitIndex, verifiedIndex));
+        }
+    }
+
     void onSnapshotRequired(RaftMessage.SnapshotRequired required) {
         replyDue = true;
         log.restoreCommitIndex(required.baseIndex(), required.baseTerm());

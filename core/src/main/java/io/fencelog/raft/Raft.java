@@ -68,6 +68,10 @@ public final class Raft {
             if (currentTerm && roles.getRole() instanceof Leader leader) {
                 leader.onAppendReply(senderId, reply);
             }
+        } else if (message instanceof RaftMessage.ResultQuery query) {
+            if (currentTerm && roles.getRole() instanceof Follower follower && follower.getLeaderId() == senderId) {
+                follower.onCommitNotice(query.index());
+            }
         } else if (message instanceof RaftMessage.SnapshotRequired required) {
             Follower follower = follow(senderId, required.term());
             if (follower != null) {

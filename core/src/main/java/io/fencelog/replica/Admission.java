@@ -10,6 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Bounds the memory and the disk space that the writes of all shards of a node occupy. */
 public final class Admission {
+    /** A mean wait for the followers' apply of this length counts as half of the memory, from which the budget shrinks. */
+    private static final double HALF_USAGE_MILLIS = 100;
+
+    private static final int AVERAGED_CONFIRMATION_COUNT = 8;
+
     final ResultBudget results;
 
     private final Storage storage;
@@ -19,6 +24,8 @@ public final class Admission {
     private final long stallMillis;
     private long uncommittedBytes;
     private long predictedBytes;
+    private long heldReplyBytes;
+    private double meanConfirmationMillis;
 
     /** Knows the free space of this node and its peers. */
     @FunctionalInterface
@@ -37,9 +44,11 @@ public final class Admission {
         stallMillis = 2L * tuning.quorumTimeoutMillis();
     }
 
-    /** Returns the used fraction of the memory for writes that are not yet committed or stored. The budget of appends shrinks by it. */
+    /** Returns the used fraction of the memory for writes that are not yet committed, stored or applied by a majority. The budget of appends shrinks by it. */
     public double getMemoryUsage() {
-        return Math.max((double) uncommittedBytes / maxBytes, (double) storage.getBacklogBytes() / maxBacklogBytes);
+        return Math.max(
+                meanConfirmationMillis / (meanConfirmationMillis + HALF_USAGE_MILLIS),
+                Math.max((double) uncommittedBytes / maxBytes, (double) storage.getBacklogBytes() / maxBacklogBytes));
     }
 
     /** Returns why new records are refused now, or null. An overload refuses no other command, so Resolve keeps working. */
@@ -75,6 +84,24 @@ public final class Admission {
 
     boolean isDiskStalled() {
         return storage.getLagMillis() > stallMillis;
+    }
+
+    /** Returns whether the leaders that have {@link UnconfirmedReplies} must pause. */
+    boolean areHeldRepliesSaturated() {
+        return heldReplyBytes > maxBytes / 2;
+    }
+
+    /** Limits the replies that no pause prevents: those to retries, and to reads in progress. */
+    boolean canHoldReply() {
+        return heldReplyBytes < maxBytes + 8L * Limits.MAX_PAYLOAD_BYTES;
+    }
+
+    void recordConfirmationDelay(long delayMillis) {
+        meanConfirmationMillis += (delayMillis - meanConfirmationMillis) / AVERAGED_CONFIRMATION_COUNT;
+    }
+
+    void addHeldReplyBytes(long bytes) {
+        heldReplyBytes += bytes;
     }
 
     void addUncommittedBytes(long bytes) {

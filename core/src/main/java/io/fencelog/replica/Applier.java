@@ -16,6 +16,7 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.agrona.collections.LongLongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +40,8 @@ final class Applier {
     private final ApplyBatch batch = new ApplyBatch();
     private AppliedState applied;
     private long appliedBytes;
+    private long resultsHashBeforeTask;
+    private LongLongConsumer hashListener = (index, hash) -> {};
     private boolean hasRecoveredKeys;
     private boolean hasReplayMismatch;
     private @Nullable String failure;
@@ -104,12 +107,11 @@ final class Applier {
 
     /** Stores the results of a worker that has finished, and queues the next batch. */
     void lendState(ApplyWorkers workers) {
-        if (task != null && task.isDone()) {
-            recallState();
-        }
+        recallFinishedState();
         if (canApply()) {
             selectEntries();
             ShardState state = applied.state;
+            resultsHashBeforeTask = getResultsHash();
             state.setLent(true);
             isRecalled = false;
             task = workers.queueTask(() -> {
@@ -136,6 +138,12 @@ final class Applier {
         }
     }
 
+    void recallFinishedState() {
+        if (task != null && task.isDone()) {
+            recallState();
+        }
+    }
+
     boolean isStateLent() {
         return task != null;
     }
@@ -148,6 +156,16 @@ final class Applier {
     /** Returns the last entry whose results storage has received. A lent state may be ahead of it. */
     long getAppliedIndex() {
         return applied.getIndex();
+    }
+
+    /** Returns the hash of all results through {@link #getAppliedIndex}, without recalling a lent state. */
+    long getResultsHash() {
+        return task == null ? applied.state.getTerms().getLastResultsHash() : resultsHashBeforeTask;
+    }
+
+    /** Sets what receives the index of each applied entry, and the hash of all results through it. */
+    void setHashListener(LongLongConsumer listener) {
+        hashListener = listener;
     }
 
     /** Continues from the state in a peer's snapshot. */
@@ -248,6 +266,7 @@ final class Applier {
     private void indexResults() {
         for (int index = 0; index < batch.results.size(); index++) {
             applied.addEntry(batch.results.get(index));
+            hashListener.accept(applied.getIndex(), batch.resultsHashes.getLong(index));
         }
         appliedBytes += batch.replayBytes;
         if (batch.exception != null) {

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.agrona.collections.IntArrayList;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Consecutive committed entries, and what applying a prefix of them produced. It refers to nothing that the node shares. */
@@ -25,6 +26,9 @@ final class ApplyBatch {
 
     List<EntrySlice> entries = List.of();
     final List<AppliedEntry> results = new ArrayList<>();
+
+    /** The hash of all of the shard's results after each entry. */
+    final LongArrayList resultsHashes = new LongArrayList();
 
     /** The size of the applied entries or of their messages, with {@link #MIN_OPERATION_BYTES} as a floor. */
     long replayBytes;
@@ -61,6 +65,7 @@ final class ApplyBatch {
                     oversizedResultBytes += excessBytes >= MIN_OVERSIZED_RESULT_BYTES ? excessBytes : 0;
                 }
                 results.add(result);
+                resultsHashes.addLong(state.getTerms().getLastResultsHash());
                 replyEndIndexes.addInt(replies.size());
             } while (results.size() < entries.size()
                     && excessResultBytes < MAX_EXCESS_RESULT_BYTES
@@ -82,6 +87,7 @@ final class ApplyBatch {
     void clear() {
         entries = List.of();
         results.clear();
+        resultsHashes.clear();
         replies.clear();
         replyEndIndexes.clear();
         replayBytes = 0;

@@ -43,6 +43,9 @@ import org.slf4j.LoggerFactory;
 public final class Replica {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
 
+    /** A follower applies this much on the event loop while its leader's replies wait. A worker takes up to two ticks. */
+    private static final int MAX_IMMEDIATE_APPLY_BYTES = 16 << 10;
+
     private final int shard;
     private final ReplicaContext context;
     private final ShardStore store;
@@ -52,6 +55,8 @@ public final class Replica {
     private final Applier applier;
     private final SnapshotSaver snapshots;
     private final CatchUp catchUp;
+    private final UnconfirmedReplies unconfirmedReplies;
+    private final ResultReporter resultReporter;
 
     private @Nullable LeaderService service;
     /** Set when the state machine fails. A halted replica takes no further part in its shard. */
@@ -88,6 +93,9 @@ public final class Replica {
                 shard, bootId, context.raft(), new ReplicaRaftOwner(this, context, store), store, log, hardState);
         snapshots = new SnapshotSaver(shard, context, store, log, applier);
         catchUp = new CatchUp(this, context, store);
+        unconfirmedReplies = new UnconfirmedReplies(this, context, applier);
+        resultReporter = new ResultReporter(this, context, applier);
+        applier.setHashListener(unconfirmedReplies::onEntryApplied);
         haltReason = applier.getFailure();
     }
 
@@ -103,8 +111,13 @@ public final class Replica {
                 ? append.entries().size()
                 : 0;
         boolean dropped = entryCount > 0 && (context.admission().isStorageSaturated() || isApplySaturated());
-        if (haltReason == null && !dropped) {
-
+        if (message instanceof RaftMessage.ResultReport report) {
+            unconfirmedReplies.onReport(senderId, report);
+            requestFlush();
+        } else if (haltReason == null && !dropped) {
+            if (message instanceof RaftMessage.ResultQuery query) {
+                resultReporter.onQuery(senderId, query);
+            }
             raft.onMessage(senderId, message);
             onRaftInput();
         }
@@ -239,7 +252,7 @@ public final class Replica {
 
     /** Returns false while a {@link ReplicaHost#requestApply} has entries left. */
     public boolean tryEndApplyRequest() {
-        if (applier.getFailure() != null) {
+        if (applier.getFailure() != null || resultReporter.hasOpenQuery()) {
             requestFlush();
         }
         applyRequested = hasUnappliedEntries();
@@ -253,10 +266,16 @@ public final class Replica {
 
     /** Ends a flush: a leader applies entries until {@code isOver}, and answers the requests that waited for them. */
     public NextFlush finishFlush(BooleanSupplier isOver) {
+        if (unconfirmedReplies.isSaturated()) {
+            unconfirmedReplies.flush();
+        }
         boolean canApply = false;
+        if (resultReporter.hasOpenQuery()) {
+            applier.recallFinishedState();
+        }
         if (hasUnappliedEntries()) {
-            if (raft.getLeader() != null || shard == ClusterMetadata.METADATA_SHARD) {
-                canApply = applyEntries(isOver);
+            if (raft.getLeader() != null || shard == ClusterMetadata.METADATA_SHARD || canReportAtOnce(isOver)) {
+                canApply = unconfirmedReplies.permitsApply() && applyEntries(isOver);
             } else if (!applyRequested) {
                 applyRequested = true;
                 context.host().requestApply(this);
@@ -268,8 +287,14 @@ public final class Replica {
 
         boolean due = haltReason == null && tryStartService();
         if (service != null) {
-            due |= service.reads.serveConfirmed();
+            due |= !unconfirmedReplies.isSaturated() && service.reads.serveConfirmed();
             service.deliveryWaits.serveDelivered();
+        }
+        if (haltReason == null) {
+            unconfirmedReplies.flush();
+            resultReporter.flush();
+        }
+        if (service != null) {
             // Replies can produce new requests for this shard, such as the append that waited for an Open.
             due |= service.proposals.isProposalDue();
         }
@@ -282,7 +307,7 @@ public final class Replica {
 
     /** Returns whether the last flush left reads for the next one, which no event will announce. */
     public boolean hasReadBacklog() {
-        return service != null && service.reads.hasBacklog();
+        return service != null && service.reads.hasBacklog() && !unconfirmedReplies.isSaturated();
     }
 
     /** Serves a client's request. Requires {@link #isServing}. */
@@ -295,7 +320,7 @@ public final class Replica {
                                     + " have different states, and no majority decides; restart the wrong ones on empty directories"));
             return;
         }
-        Objects.requireNonNull(service).serve(request, callback);
+        Objects.requireNonNull(service).serve(request, reply -> unconfirmedReplies.addReply(reply, callback));
         requestFlush();
     }
 
@@ -399,6 +424,7 @@ public final class Replica {
         applier.recallState();
         haltReason = reason;
         catchUp.stopSnapshotTransfers();
+        unconfirmedReplies.failAll();
         stopService(new Reply.Failure(ErrorCode.SHARD_HALTED, reason));
     }
 
@@ -616,7 +642,9 @@ public final class Replica {
     }
 
     int countWaitingRequests() {
-        return service == null ? 0 : service.proposals.getWaitingCount() + service.reads.getWaitingCount();
+        return service == null
+                ? 0
+                : service.proposals.getWaitingCount() + service.reads.getWaitingCount() + unconfirmedReplies.getCount();
     }
 
     /** As {@link ReplicaHost#callShard}. {@code callback} may use the state, also after this replica has stopped leading. */
@@ -648,6 +676,7 @@ public final class Replica {
                     shard,
                     base.index(),
                     getAppliedIndex());
+            unconfirmedReplies.failAll();
             applier.replaceState(loaded);
             snapshots.onSnapshotInstalled();
             catchUp.onSnapshotInstalled();
@@ -658,6 +687,23 @@ public final class Replica {
 
     private boolean hasLeaderChanged() {
         return raft.getLeaderId() != reportedLeaderId || raft.getTerm() != reportedTerm;
+    }
+
+    /** Returns whether a leader's replies wait for this replica to apply its log. */
+    public boolean isAwaitedForResults() {
+        return resultReporter.hasOpenQuery();
+    }
+
+    /** See {@link UnconfirmedReplies#getBacklogDelayMillis}. */
+    public long getConfirmationDelayMillis() {
+        return unconfirmedReplies.getBacklogDelayMillis();
+    }
+
+    private boolean canReportAtOnce(BooleanSupplier isOver) {
+        return resultReporter.hasOpenQuery()
+                && !isStateLent()
+                && getUnappliedBytes() <= MAX_IMMEDIATE_APPLY_BYTES
+                && !isOver.getAsBoolean();
     }
 
     private boolean hasUnappliedEntries() {

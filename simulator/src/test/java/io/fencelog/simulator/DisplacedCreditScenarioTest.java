@@ -234,7 +234,14 @@ class DisplacedCreditScenarioTest extends MessageScenario {
     private void commitOnDivergedLeader(long... amounts) {
         ActiveFault silence = network.dropPackets(packet -> packet.message() instanceof PeerMessage.HashReport);
         SimulatedNode leader = results.divergeLeader();
-        commitAmounts(amounts);
+        for (long amount : amounts) {
+            results.commitPayment(
+                    engine,
+                    Payment.create(
+                            simulation.context,
+                            new LedgerOperation.Transfer(getAccount(SHARD), getAccount(1), amount),
+                            0));
+        }
         events.runFor(2500);
         silence.heal();
         results.replaceOutvotedNode(leader);

@@ -11,6 +11,7 @@ import io.fencelog.protocol.ChunkRequest.FetchSnapshot;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Health;
 import io.fencelog.protocol.PeerMessage;
+import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.StateDigest;
 import io.fencelog.replica.ReplicaMetrics;
@@ -18,6 +19,7 @@ import io.fencelog.storage.disk.MemoryDisk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -225,7 +227,12 @@ class DivergenceScenarioTest extends Scenario {
         ActiveFault partition = network.partitionNodes(ALL_NODE_IDS.subList(nodeCount - laggingCount, nodeCount));
         ActiveFault silence = network.dropPackets(packet -> packet.message() instanceof PeerMessage.HashReport);
         commitWrongResult();
-        commitPayments(300);
+        for (int sequence = 1; sequence <= 300; sequence++) {
+            long endOffset = getEndOffset();
+            CompletableFuture<Reply> reply = sendAppend(1, sequence);
+            simulation.waitUntil("payment-commits", () -> getEndOffset() > endOffset);
+            assertThat(reply).isNotDone();
+        }
         partition.heal();
         events.runFor(1500);
 
@@ -359,8 +366,10 @@ class DivergenceScenarioTest extends Scenario {
             DivergentMachine.invertOddTransfers(getReplica(nodeId));
             cluster.replicaChecker.recordDivergence(nodeId, SHARD);
         }
-        commitOddTransfer();
+        CompletableFuture<Reply> reply =
+                sendCall(1, new Command.Append(RecordBatch.encode(SESSION, 1, List.of(createOddTransfer()))));
         events.runFor(3000);
+        assertThat(awaitReply(reply)).isInstanceOf(Reply.Failure.class);
         crashNodes(ALL_NODE_IDS);
         silence.heal();
         startNodes(ALL_NODE_IDS);
@@ -470,8 +479,9 @@ class DivergenceScenarioTest extends Scenario {
     }
 
     private void commitWrongResult() {
-        new WrongResults(simulation, SHARD).divergeLeader();
-        commitOddTransfer();
+        WrongResults results = new WrongResults(simulation, SHARD);
+        results.divergeLeader();
+        results.commitPayment(engine, createOddTransfer());
     }
 
     private void commitOddTransfer() {

@@ -53,8 +53,8 @@ class FollowerApplyScenarioTest extends Scenario {
     @Test
     void followerDropsEntriesWhileItHasTooManyToApply() {
         startCluster(Profile.createFixed(1, 2048, 100_000, 0));
-        network.dropPackets(
-                packet -> packet.message() instanceof RaftMessage.AppendEntries && packet.receiverId() == 5);
+        network.dropPackets(packet ->
+                packet.message() instanceof RaftMessage.Row && packet.senderId() == 1 && packet.receiverId() == 5);
         commitPayments(30);
         long lastIndex = getLog(1).getCommitIndex();
         Node node = cluster.getNode(5).getProcess().getNode();

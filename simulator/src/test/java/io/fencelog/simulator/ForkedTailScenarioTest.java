@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fencelog.api.RequestId;
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.RaftMessage;
+import io.fencelog.protocol.RecordBatch;
+import io.fencelog.protocol.SessionId;
 import io.fencelog.replica.Replica;
 import io.fencelog.simulator.ForkedHistory.Outage;
 import io.fencelog.simulator.ForkedHistory.Plan;
@@ -163,7 +166,20 @@ class ForkedTailScenarioTest {
         List<RequestId> lostIds = fork.injectFaults(
                 new Plan(List.of(2, 3, 1, 4, 5), Outage.PARTITION, List.of(0, 0), List.of(0, 2), false, false), () -> {
                     assertThat(cluster.findLeader(0)).contains(cluster.getNode(1));
-                    List<RequestId> ids = fork.commitRecords("first", 3);
+                    List<RequestId> ids = new ArrayList<>(fork.commitRecords("first", 2));
+                    // Node 2 must not learn that the last record has committed.
+                    partitions.add(cluster.network.dropPackets(
+                            packet -> packet.message() instanceof RaftMessage.ResultQuery && packet.receiverId() == 2));
+                    Replica leader = getReplica(cluster.getNode(1));
+                    long endOffset = leader.getState().getEndOffset();
+                    byte[] batch = RecordBatch.encode(
+                            new SessionId("first", 1), 3, List.of(Payment.createDeposit(simulation.context, 0, 200)));
+                    cluster.getNode(1)
+                            .getProcess()
+                            .submit(node -> leader.serve(new Command.Append(batch), reply -> {}));
+                    simulation.waitUntil(
+                            "record-commits", () -> leader.getState().getEndOffset() > endOffset);
+                    ids.add(new RequestId("first", 0, 1, 3));
                     partitions.add(
                             cluster.network.dropPackets(packet -> packet.hasEndpoint(2) || packet.hasEndpoint(3)));
                     return ids;

@@ -168,7 +168,8 @@ class GhostWriteScenarioTest extends Scenario {
 
     @Test
     void everyReadDuringAnElectionIncludesTheLastAcknowledgedWrite() {
-        Reply.Applied applied = (Reply.Applied) awaitReply(sendAppend(1, 1));
+        long offset = getEndOffset();
+        commitUnannounced(5);
         assertThat(getLog(2).getCommitIndex()).isLessThan(getLog(1).getCommitIndex());
         crashNodes(List.of(1));
 
@@ -180,7 +181,7 @@ class GhostWriteScenarioTest extends Scenario {
 
         assertThat(reads.stream().map(this::awaitReply).filter(Reply.ShardInfo.class::isInstance))
                 .isNotEmpty()
-                .allMatch(reply -> ((Reply.ShardInfo) reply).endOffset() > applied.firstOffset());
+                .allMatch(reply -> ((Reply.ShardInfo) reply).endOffset() > offset);
     }
 
     @Test

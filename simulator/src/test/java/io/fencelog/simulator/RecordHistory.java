@@ -42,7 +42,7 @@ final class RecordHistory {
         this.coverage = coverage;
     }
 
-    /** A diverged leader may reply with wrong results until it is outvoted. */
+    /** A diverged replica stores wrong results. Verdicts are checked regardless. */
     void setResultsChecked(boolean checked) {
         resultsChecked = checked;
     }
@@ -116,7 +116,7 @@ final class RecordHistory {
 
     void checkCommitted(RequestId id, long offset, byte[] result) {
         LogRecord record = checkCommitted(id);
-        if (record.offset() != offset || (resultsChecked && !Arrays.equals(record.result(), result))) {
+        if (record.offset() != offset || !Arrays.equals(record.result(), result)) {
             throw new Violation(
                     "verdict-details",
                     "requestId=%s was answered with offset=%d and result=%s; expected %d and %s"

@@ -170,7 +170,7 @@ class RecoveryScenarioTest extends Scenario {
     void rollbackWithoutEvidenceCopiesTheUncommittedTailBeforeVoting() {
         network.dropPackets(packet -> packet.message() instanceof PeerMessage.Heartbeat && packet.senderId() == 3);
         MemoryDisk oldDisk = copyDirectory(3, true);
-        ActiveFault lag = commitOnBareMajority();
+        ActiveFault lag = commitUnannounced(3);
         long recordIndex = getLog(1).getCommitIndex();
         assertThat(getLog(2).getCommitIndex()).isLessThan(recordIndex);
         crashNodes(List.of(1));

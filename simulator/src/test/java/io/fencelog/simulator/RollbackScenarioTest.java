@@ -5,10 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.RecordVerdict.Status;
-import io.fencelog.protocol.Reply;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** One node restarts on an older disk without evidence. The other four run throughout. */
@@ -24,7 +22,8 @@ class RollbackScenarioTest extends Scenario {
             }
         });
         network.dropPackets(packet -> carriesEntries(packet, oldTerm) && packet.receiverId() >= 3);
-        CompletableFuture<Reply> reply = sendAppend(1, 1);
+        long endOffset = getEndOffset();
+        var unused = sendAppend(1, 1);
         events.runFor(10);
 
         // Node 1 has counted the acknowledgement of node 2, which now restarts on a 10 ms older disk.
@@ -37,7 +36,8 @@ class RollbackScenarioTest extends Scenario {
         delayedDeliveries.get(0).run();
         // Any of nodes 2, 4 and 5 may campaign first.
         ActiveFault election = restrictCandidates(List.of(2, 4, 5));
-        assertThat(awaitReply(reply)).isInstanceOf(Reply.Applied.class);
+        simulation.waitUntil("record-commits", () -> getReplica(1).getState().getEndOffset() > endOffset);
+        assertThat(getReplica(1).getTerm()).isEqualTo(oldTerm);
         events.runFor(1000);
         election.heal();
         assertThat(resolveSequences(1)).containsExactly(Status.DUPLICATE);

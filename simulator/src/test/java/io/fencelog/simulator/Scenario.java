@@ -192,6 +192,16 @@ abstract class Scenario {
         return fault;
     }
 
+    /** Like {@link #commitOnBareMajority}, but returns before a follower knows of the commit, and so before the reply. */
+    final ActiveFault commitUnannounced(int holderCount) {
+        ActiveFault fault = network.dropPackets(packet -> packet.message() instanceof RaftMessage.ResultQuery
+                || (packet.message() instanceof RaftMessage.AppendEntries && packet.receiverId() > holderCount));
+        long endOffset = getEndOffset();
+        var unused = sendAppend(1, 1);
+        simulation.waitUntil("record-commits", () -> getEndOffset() > endOffset);
+        return fault;
+    }
+
     static Request createResolve(long firstSequence, int count) {
         return new Command.Resolve(SESSION, firstSequence, count);
     }

@@ -63,7 +63,7 @@ class UnevenRestartScenarioTest extends Scenario {
     @Test
     void replicaWithADamagedLastFrameWaitsForVotersThatStartLater() throws IOException {
         network.dropPackets(packet -> packet.message() instanceof PeerMessage.Heartbeat && packet.senderId() == 3);
-        ActiveFault lag = commitOnBareMajority();
+        ActiveFault lag = commitUnannounced(3);
         crashNodes(List.of(1, 2, 3));
         lag.heal();
         damageLastFrame(cluster.getNode(3).disk.getFiles());

@@ -58,16 +58,26 @@ final class WrongResults {
             long amount = context.drawElement(List.of(2L, 1L << 40))
                     + (remaining == 0 ? 1 : context.random().nextInt(3));
             long payee = getAccount(context.random().nextInt(context.profile().shardCount()), 1);
-            engine.submitPayment(
+            commitPayment(
+                    engine,
                     Payment.create(context, new LedgerOperation.Transfer(getAccount(source, 0), payee, amount), 0));
             context.events().runFor(context.drawDelay(60));
-            simulation.pollUntil("payments-settle", engine::isSettled);
         }
+        simulation.pollUntil("payments-settle", engine::isSettled);
         replaceOutvotedNode(leader);
         resumeMessages();
         for (int destination = 0; destination < context.profile().shardCount(); destination++) {
             postMissingCredits(destination);
         }
+    }
+
+    /** Does not wait for the reply, which a diverged leader withholds. */
+    void commitPayment(TransferEngine engine, Payment payment) {
+        long endOffset = cluster.getHistory(source).getEndOffset();
+        engine.submitPayment(payment);
+        simulation.waitUntil(
+                "payment-commits",
+                () -> engine.isSettled() || cluster.getHistory(source).getEndOffset() > endOffset);
     }
 
     SimulatedNode divergeLeader() {

@@ -66,6 +66,11 @@ public final class CommittedTerms {
         }
     }
 
+    /** Returns the hash of all results through the last entry. */
+    public long getLastResultsHash() {
+        return resultsHashes.isEmpty() ? 0 : resultsHashes.getLong(resultsHashes.size() - 1);
+    }
+
     /** Returns whether a committed entry of the same term equals or follows {@code entry} (Raft section 5.3). */
     public boolean isCommitted(LogEntry entry) {
         int row = Collections.binarySearch(terms, entry.term());

@@ -21,17 +21,23 @@ import org.jspecify.annotations.Nullable;
  * share one array.
  *
  * <pre>
- * row:           int8 isReply, int32 shard, int64 term, AppendEntries or AppendReply          (little-endian)
+ * row:           int8 type, int32 shard, int64 term, one of the following by type          (little-endian)
  * AppendEntries: int64 previousIndex, int64 previousTerm, int32 previousChecksum, int64 commitIndex, int64 readRound,
  *                int8 replyRequired, int32 entryCount; per entry: int64 term, int8 kind, int32 length, data
  * AppendReply:   int64 bootId, int8 accepted, int64 index, int64 indexTerm, int64 readRound, int8 recovering,
  *                int8 rejoinRequested, int8 historyComplete
+ * ResultQuery:   int64 index
+ * ResultReport:  int64 index, int64 resultsHash
  * </pre>
  */
 final class BundleCodec {
     private static final LogEntry.Kind[] ENTRY_KINDS = LogEntry.Kind.values();
     private static final int MAX_ROW_HEADER_BYTES = 54;
     private static final int ENTRY_HEADER_BYTES = 13;
+    private static final byte APPEND_ENTRIES = 0;
+    private static final byte APPEND_REPLY = 1;
+    private static final byte RESULT_QUERY = 2;
+    private static final byte RESULT_REPORT = 3;
 
     private final BundleEncoder encoder = new BundleEncoder();
     private final BundleDecoder decoder = new BundleDecoder();
@@ -57,16 +63,14 @@ final class BundleCodec {
         input.begin(decoder);
         List<RaftMessage.Row> rows = new ArrayList<>();
         for (ByteBuffer bytes = LittleEndian.wrap(input.readBytes()); bytes.hasRemaining(); ) {
-            rows.add(bytes.get() == 0 ? decodeAppend(bytes) : decodeReply(bytes));
+            rows.add(decodeRow(bytes));
         }
         return new PeerMessage.Bundle(rows);
     }
 
     private void encodeRow(RaftMessage.Row row) {
         reserveBytes(MAX_ROW_HEADER_BYTES);
-        buffer.put(toFlag(row instanceof RaftMessage.AppendReply))
-                .putInt(row.shard())
-                .putLong(row.term());
+        buffer.put(getRowType(row)).putInt(row.shard()).putLong(row.term());
         if (row instanceof RaftMessage.AppendEntries append) {
             buffer.putLong(append.previousIndex())
                     .putLong(append.previousTerm())
@@ -82,7 +86,32 @@ final class BundleCodec {
             buffer.putLong(reply.bootId()).put(toFlag(reply.accepted())).putLong(reply.index());
             buffer.putLong(reply.indexTerm()).putLong(reply.readRound()).put(toFlag(reply.recovering()));
             buffer.put(toFlag(reply.rejoinRequested())).put(toFlag(reply.historyComplete()));
+        } else if (row instanceof RaftMessage.ResultQuery query) {
+            buffer.putLong(query.index());
+        } else if (row instanceof RaftMessage.ResultReport report) {
+            buffer.putLong(report.index()).putLong(report.resultsHash());
         }
+    }
+
+    private static byte getRowType(RaftMessage.Row row) {
+        if (row instanceof RaftMessage.AppendEntries) {
+            return APPEND_ENTRIES;
+        } else if (row instanceof RaftMessage.AppendReply) {
+            return APPEND_REPLY;
+        }
+        return row instanceof RaftMessage.ResultQuery ? RESULT_QUERY : RESULT_REPORT;
+    }
+
+    private static RaftMessage.Row decodeRow(ByteBuffer bytes) {
+        byte type = bytes.get();
+        return switch (type) {
+            case APPEND_ENTRIES -> decodeAppend(bytes);
+            case APPEND_REPLY -> decodeReply(bytes);
+            case RESULT_QUERY -> new RaftMessage.ResultQuery(bytes.getInt(), bytes.getLong(), bytes.getLong());
+            case RESULT_REPORT ->
+                new RaftMessage.ResultReport(bytes.getInt(), bytes.getLong(), bytes.getLong(), bytes.getLong());
+            default -> throw new IllegalArgumentException("a bundle has a row of unknown type=" + type);
+        };
     }
 
     private void reserveBytes(int byteCount) {

@@ -1,0 +1,50 @@
+package io.fencelog.replica;
+
+import io.fencelog.protocol.RaftMessage;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Answers the queries of {@link UnconfirmedReplies}: it reports each advance of the apply until the queried index is reached. */
+final class ResultReporter {
+    private final Replica replica;
+    private final ReplicaContext context;
+    private final Applier applier;
+
+    /** A former leader may ask beside the current one. */
+    private final Map<Integer, Long> queriedIndexesByNode = new TreeMap<>();
+
+    private long reportedIndex;
+
+    ResultReporter(Replica replica, ReplicaContext context, Applier applier) {
+        this.replica = replica;
+        this.context = context;
+        this.applier = applier;
+    }
+
+    void onQuery(int senderId, RaftMessage.ResultQuery query) {
+        if (!hasOpenQuery()) {
+            reportedIndex = applier.getAppliedIndex();
+        }
+        queriedIndexesByNode.merge(senderId, query.index(), Math::max);
+    }
+
+    boolean hasOpenQuery() {
+        return !queriedIndexesByNode.isEmpty();
+    }
+
+    void flush() {
+        if (!hasOpenQuery()) {
+            return;
+        }
+        long appliedIndex = applier.getAppliedIndex();
+        RaftMessage report =
+                new RaftMessage.ResultReport(replica.getShard(), 0, appliedIndex, applier.getResultsHash());
+        queriedIndexesByNode.forEach((nodeId, queriedIndex) -> {
+            if (appliedIndex > reportedIndex || appliedIndex >= queriedIndex) {
+                context.raft().peers().send(nodeId, report);
+            }
+        });
+        queriedIndexesByNode.values().removeIf(queriedIndex -> queriedIndex <= appliedIndex);
+        reportedIndex = appliedIndex;
+    }
+}
