@@ -150,6 +150,9 @@ final class SnapshotReceiver extends ChunkReceiver {
     }
 
     void onHistoryReply(CatchUpMessage.ChunkReply reply) {
+        if (tail != null) {
+            tail.onHistoryReply(reply);
+        }
         if (comparison != null) {
             comparison.dispatchReply(reply);
         }

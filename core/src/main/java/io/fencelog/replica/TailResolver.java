@@ -10,7 +10,6 @@ import io.fencelog.protocol.Membership;
 import io.fencelog.raft.RaftLog;
 import io.fencelog.replica.state.CommittedTerms;
 import io.fencelog.replica.state.ShardState;
-import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The snapshot's {@link CommittedTerms} decide. Entries that precede that table are compared with the donor's, or
  * else with those of any other member. If all members lack a retained entry, this replica is the rest of the majority that
- * stored it, and commits its entries if their records fill that gap exactly. Entries that remain undecided are saved to a file.
+ * stored it, and commits its entries if they pass a {@link GapCheck}. Entries that remain undecided are saved to a file.
  */
 final class TailResolver {
     /** An incomplete survey is then repeated, because its answers may have changed. */
@@ -40,6 +39,7 @@ final class TailResolver {
 
     private @Nullable PendingDigest pending;
     private @Nullable DigestSurvey survey;
+    private @Nullable GapCheck gapCheck;
 
     /** Set from the end of a survey that decided nothing until the entries are saved. */
     private boolean saveDue;
@@ -66,6 +66,10 @@ final class TailResolver {
             return false;
         }
         survey = null;
+        if (gapCheck != null && !tryFinishGapCheck(gapCheck)) {
+            return false;
+        }
+        gapCheck = null;
         commitThrough(findLastIndex(terms::isCommitted));
         long commitIndex = log.getCommitIndex();
         if (hasReusedTermAfter(commitIndex)) {
@@ -110,7 +114,16 @@ final class TailResolver {
 
     /** Returns for how long the donor has not answered, or 0. */
     long getWaitedMillis() {
+        if (gapCheck != null) {
+            return gapCheck.getIdleMillis();
+        }
         return pending == null ? 0 : pending.getWaitedMillis();
+    }
+
+    void onHistoryReply(CatchUpMessage.ChunkReply reply) {
+        if (gapCheck != null) {
+            gapCheck.onReply(reply);
+        }
     }
 
     void onReply(CatchUpMessage.DigestReply reply) {
@@ -159,19 +172,29 @@ final class TailResolver {
             // A machine need not support two open snapshots.
             return false;
         }
-        saveDue = gap == null || !tryFillGap(gap);
+        saveDue = gap == null;
+        if (gap != null) {
+            gapCheck = new GapCheck(
+                    replica,
+                    context,
+                    donorId,
+                    snapshotState,
+                    gap,
+                    Math.min(gap.gapToIndex(), findLastUndecidedIndex()));
+        }
         return true;
     }
 
-    /** The offsets and the snapshot's verdicts guard against a committed entry that is lost on every voter, as an install of release 0.4.0 could cause. */
-    private boolean tryFillGap(CatchUpMessage.LogExtent gap) {
-        long lastIndex = Math.min(gap.gapToIndex(), findLastUndecidedIndex());
-        boolean fillsGap = TrialApplier.computeEndOffset(replica, context.host(), lastIndex, snapshotState)
-                .equals(OptionalLong.of(gap.gapEndOffset()));
-        if (fillsGap) {
-            commitThrough(lastIndex);
+    private boolean tryFinishGapCheck(GapCheck check) {
+        if (check.isObsolete() || !replica.getRaft().getDiskTrust().isTrusted()) {
+            return true;
         }
-        return fillsGap;
+        GapCheck.Outcome outcome = check.advanceCheck();
+        if (outcome == GapCheck.Outcome.FILLS_GAP) {
+            commitThrough(check.lastIndex);
+        }
+        saveDue = outcome == GapCheck.Outcome.REFUTED;
+        return outcome != GapCheck.Outcome.PENDING;
     }
 
     private boolean isUndecided(long index) {

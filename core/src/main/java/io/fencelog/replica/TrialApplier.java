@@ -1,11 +1,14 @@
 package io.fencelog.replica;
 
+import io.fencelog.api.MessageStream;
 import io.fencelog.api.internal.MachineFailures;
-import io.fencelog.raft.RaftLog;
+import io.fencelog.protocol.AppliedEntry;
+import io.fencelog.protocol.AppliedRecordCursor;
+import io.fencelog.protocol.LogEntry;
 import io.fencelog.replica.state.ShardState;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
-import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,35 +16,72 @@ import org.slf4j.LoggerFactory;
 final class TrialApplier {
     private static final Logger LOG = LoggerFactory.getLogger(TrialApplier.class);
 
-    private TrialApplier() {}
+    private final int shard;
+    private final ShardState committedState;
 
-    /** Returns the end offset that the entries through {@code lastIndex} would leave, or nothing if the machine fails
-     * or the later {@code committedState} refutes one of their records. */
-    static OptionalLong computeEndOffset(Replica replica, ReplicaHost host, long lastIndex, ShardState committedState) {
-        int shard = replica.getShard();
-        RaftLog log = replica.getRaft().getLog();
+    /** Null once the machine has failed, or {@link #committedState} has refuted a record. */
+    private @Nullable ShardState copy;
+
+    private boolean hasOnlySessionRequests = true;
+
+    /** {@code committedState} is later than every entry of the trial. */
+    TrialApplier(Replica replica, ReplicaHost host, ShardState committedState) {
+        this.committedState = committedState;
+        shard = replica.getShard();
         try {
             ByteArrayOutputStream output = new ByteArrayOutputStream();
             replica.getState().snapshot().writeTo(output);
-            ShardState copy = ShardState.restore(
+            copy = ShardState.restore(
                     shard,
                     host.getMetadata().shardCount(),
                     host.createMachine(shard),
                     new ByteArrayInputStream(output.toByteArray()));
-            for (long index = replica.getAppliedIndex() + 1; index <= lastIndex; index++) {
-                if (!committedState.hasCommittedSessionRequests(copy.apply(log.getEntry(index), null))) {
-                    return OptionalLong.empty();
-                }
-            }
-            return OptionalLong.of(copy.getEndOffset());
         } catch (Throwable exception) {
-            MachineFailures.rethrowIfFatal(exception);
-            LOG.warn(
-                    "shard={}: cannot apply the entries through index={} to a copy of the state",
-                    shard,
-                    lastIndex,
-                    exception);
-            return OptionalLong.empty();
+            failTrial(exception);
         }
+    }
+
+    void applyEntry(LogEntry entry) {
+        if (copy == null) {
+            return;
+        }
+        try {
+            long keyCount = copy.getKeys().getCount();
+            AppliedEntry applied = copy.apply(entry, null);
+            hasOnlySessionRequests &= copy.getKeys().getCount() == keyCount;
+            for (AppliedRecordCursor records = new AppliedRecordCursor(applied); records.next(); ) {
+                hasOnlySessionRequests &=
+                        !MessageStream.isStreamEpoch(records.getBatch().getEpoch());
+            }
+            copy.getKeys().discardUnindexedKeys();
+            if (!committedState.hasCommittedSessionRequests(applied)) {
+                copy = null;
+            }
+        } catch (Throwable exception) {
+            failTrial(exception);
+        }
+    }
+
+    boolean hasOnlySessionRequests() {
+        return hasOnlySessionRequests;
+    }
+
+    boolean hasEndOffset(long endOffset) {
+        return copy != null && copy.getEndOffset() == endOffset;
+    }
+
+    boolean hasCommittedStateHash() {
+        try {
+            return copy != null && copy.getStateHash() == committedState.getStateHash();
+        } catch (Throwable exception) {
+            failTrial(exception);
+            return false;
+        }
+    }
+
+    private void failTrial(Throwable exception) {
+        MachineFailures.rethrowIfFatal(exception);
+        LOG.warn("shard={}: cannot apply the uncommitted entries to a copy of the state", shard, exception);
+        copy = null;
     }
 }

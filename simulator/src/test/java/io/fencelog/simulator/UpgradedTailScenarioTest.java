@@ -9,11 +9,14 @@ import io.fencelog.protocol.EntryDigest;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Reply;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes 2 and 3 hold an acknowledged record in a tail that no snapshot of format 2 decides. Nodes 4 and 5 have a gap there. */
-class UpgradedTailScenarioTest extends Scenario {
+class UpgradedTailScenarioTest extends KeyScenario {
     private static final int OVERFLOW_PAYMENT_COUNT = 300;
 
     @Test
@@ -24,6 +27,18 @@ class UpgradedTailScenarioTest extends Scenario {
         startNodes(ALL_NODE_IDS);
 
         assertRecordSurvives();
+    }
+
+    @Test
+    void keyedRecordFillsTheGapIfTheLaterEntriesConfirmIt() {
+        List<KeyedPayment> payments = new ArrayList<>();
+        upgradeWithLaggingFollowers(() -> payments.addAll(commitKeys(1, this::createKeyed)));
+
+        wipeNode1();
+        startNodes(ALL_NODE_IDS);
+
+        assertRecordSurvives();
+        assertDuplicates(payments);
     }
 
     @Test
@@ -56,11 +71,17 @@ class UpgradedTailScenarioTest extends Scenario {
     }
 
     /** The peers answer as if release 0.4.0 had lost the committed entries on every voter. */
-    @Test
-    void replacedRecordIsNotCommittedAlthoughItFillsAGap() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replacedRecordIsNotCommittedAlthoughItFillsAGap(boolean isKeyed) {
         startCluster(Profile.createFixed(1), Release.FORMAT_2);
         ActiveFault loss = network.dropPackets(packet -> packet.message() instanceof RaftMessage.AppendEntries);
-        var unused = sendAppend(1, 1);
+        KeyedPayment replaced = createKeyed();
+        if (isKeyed) {
+            getReplica(1).serve(replaced.createAppend(), reply -> {});
+        } else {
+            var unused = sendAppend(1, 1);
+        }
         events.runFor(100);
         long staleIndex = getLog(1).getDurableIndex();
         assertThat(staleIndex).isGreaterThan(getLog(2).getLastIndex());
@@ -89,6 +110,7 @@ class UpgradedTailScenarioTest extends Scenario {
         simulation.pollUntil("snapshot-installed", () -> getLog(1).getBaseIndex() > staleIndex);
 
         assertThat(resolveSequences(1)).containsExactly(RecordVerdict.Status.NEVER);
+        assertThat(settle(replaced.createResolve())).isEqualTo(RecordVerdict.Status.NEVER);
         assertThat(ForkedHistory.reportsLoss(cluster.getNode(1))).isTrue();
         startDefaultCluster();
     }
@@ -105,10 +127,15 @@ class UpgradedTailScenarioTest extends Scenario {
     }
 
     private void upgradeWithLaggingFollowers() {
+        upgradeWithLaggingFollowers(() -> {});
+    }
+
+    private void upgradeWithLaggingFollowers(Runnable lastWrite) {
         startCluster(Profile.createFixed(1), Release.FORMAT_2);
         crashNodes(List.of(4, 5));
         commitPayments(OVERFLOW_PAYMENT_COUNT);
         assertThat(awaitReply(sendAppend(1, 1))).isInstanceOf(Reply.Applied.class);
+        lastWrite.run();
         crashNodes(List.of(2, 3));
         getReplica(1).saveSnapshot();
         getReplica(1).evictLog(Long.MAX_VALUE, true);

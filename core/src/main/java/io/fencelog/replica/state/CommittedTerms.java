@@ -44,6 +44,12 @@ public final class CommittedTerms {
                 .anyMatch(row -> hasOtherLeader(row.getKey(), row.getValue()));
     }
 
+    /** Returns whether both tables name one process as the leader of {@code term}. Their entries of that term are then equal. */
+    public boolean hasSameLeader(CommittedTerms other, long term) {
+        Long bootId = leaderBootIdsByTerm.get(term);
+        return bootId != null && bootId.equals(other.leaderBootIdsByTerm.get(term));
+    }
+
     private boolean hasOtherLeader(long term, long bootId) {
         return leaderBootIdsByTerm.getOrDefault(term, bootId) != bootId;
     }

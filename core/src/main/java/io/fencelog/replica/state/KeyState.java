@@ -75,6 +75,11 @@ public final class KeyState {
         }
     }
 
+    /** Replaces {@link #updateIndex} in a copy of the state that has no index. */
+    public void discardUnindexedKeys() {
+        unindexedKeys.clear();
+    }
+
     /** Returns {@code KEY_EXPIRED} if {@code id} is below the horizon, or null. */
     public Reply.@Nullable Failure findExpiry(KeyId id) {
         return id.isExpired(horizonMillis) ? createExpiry(id) : null;
