@@ -1,10 +1,14 @@
-# Open: a clock that is set back repeats a generation
+# Partly open: a clock that is set back repeats a generation
 
-A model found this in the manual, which admits it. One copy is restored twice, and the operator's clock shows the same second both times. Both histories get the same generation,
-and two processes got the same epoch. `tools/reproductions/run clock-set-back-repeats-generation` is the expected failure.
+A model found this in the manual, which admitted it. One copy is restored twice, and the operator's clock shows the same second both times. Both histories got the same generation,
+and two processes got the same epoch.
 
-The second restore has destroyed every trace of the first, so the disks and the clock are equal in both, and no computation from them can differ. The planner already takes
-the highest generation of any surviving disk, and running nodes refuse one that is five minutes from their own clocks.
+The second restore destroys every trace of the first in the data directories. So `confirm-copy` and `unsafe-recover` now record each generation in the user's state directory, and skip a recorded one.
+They store a set and no maximum, so that one clock in the future affects no later recovery. Each skipped generation costs a second of waiting.
+`UsedGenerationsTest` and `tools/reproductions/run clock-set-back-repeats-generation` show it.
+
+**Open** if the second command runs on another machine or that directory is restored too, and for a backup, whose generation the nodes choose. All disks and clocks are then equal in the first and the second recovery,
+so no computation from them can differ. The script's `--other-machine` is the expected failure.
 
 Random bits would make a repetition unlikely, but could not make the later generation the higher one, on which fencing relies. They also have no room: the generation's 31 bits and
 the counter's 22 fill the 53 bits that JSON parsers represent exactly. That change was therefore not built.

@@ -64,6 +64,11 @@ final class RecoveryOptions {
             throw new UsageException(
                     "acknowledged writes beyond the kept entries will be lost; add --yes to accept that");
         }
+        executePlan(recovery, UsedGenerations.ofCurrentUser().reserveGeneration(plan));
+    }
+
+    private void executePlan(RecoveryProcedure recovery, GenerationPlanner.Plan plan)
+            throws IOException, InterruptedException {
         recovery.executePlan(plan);
         procedure.output.printResult(
                 plan,
