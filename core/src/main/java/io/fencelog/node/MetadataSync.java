@@ -1,5 +1,6 @@
 package io.fencelog.node;
 
+import io.fencelog.protocol.ShardLeader;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.NodeInfo;
@@ -49,8 +50,20 @@ final class MetadataSync {
     void onPoll(int senderId, PeerMessage.TopologyPoll poll) {
         onPeerVersion(senderId, poll.knownVersion());
         if (poll.knownVersion() < metadataStore.getMetadata().version()) {
+            if (poll.knownVersion() == 0) {
+                sendAnyLeader(senderId);
+            }
             network.send(senderId, TrafficClass.CONTROL, new Message.Topology(metadataStore.getMetadata()));
         }
+    }
+
+    /** Tells the {@link InstanceSelection} of a node without metadata that this instance serves. */
+    private void sendAnyLeader(int nodeId) {
+        replicas.getAll().stream()
+                .filter(replica -> replica.getLeaderId() != NodeInfo.NO_NODE)
+                .findFirst()
+                .map(replica -> new ShardLeader(replica.getShard(), replica.getTerm(), replica.getLeaderId()))
+                .ifPresent(leader -> network.send(nodeId, TrafficClass.CONTROL, new Message.Leaders(List.of(leader))));
     }
 
     /** A node that shares no shard with a replica of the metadata shard sees no heartbeat with a newer version. */

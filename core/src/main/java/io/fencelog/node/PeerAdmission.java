@@ -184,6 +184,9 @@ public final class PeerAdmission {
             }
         }
         if (memberIds.contains(senderId)) {
+            if (metadata.version() == 0 && message instanceof Message.Leaders) {
+                instanceSelection.recordLeader(senderId);
+            }
             return message;
         }
         if (message instanceof PeerMessage.Heartbeat heartbeat) {

@@ -2,6 +2,8 @@ package io.fencelog.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import io.fencelog.protocol.ShardLeader;
 import io.fencelog.protocol.ClusterIdentity;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Message;
@@ -41,7 +43,20 @@ class InstanceSelectionTest implements TimeSource {
         assertThat(offerMetadata(1, FOREIGN)).isFalse();
         assertThat(offerMetadata(2, OWN)).isFalse();
         assertThat(admission.findProblems(nodeId -> true)).anyMatch(problem -> problem.contains("different clusters"));
+        reportLeader(3);
         assertThat(offerMetadata(3, OWN)).isTrue();
+    }
+
+    @Test
+    void joinsAMinorityOnlyOnceItHasALeader() {
+        offerMetadata(1, FOREIGN);
+        nowNanos += 60_000_000_000L;
+        assertThat(offerMetadata(1, FOREIGN)).isFalse();
+        assertThat(admission.findProblems(nodeId -> true)).anyMatch(problem -> problem.contains("only the nodes [1]"));
+
+        reportLeader(1);
+
+        assertThat(offerMetadata(1, FOREIGN)).isTrue();
     }
 
     @Override
@@ -52,6 +67,10 @@ class InstanceSelectionTest implements TimeSource {
     @Override
     public long getWallMillis() {
         return 0;
+    }
+
+    private void reportLeader(int nodeId) {
+        admission.filterMessage(nodeId, new Message.Leaders(List.of(new ShardLeader(0, 2, nodeId))));
     }
 
     private boolean offerMetadata(int nodeId, ClusterMetadata metadata) {
