@@ -1,5 +1,6 @@
 package io.fencelog.node;
 
+import io.fencelog.node.flow.CallScheduler;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.Sharding;
 import io.fencelog.protocol.NodeInfo;
@@ -257,7 +258,8 @@ final class ShardCalls {
 
         private void onRelayedReply(RelayNode relay, Outage outage, Reply reply) {
             awaitsKnownRelay = false;
-            if (isFromLeader(reply)) {
+            // The relay's own queue may have expired the call, which says nothing of its route to the leader.
+            if (isFromLeader(reply) && !CallScheduler.isQueueExpiry(reply)) {
                 outage.relay = Objects.requireNonNullElse(outage.relay, relay);
                 complete(reply);
                 return;

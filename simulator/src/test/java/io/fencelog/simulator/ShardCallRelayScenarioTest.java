@@ -2,6 +2,7 @@ package io.fencelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.api.ErrorCode;
 import io.fencelog.ledger.CreditTotals;
 import io.fencelog.ledger.LedgerQuery;
 import io.fencelog.protocol.Message;
@@ -32,6 +33,24 @@ class ShardCallRelayScenarioTest extends MessageScenario {
 
         assertThat(awaitReply(sendCall(1, request))).isInstanceOf(Reply.Value.class);
         assertThat(List.of(getLeaderId(SHARD), getLeaderId(1))).containsExactly(1, 2);
+    }
+
+    @Test
+    void relayWhoseQueueExpiresCallsIsReplaced() {
+        Reply expiry = new Reply.Failure(
+                ErrorCode.UNAVAILABLE, "the call was not executed, because it waited in the node's queue for 1000 ms");
+        network.dropPackets(packet -> {
+            if (packet.senderId() == 1
+                    && packet.receiverId() == 3
+                    && packet.message() instanceof Message.Call call
+                    && call.request() instanceof Request.Relay) {
+                events.scheduleMillis(0, () -> cluster.getNode(1).getProcess().getNode().onPeerMessage(3, new Message.CallReply(call.callId(), expiry)));
+                return true;
+            }
+            return false;
+        });
+
+        deliveryIsConfirmedThroughARelay();
     }
 
     @Test

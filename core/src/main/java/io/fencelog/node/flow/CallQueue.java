@@ -19,7 +19,7 @@ final class CallQueue {
     /** A subscriber's page while other polls wait. It takes about one slice to send. */
     static final int CONTENDED_PAGE_BYTES = 80 << 10;
 
-    private static final Reply EXPIRY = new Reply.Failure(
+    static final Reply EXPIRY = new Reply.Failure(
             ErrorCode.UNAVAILABLE,
             "the call was not executed, because it waited in the node's queue for " + EXPIRY_MILLIS + " ms");
 

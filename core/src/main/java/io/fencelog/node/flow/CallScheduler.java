@@ -1,5 +1,6 @@
 package io.fencelog.node.flow;
 
+import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.CallClass;
 import io.fencelog.protocol.TimeSource;
 import java.util.function.DoubleSupplier;
@@ -47,6 +48,11 @@ public final class CallScheduler {
         appends = new ClassScheduler(this, CallClass.APPEND, SLICE_NANOS, limits.maxAppendBytes(), writeMemoryUsage);
         reads = new ClassScheduler(this, CallClass.READ, SLICE_NANOS, MAX_READ_BUDGET_BYTES, () -> 0);
         polls = new ClassScheduler(this, CallClass.POLL, POLL_SLICE_NANOS, Budget.BASE_BYTES, () -> 0);
+    }
+
+    /** Returns whether {@code reply} says that a call waited too long in the queue of some node. */
+    public static boolean isQueueExpiry(Reply reply) {
+        return CallQueue.EXPIRY.equals(reply);
     }
 
     /** Starts fences, appends and reads, each for one {@link TimeSlice}. */
