@@ -1,5 +1,6 @@
 package io.fencelog.raft;
 
+import java.util.Objects;
 import io.fencelog.protocol.EntrySlice;
 import io.fencelog.protocol.RaftMessage;
 import java.util.Comparator;
@@ -23,6 +24,7 @@ final class LogCopier {
     private static final int CHUNK_COUNT_FACTOR = 8;
 
     private static final int MAX_CHUNK_COUNT = 64;
+    private static final int MAX_FETCH_COPY_COUNT = 16;
 
     private static final Comparator<RaftMessage.ProbeReply> LOG_END_ORDER = Comparator.comparingLong(
                     RaftMessage.ProbeReply::lastTerm)
@@ -48,6 +50,7 @@ final class LogCopier {
 
     private long checkMillis;
     private int abandonedCount;
+    private int fetchCopyCount = 1;
 
     /** An answer that waits for {@link RaftOwner#verifyDonor} or {@link RaftOwner#trySaveForkedEntries}. */
     private RaftMessage.@Nullable LogChunk deferredChunk;
@@ -75,6 +78,14 @@ final class LogCopier {
                     new RaftMessage.LogFetch(
                             context.shard(), context.getTerm(), pending.nonce(), RaftMessage.LogFetch.PROBE, 0, 0, 0));
         }
+    }
+
+    /** Returns whether a running donor has sent nothing for the pending fetch, although a round trip has passed. */
+    boolean isFetchUnanswered() {
+        return pending != null
+                && context.getPeers().isAlive(donorId)
+                && queuedMillis == 0
+                && getWaitedMillis() >= PeerProbes.INTERVAL_MILLIS + probes.getRoundTripMillis(donorId);
     }
 
     /** Ends a fetch that a snapshot has made obsolete, or whose donor has failed, conflicts or is much slower than another. */
@@ -134,11 +145,14 @@ final class LogCopier {
         }
         if (chunk.previousIndex() == RaftMessage.LogFetch.PROBE) {
             if (deferredChunk == null) {
-                fetchAfter(expectedIndex, fetch.lastIndex(), fetch.lastTerm(), 1);
+                repeatLostFetch(fetch);
             } else {
                 restartTimeout(0);
             }
-        } else if (chunk.snapshotRequired()) {
+            return;
+        }
+        fetchCopyCount = 1;
+        if (chunk.snapshotRequired()) {
             context.owner().fetchSnapshot(donorId, true);
             // The fetch stays pending until the next probe repeats it, because another donor would restart the
             // transfer.
@@ -157,6 +171,15 @@ final class LogCopier {
             context.conflicts().add(donorId, fetch.lastTerm());
             pending = null;
         }
+    }
+
+    /** Each consecutive loss doubles the copies. They share a nonce, so only the first answer counts. */
+    private void repeatLostFetch(RaftMessage.LogFetch lost) {
+        fetchAfter(expectedIndex, lost.lastIndex(), lost.lastTerm(), 1);
+        for (int count = 1; count < fetchCopyCount; count++) {
+            context.send(donorId, Objects.requireNonNull(pending));
+        }
+        fetchCopyCount = Math.min(MAX_FETCH_COPY_COUNT, 2 * fetchCopyCount);
     }
 
     /**

@@ -39,6 +39,8 @@ final class Recovery {
      */
     private static final long BARE_MAJORITY_WAIT_MILLIS = 3000;
 
+    private static final long PROBE_REPEAT_MILLIS = 10;
+
     private final ShardContext context;
     private final RaftLog log;
     private final RoleTransitions roles;
@@ -50,6 +52,7 @@ final class Recovery {
     private long leaderContactMillis;
     private long leaderContactTerm;
     private boolean rejoined;
+    private long nextRepeatMillis;
 
     /** When this replica, once loaded, first had the answers of a majority. */
     private long majorityLoadedMillis = Long.MAX_VALUE;
@@ -74,6 +77,7 @@ final class Recovery {
                 new PeerProbes(context.shard(), context.bootId(), context.node().clock());
         copier = new LogCopier(context, probes);
         storedTerm = context.getTerm();
+        nextRepeatMillis = context.getNowMillis() + PeerProbes.INTERVAL_MILLIS;
         leaderContactMillis = context.getNowMillis();
     }
 
@@ -158,6 +162,7 @@ final class Recovery {
             sendProbes(membership);
             copier.probeDonor();
         }
+        repeatUnansweredProbes(membership);
         if (canCopy(membership) && !copier.isComplete()) {
             // The copy may replace entries that this boot has acknowledged to a leader.
             roles.advanceTerm(leaderContactTerm + 1);
@@ -211,14 +216,14 @@ final class Recovery {
             return state;
         }
         boolean isStalled = leaderStall.detectStall(probes, follower.getLeaderId(), context.getTerm());
-        if (!isStalled || context.conflicts().contains(follower.getLeaderId(), context.getTerm())) {
+        if (context.conflicts().contains(follower.getLeaderId(), context.getTerm())) {
             return state;
         }
         // A leader was elected after this replica had skipped a term, and has supplied the entries in place of a donor.
         if (membership.voters().equals(probedVoters) && follower.hasMatchedLeader() && copier.isComplete()) {
             return areAnswersSufficient(membership, skippedTerm) ? RecoveryState.RECOVERED : state;
         }
-        return areAnswersSufficient(membership, 0) ? RecoveryState.FENCING : state;
+        return isStalled && areAnswersSufficient(membership, 0) ? RecoveryState.FENCING : state;
     }
 
     private void enterState(RecoveryState next) {
@@ -267,6 +272,29 @@ final class Recovery {
         peerIds.addAll(context.owner().getPlacement());
         peerIds.remove(context.getNodeId());
         probes.sendProbes(peerIds, context.getTerm(), context::send);
+    }
+
+    /**
+     * A voter that loses most of its input answers often enough to be no fault, and so delays each step by up to its timeout.
+     * More probes obtain its answer sooner.
+     */
+    private void repeatUnansweredProbes(Membership membership) {
+        long nowMillis = context.getNowMillis();
+        if (isFinished() || !isTrusted() || !hasMajorityAnswered(membership, skippedTerm)) {
+            nextRepeatMillis = nowMillis + PeerProbes.INTERVAL_MILLIS;
+        } else if (nowMillis >= nextRepeatMillis) {
+            nextRepeatMillis = nowMillis + PROBE_REPEAT_MILLIS;
+            List<Integer> voterIds = membership.voters().stream()
+                    .filter(voterId -> !hasAnswered(voterId, skippedTerm)
+                            && context.getPeers().isAlive(voterId)
+                            && !probes.isLoading(voterId)
+                            && !isFaulty(voterId, membership))
+                    .toList();
+            probes.sendProbes(voterIds, context.getTerm(), context::send);
+            if (copier.isFetchUnanswered()) {
+                copier.probeDonor();
+            }
+        }
     }
 
     private boolean canSkipTerm(Membership membership) {

@@ -2,6 +2,7 @@ package io.fencelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import io.fencelog.protocol.RaftMessage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -19,6 +20,30 @@ class RecoveryDelayScenarioTest extends Scenario {
         startNodes(List.of(3));
 
         simulation.checkWritesResume();
+    }
+
+    @Test
+    void donorThatLosesMostRequestsDelaysTheRecoveryOnlyBriefly() {
+        ActiveFault loss = network.dropPackets(packet -> packet.message() instanceof RaftMessage.AppendEntries);
+        var unused = sendAppend(1, 1);
+        events.runFor(50);
+        crashNodes(List.of(3, 5));
+        restrictCandidates(List.of());
+        events.runFor(1000);
+        loss.heal();
+        AtomicInteger probeCount = new AtomicInteger();
+        AtomicInteger fetchCount = new AtomicInteger();
+        network.dropPackets(packet -> packet.receiverId() == 1
+                && packet.message() instanceof RaftMessage message
+                && message.shard() == SHARD
+                && ((message instanceof RaftMessage.Probe && probeCount.incrementAndGet() % 10 != 0)
+                        || (message instanceof RaftMessage.LogFetch && fetchCount.incrementAndGet() % 10 != 0)));
+
+        startNodes(List.of(3));
+        events.runFor(2500);
+
+        assertThat(getReplica(3).isRecovering()).isFalse();
+        assertThat(getLog(3).getLastIndex()).isGreaterThan(getLog(2).getLastIndex());
     }
 
     @Test
