@@ -1,5 +1,6 @@
 package io.fencelog.cli;
 
+import io.fencelog.node.MembershipChecks;
 import io.fencelog.cli.admin.ClusterWatcher;
 import io.fencelog.cli.admin.NodeChanges;
 import io.fencelog.client.FencelogTransport;
@@ -139,7 +140,7 @@ final class NodeCommand {
                     "Node " + nodeId
                             + (blockers.isEmpty()
                                     ? " is safe to stop."
-                                    : " is not safe to stop: " + ClusterWatcher.summarizeBlockers(blockers)));
+                                    : " is not safe to stop: " + MembershipChecks.summarizeBlockers(blockers)));
             return ExitCodes.of(blockers.isEmpty());
         }
     }

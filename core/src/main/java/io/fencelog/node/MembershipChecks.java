@@ -61,6 +61,20 @@ public final class MembershipChecks {
                 .isEmpty();
     }
 
+    public boolean hasLeader(int shard) {
+        return getReplicas(shard).values().stream().anyMatch(replica -> replica.role() == ReplicaRole.LEADER);
+    }
+
+    /** Returns the first of one or more reasons, and the number of the others. */
+    public static String summarizeBlockers(List<String> blockers) {
+        return blockers.get(0) + (blockers.size() == 1 ? "" : " (and " + (blockers.size() - 1) + " more shards)");
+    }
+
+    public static String describeRefusal(String action, int nodeId, List<String> blockers) {
+        return "cannot " + action + " node " + nodeId + ": without it, " + summarizeBlockers(blockers)
+                + "; start or replace the failed nodes first";
+    }
+
     private Optional<String> findDrainBlocker(int nodeId, ReplicaStatus leader) {
         return findStopBlocker(nodeId, leader)
                 .filter(reason -> countConnectedNodes(findHealthyVoters(leader))

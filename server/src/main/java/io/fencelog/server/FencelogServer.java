@@ -157,7 +157,7 @@ public final class FencelogServer implements AutoCloseable {
         } finally {
             recoveryExecutor.shutdown();
         }
-        BackgroundThreads.awaitResult(http);
+        runtime.setMoveGuard(BackgroundThreads.awaitResult(http).getMoveGuard());
         return runtime;
     }
 

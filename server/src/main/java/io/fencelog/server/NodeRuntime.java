@@ -1,5 +1,6 @@
 package io.fencelog.server;
 
+import io.fencelog.server.http.MoveGuard;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.StateMachine;
 import io.fencelog.node.Node;
@@ -71,6 +72,7 @@ final class NodeRuntime implements NodeService {
     private final @Nullable ApplyPool applyPool;
     private final Sockets sockets;
     private final PeerTransport peers;
+    private final CallAuthorizer authorizer;
     private final ClientTransport clients;
     private final InProcessCalls inProcessCalls;
     private final StatusPublisher status;
@@ -105,10 +107,14 @@ final class NodeRuntime implements NodeService {
                         peerBufferBytes,
                         4 * tuning.quorumTimeoutMillis(),
                         PEER_IDLE_TIMEOUT_MILLIS + tuning.heartbeatMillis()));
-        CallAuthorizer authorizer =
+        authorizer =
                 new CallAuthorizer(config, TimeSource.SYSTEM, auditLog, loop, sockets::lacksRevocations);
         clients = new ClientTransport(sockets, driver, authorizer, config, TimeSource.SYSTEM, options.replyFilter());
         inProcessCalls = new InProcessCalls(loop, driver, authorizer, config);
+    }
+
+    void setMoveGuard(MoveGuard guard) {
+        authorizer.setMoveCheck(guard::findRefusal);
     }
 
     /** Binds both ports. Clients wait in the kernel's backlog until {@link #startNode} is done. */

@@ -44,11 +44,6 @@ public final class ClusterWatcher {
         return createChecks(metadata, fetchReports(metadata.nodes()));
     }
 
-    /** Returns the first of one or more reasons, and the number of the others. */
-    public static String summarizeBlockers(List<String> blockers) {
-        return blockers.get(0) + (blockers.size() == 1 ? "" : " (and " + (blockers.size() - 1) + " more shards)");
-    }
-
     static NodeInfo getNode(ClusterMetadata metadata, int nodeId) {
         return metadata.findNode(nodeId)
                 .orElseThrow(() -> new OperationException("node=" + nodeId + " is not in the cluster; expected one of "
@@ -74,7 +69,7 @@ public final class ClusterWatcher {
                 return;
             }
             String line =
-                    "waiting until " + condition + ": " + summarizeBlockers(blockers) + describeMissingRecords(reports);
+                    "waiting until " + condition + ": " + MembershipChecks.summarizeBlockers(blockers) + describeMissingRecords(reports);
             long elapsedNanos = System.nanoTime() - startNanos;
             if (Duration.ofNanos(elapsedNanos).compareTo(timeout) >= 0) {
                 throw new OperationException(

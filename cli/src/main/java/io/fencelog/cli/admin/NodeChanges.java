@@ -33,10 +33,6 @@ public final class NodeChanges {
 
     /** Registers another address for a node, unless a shard depends on that node for its majority. */
     public void moveNode(NodeInfo node) throws InterruptedException {
-        ClusterMetadata metadata = readMetadata();
-        if (MembershipChecks.isDisruptiveMove(metadata, node)) {
-            checkNoBlockers("move", node.id(), watcher.probeCluster(metadata).findMoveBlockers(node.id()));
-        }
         Futures.await(admin.moveNode(node));
     }
 
@@ -81,8 +77,7 @@ public final class NodeChanges {
 
     private static void checkNoBlockers(String action, int nodeId, List<String> blockers) {
         if (!blockers.isEmpty()) {
-            throw new OperationException("cannot " + action + " node " + nodeId + ": without it, "
-                    + ClusterWatcher.summarizeBlockers(blockers) + "; start or replace the failed nodes first");
+            throw new OperationException(MembershipChecks.describeRefusal(action, nodeId, blockers));
         }
     }
 

@@ -115,6 +115,17 @@ class AdministrationTest {
     }
 
     @Test
+    void serverRefusesToMoveANodeOfTheLastMajority() {
+        NodeInfo node = changes.readMetadata().findNode(2).orElseThrow();
+        NodeInfo target = new NodeInfo(2, "localhost", node.clientPort(), node.httpPort(), node.peerPort(), node.zone(), false);
+        cluster.crashNode(3);
+
+        assertThatThrownBy(() -> admin.moveNode(target).join()).hasMessageContaining("cannot move node 2");
+
+        assertThat(changes.readMetadata().nodes()).contains(node);
+    }
+
+    @Test
     void drainedNodeCanBeAddedAgain() throws Exception {
         NodeInfo first = changes.readMetadata().nodes().get(0);
         changes.addNode(cluster.startNewNode().toNodeInfo());

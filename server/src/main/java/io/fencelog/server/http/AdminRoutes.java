@@ -1,5 +1,6 @@
 package io.fencelog.server.http;
 
+import io.fencelog.server.service.NodeService;
 import io.fencelog.api.Limits;
 import io.fencelog.node.MembershipChecks;
 import io.fencelog.node.NodeObservation;
@@ -30,10 +31,16 @@ import tools.jackson.databind.node.ObjectNode;
 /** Calls that read and change nodes, leaders and settings. The node authorizes and logs each change. */
 final class AdminRoutes {
 
-    private final Supplier<CompletableFuture<List<ClusterStatusFetcher.NodeReport>>> probedStatuses;
+    private final Supplier<CompletableFuture<MembershipChecks>> checksSource;
+    private final MoveGuard moveGuard;
 
-    AdminRoutes(ClusterStatusFetcher clusterStatus) {
-        probedStatuses = clusterStatus.createProbingFetcher();
+    AdminRoutes(NodeService service, ClusterStatusFetcher clusterStatus) {
+        checksSource = clusterStatus.createProbingFetcher();
+        moveGuard = new MoveGuard(service, checksSource);
+    }
+
+    MoveGuard getMoveGuard() {
+        return moveGuard;
     }
 
     List<Route> getRoutes() {
@@ -86,12 +93,14 @@ final class AdminRoutes {
 
     private CompletableFuture<Response> moveNode(Exchange exchange) {
         NodeInfo node = parseNode(getNodeId(exchange), exchange.body());
-        CompletableFuture<Void> checked =
-                MembershipChecks.isDisruptiveMove(exchange.gateway().getLocalMetadata(), node)
-                        ? checkNoBlockers(exchange, checks -> checks.findMoveBlockers(node.id()))
-                        : CompletableFuture.allOf();
-        return checked.thenComposeAsync(
-                unused -> changeMetadata(exchange, version -> new MetadataChange.MoveNode(version, node)),
+        MetadataChange.MoveNode move = new MetadataChange.MoveNode(getExpectedVersion(exchange), node);
+        return moveGuard.awaitSurvey(move).thenComposeAsync(unused -> {
+                    Reply.Failure refusal = moveGuard.findRefusal(move);
+                    if (refusal != null) {
+                        throw createRefusal(refusal.message());
+                    }
+                    return changeMetadata(exchange, version -> move);
+                },
                 exchange.gateway().getEventLoop());
     }
 
@@ -122,22 +131,18 @@ final class AdminRoutes {
         if (exchange.gateway().getLocalMetadata().findNode(nodeId).isEmpty()) {
             throw new IllegalArgumentException("node=" + nodeId + " is not in the cluster");
         }
-        return checkNoBlockers(exchange, checks -> checks.findStopBlockers(nodeId))
-                .thenApply(unused -> Response.ofJson(Map.of("safe", true)));
-    }
-
-    private CompletableFuture<Void> checkNoBlockers(Exchange exchange, Function<MembershipChecks, List<String>> check) {
-        return probedStatuses.get().thenAccept(nodes -> {
-            List<NodeObservation> observations = nodes.stream()
-                    .flatMap(node -> Stream.ofNullable(node.status()))
-                    .map(StatusReport::toObservation)
-                    .toList();
-            List<String> blockers =
-                    check.apply(new MembershipChecks(exchange.gateway().getShardCount(), observations));
+        return checksSource.get().thenApply(checks -> {
+            List<String> blockers = checks.findStopBlockers(nodeId);
             if (!blockers.isEmpty()) {
                 throw createRefusal(String.join("; ", blockers));
             }
+            return Response.ofJson(Map.of("safe", true));
         });
+    }
+
+    /** Returns 0 if the parameter is absent. */
+    private static long getExpectedVersion(Exchange exchange) {
+        return exchange.getOptionalLong("expectedVersion", 1, Long.MAX_VALUE, 0);
     }
 
     private static ApiException createRefusal(String reason) {
@@ -234,7 +239,7 @@ final class AdminRoutes {
     private static CompletableFuture<Response> submitChange(
             Exchange exchange, LongFunction<MetadataChange> changeForVersion) {
         MetadataCalls calls = createMetadataCalls(exchange);
-        long expectedVersion = exchange.getOptionalLong("expectedVersion", 1, Long.MAX_VALUE, 0);
+        long expectedVersion = getExpectedVersion(exchange);
         CompletableFuture<MetadataResult> change = expectedVersion == 0
                 ? calls.applyChange(changeForVersion)
                 : calls.sendChange(changeForVersion.apply(expectedVersion));

@@ -2,6 +2,8 @@ package io.fencelog.server.http;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.fencelog.node.MembershipChecks;
+import java.util.stream.Stream;
 import io.fencelog.api.internal.Futures;
 import io.fencelog.node.NodeObservation;
 import io.fencelog.protocol.ClusterIdentity;
@@ -82,12 +84,14 @@ final class ClusterStatusFetcher {
                 .thenComposeAsync(unused -> joinRound(), eventLoop);
     }
 
-    /** Returns a source of reports that were taken long enough after a disk probe on every node. */
-    Supplier<CompletableFuture<List<NodeReport>>> createProbingFetcher() {
+    /** Returns a source of checks on reports that were taken long enough after a disk probe on every node. */
+    Supplier<CompletableFuture<MembershipChecks>> createProbingFetcher() {
         ClusterStatusFetcher probes = new ClusterStatusFetcher(service, eventLoop, resolver, StatusClient.PROBE_PATH);
         Executor afterProbe =
                 CompletableFuture.delayedExecutor(NodeObservation.PROBE_MILLIS, TimeUnit.MILLISECONDS, Runnable::run);
-        return () -> probes.fetchStatuses().thenComposeAsync(unused -> fetchStatuses(), afterProbe);
+        return () -> probes.fetchStatuses().thenComposeAsync(unused -> fetchStatuses(), afterProbe).thenApply(nodes -> new MembershipChecks(
+                service.getConfig().shards(),
+                nodes.stream().flatMap(node -> Stream.ofNullable(node.status())).map(StatusReport::toObservation).toList()));
     }
 
     private CompletableFuture<List<NodeReport>> joinRound() {

@@ -62,6 +62,8 @@ public final class HttpListener implements AutoCloseable {
 
     private final NodeService service;
     private final RetryQueue retryQueue;
+    private final ClusterStatusFetcher clusterStatus;
+    private final AdminRoutes adminRoutes;
 
     private final ReplyQueue replyQueue;
 
@@ -81,6 +83,12 @@ public final class HttpListener implements AutoCloseable {
         metricsThread = createThreads("metrics", 1);
         backgroundThread = createThreads("http-background", 1);
         retryQueue = new RetryQueue(callThreads.next());
+        clusterStatus = new ClusterStatusFetcher(service, backgroundThread.next(), HostResolver.SYSTEM);
+        adminRoutes = new AdminRoutes(service, clusterStatus);
+    }
+
+    public MoveGuard getMoveGuard() {
+        return adminRoutes.getMoveGuard();
     }
 
     /** Binds the node's HTTP port. It answers status and probes at once, also while the node recovers. */
@@ -134,15 +142,13 @@ public final class HttpListener implements AutoCloseable {
         InetSocketAddress address = new InetSocketAddress(
                 InetAddress.getByName(node.listen().host()), node.listen().httpPort());
         MetricsExporter exporter = new MetricsExporter(service, metrics, backgroundThread);
-        ClusterStatusFetcher clusterStatus =
-                new ClusterStatusFetcher(service, backgroundThread.next(), HostResolver.SYSTEM);
         StatusRoutes statusRoutes = new StatusRoutes(service, metrics, exporter, clusterStatus, metricsThread);
         // Class loading makes the first rendering take hundreds of milliseconds, so it happens before the port opens.
         CompletableFuture<?> warmUps = CompletableFuture.allOf(
                 CompletableFuture.supplyAsync(statusRoutes::renderSample, statusThread),
                 CompletableFuture.runAsync(HttpListener::warmUpSockets, acceptThread));
         HttpRouter router = createRouter(
-                listRoutes(statusRoutes, new AdminRoutes(clusterStatus)), service.getTls() != null, address);
+                listRoutes(statusRoutes, adminRoutes), service.getTls() != null, address);
         PortBudget httpBudget = new PortBudget(
                 service.getConfig().getLimit(Limit.MAX_HTTP_BODY_BYTES),
                 service.getConfig().getLimit(Limit.MAX_TOTAL_BUFFER_BYTES),

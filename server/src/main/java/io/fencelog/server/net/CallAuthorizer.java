@@ -38,6 +38,12 @@ public final class CallAuthorizer {
     private final Map<String, Integer> newSessionsByIdentity = new HashMap<>();
     private long currentSecond;
     private long auditedBytes;
+    private volatile MoveCheck moveCheck = move -> new Reply.Failure(ErrorCode.UNAVAILABLE, "the node is starting");
+
+    /** Decides whether a node may change its address. */
+    public interface MoveCheck {
+        Reply.@Nullable Failure findRefusal(MetadataChange.MoveNode move);
+    }
 
     public CallAuthorizer(
             ClusterConfig config, TimeSource time, AuditLog auditLog, NodeLoop loop, BooleanSupplier lacksRevocations) {
@@ -47,6 +53,11 @@ public final class CallAuthorizer {
         this.time = time;
         holdQuota = new HoldQuota(time, config.shards());
         maxNewSessionsPerSecond = config.getLimit(Limit.MAX_NEW_SESSIONS_PER_SECOND);
+    }
+
+    /** Called from any thread. */
+    public void setMoveCheck(MoveCheck check) {
+        moveCheck = check;
     }
 
     /** Passes the call to {@code target}, or answers it with a failure. Forwarding happens later, so it needs no check. */
@@ -105,7 +116,9 @@ public final class CallAuthorizer {
             return new Reply.Failure(ErrorCode.FORBIDDEN, denial);
         }
         if (request instanceof Command.Administer administer) {
-            checkNewHost(MetadataChange.decode(administer.change()));
+            MetadataChange change = MetadataChange.decode(administer.change());
+            checkNewHost(change);
+            return change instanceof MetadataChange.MoveNode move ? moveCheck.findRefusal(move) : null;
         }
         if (request instanceof BackupRequest.HoldMessages hold && caller.role() == CallerRole.CONSUMER) {
             return holdQuota.chargeHold(caller.identity(), shard, hold);

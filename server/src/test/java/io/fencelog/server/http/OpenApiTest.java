@@ -34,7 +34,7 @@ class OpenApiTest {
         }
         routes = HttpListener.listRoutes(
                 new StatusRoutes(null, null, null, null, null),
-                new AdminRoutes(new ClusterStatusFetcher(null, null, null)));
+                new AdminRoutes(null, new ClusterStatusFetcher(null, null, null)));
     }
 
     @Test
