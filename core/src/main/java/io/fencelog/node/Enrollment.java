@@ -36,6 +36,7 @@ final class Enrollment {
     private final PeerNetwork network;
     private final PeerAdmission admission;
     private final RandomGenerator random;
+    private final UnverifiedFounders founders;
 
     /** Nodes that start together share a proposal, since every node stores each version of the metadata. */
     private final Interval proposalInterval = new Interval(50);
@@ -66,6 +67,7 @@ final class Enrollment {
         this.network = network;
         this.admission = admission;
         this.random = random;
+        founders = new UnverifiedFounders(storage, admission);
         ClusterMetadata metadata = metadataStore.getMetadata();
         pending = ClusterIdentity.of(metadata).isFoundedWithInstanceId()
                 && !hasStartedEmpty(storage, metadata)
@@ -78,7 +80,9 @@ final class Enrollment {
 
     /** Returns whether this node's replica of {@code shard} must neither recover nor accept entries yet. */
     boolean isPending(int shard) {
-        return pending && shard != ClusterMetadata.METADATA_SHARD;
+        return pending
+                && (shard != ClusterMetadata.METADATA_SHARD
+                        || !founders.findAwaitedIds().isEmpty());
     }
 
     List<String> findProblems() {
@@ -87,6 +91,11 @@ final class Enrollment {
             return List.of("no cluster is founded while nodes " + refusingIds
                     + " run an instance with the same settings; stop them if their data is obsolete, and otherwise start this"
                     + " node on an empty dataDirectory without init");
+        }
+        if (isPending(ClusterMetadata.METADATA_SHARD) && replicas.find(ClusterMetadata.METADATA_SHARD) != null) {
+            return List.of(
+                    "no cluster is founded until nodes " + founders.findAwaitedIds()
+                            + " run on a new or empty dataDirectory; if the cluster exists, start this node on an empty one without init");
         }
         return pending
                 ? List.of("the node is not enrolled yet, which needs a majority of the nodes "

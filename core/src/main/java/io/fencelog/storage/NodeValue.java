@@ -9,6 +9,7 @@ public enum NodeValue {
     DISK_POSITIONS(2),
     COMMIT_MARKS(10),
     STARTED_EMPTY(13),
+    UNVERIFIED_FOUNDERS(57),
     CHECKED_INDEXES(24),
     /** Written only to test that the disk responds. */
     DISK_PROBE(30),

@@ -2,6 +2,7 @@ package io.fencelog.server;
 
 import io.fencelog.api.internal.Futures;
 import io.fencelog.node.Node;
+import io.fencelog.node.UnverifiedFounders;
 import io.fencelog.node.metadata.Placement;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.NodeInfo;
@@ -46,9 +47,13 @@ public final class ClusterInitializer {
     public static void initialize(ClusterConfig config, List<Integer> nodeIds) throws IOException {
         List<NodeConfig> nodes = checkNodes(config, nodeIds);
         ClusterMetadata metadata = createMetadata(config);
+        List<Integer> otherIds = config.nodes().stream()
+                .map(NodeConfig::id)
+                .filter(nodeId -> !nodeIds.contains(nodeId))
+                .toList();
         BackgroundThreads.awaitResult(Futures.collectResults(nodes.stream()
-                .map(node ->
-                        BackgroundThreads.runStep(() -> formatDirectory(node, metadata), ForkJoinPool.commonPool()))
+                .map(node -> BackgroundThreads.runStep(
+                        () -> formatDirectory(node, metadata, otherIds), ForkJoinPool.commonPool()))
                 .toList()));
     }
 
@@ -90,9 +95,11 @@ public final class ClusterInitializer {
         return nodeIds;
     }
 
-    private static Path formatDirectory(NodeConfig node, ClusterMetadata metadata) throws IOException {
+    private static Path formatDirectory(NodeConfig node, ClusterMetadata metadata, List<Integer> otherIds)
+            throws IOException {
         try (DiskStorage storage =
                 DiskStorage.openOffline(new LocalDisk(node.dataDirectory()), metadata.clusterId(), node.id())) {
+            UnverifiedFounders.saveNodeIds(storage, otherIds);
             Node.bootstrap(storage, node.id(), metadata, ReplicatedFormat.CURRENT);
             storage.flush();
         }

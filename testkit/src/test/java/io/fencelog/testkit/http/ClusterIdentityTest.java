@@ -3,6 +3,7 @@ package io.fencelog.testkit.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Files;
 import io.fencelog.api.Committed;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.FencelogException;
@@ -100,11 +101,18 @@ class ClusterIdentityTest {
         cluster.startNode(2);
         awaitProblem(cluster.getService(2), "no cluster is founded while nodes [3]");
         cluster.crashNode(3);
+        Path dataDirectory = cluster.getConfig().getNode(3).dataDirectory();
+        Path earlierDirectory = Files.move(dataDirectory, dataDirectory.resolveSibling("earlier"));
+        cluster.startNode(3);
         JsonClient.of(cluster, 1)
                 .callUntil(
                         "GET /v1/shards/" + committedId.shard(),
                         "",
                         reply -> reply.body().has("endOffset"));
+        cluster.crashNode(3);
+        Files.move(dataDirectory, dataDirectory.resolveSibling("later"));
+        Files.move(earlierDirectory, dataDirectory);
+        JsonClient.of(cluster, 1).callUntil("GET /v1/shards/" + committedId.shard(), "", reply -> reply.body().has("endOffset"));
         cluster.startNode(3);
 
         awaitProblem(cluster.getService(3), "belong to different clusters");
@@ -233,12 +241,13 @@ class ClusterIdentityTest {
 
     @Test
     void moveOfANodeThatTheMajorityNeedsIsRefused() throws Exception {
+        long version = JsonClient.of(cluster, 1).call("GET /v1/cluster").assertSuccess().get("version").asLong();
         cluster.crashNode(3);
 
         // A move without the check would get CONFLICT for this version.
         String error = JsonClient.of(cluster, 1)
                 .call(
-                        "POST /v1/nodes/2/move?expectedVersion=1",
+                        "POST /v1/nodes/2/move?expectedVersion=" + (version + 100),
                         "{'host':'127.0.0.1','clientPort':1,'httpPort':2,'peerPort':3}")
                 .body()
                 .get("error")
