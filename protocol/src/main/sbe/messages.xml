@@ -128,8 +128,11 @@
     <field name="knownVersion" id="1" type="int64"/>
   </sbe:message>
   <sbe:message name="Revocations" id="20">
+    <field name="digest" id="2" type="int64"/>
+    <field name="unsentCount" id="3" type="int32"/>
     <data name="lines" id="1" type="text"/>
   </sbe:message>
+  <sbe:message name="RevocationFetch" id="21"/>
   <sbe:message name="Deliveries" id="32">
     <field name="shard" id="1" type="int32"/>
     <field name="originId" id="2" type="int32"/>

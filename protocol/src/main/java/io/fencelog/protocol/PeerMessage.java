@@ -13,6 +13,7 @@ public sealed interface PeerMessage extends Message
                 PeerMessage.Heartbeat,
                 PeerMessage.TopologyPoll,
                 PeerMessage.Revocations,
+                PeerMessage.RevocationFetch,
                 PeerMessage.HashReport,
                 PeerMessage.Deliveries,
                 PeerMessage.Receipts,
@@ -47,8 +48,11 @@ public sealed interface PeerMessage extends Message
     /** The latest state hash of each of the sender's replicas. */
     record HashReport(SortedMap<Integer, HashVote> votesByShard) implements PeerMessage {}
 
-    /** Revoked certificates, one per line. The transport handles this message. */
-    record Revocations(String lines) implements PeerMessage {}
+    /** Revoked certificates, one per line, and the digest of the sender's whole set. The transport handles this message. */
+    record Revocations(long digest, int unsentCount, String lines) implements PeerMessage {}
+
+    /** Requests the next of the unsent {@link Revocations}. The transport handles this message. */
+    record RevocationFetch() implements PeerMessage {}
 
     /** Requests a {@link Message.Topology} if the receiver's metadata is newer than {@code knownVersion}. */
     record TopologyPoll(long knownVersion) implements PeerMessage {}

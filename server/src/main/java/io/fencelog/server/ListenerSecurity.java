@@ -13,6 +13,7 @@ import java.net.UnknownHostException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,7 +67,16 @@ final class ListenerSecurity {
                     requirement.recordUse(tls);
                 },
                 RELOAD_INTERVAL_MILLIS);
-        revocations.setGrowthListener(() -> reloadThread.execute(store::saveEntries));
+        // A large set arrives in many messages, whose saves must not delay a reload.
+        AtomicBoolean isSaveQueued = new AtomicBoolean();
+        revocations.setGrowthListener(() -> {
+            if (isSaveQueued.compareAndSet(false, true)) {
+                reloadThread.execute(() -> {
+                    isSaveQueued.set(false);
+                    store.saveEntries();
+                });
+            }
+        });
         warnOfExpiry(tls, files);
         threads.repeatTask("tls-expiry", () -> warnOfExpiry(tls, files), EXPIRY_CHECK_INTERVAL.toMillis());
         return tls;

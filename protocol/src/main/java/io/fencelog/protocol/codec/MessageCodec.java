@@ -34,6 +34,8 @@ import io.fencelog.protocol.codec.sbe.PingEncoder;
 import io.fencelog.protocol.codec.sbe.ReadinessDecoder;
 import io.fencelog.protocol.codec.sbe.ReadinessEncoder;
 import io.fencelog.protocol.codec.sbe.ReceiptsDecoder;
+import io.fencelog.protocol.codec.sbe.RevocationFetchDecoder;
+import io.fencelog.protocol.codec.sbe.RevocationFetchEncoder;
 import io.fencelog.protocol.codec.sbe.RevocationsDecoder;
 import io.fencelog.protocol.codec.sbe.RevocationsEncoder;
 import io.fencelog.protocol.codec.sbe.TopologyDecoder;
@@ -116,7 +118,12 @@ public final class MessageCodec {
         } else if (message instanceof PeerMessage.HashReport report) {
             HashReportCodec.encode(report, output);
         } else if (message instanceof PeerMessage.Revocations revocations) {
-            output.begin(new RevocationsEncoder()).lines(revocations.lines());
+            output.begin(new RevocationsEncoder())
+                    .digest(revocations.digest())
+                    .unsentCount(revocations.unsentCount())
+                    .lines(revocations.lines());
+        } else if (message instanceof PeerMessage.RevocationFetch) {
+            output.begin(new RevocationFetchEncoder());
         } else if (message instanceof Message.Hello hello) {
             encodeHello(hello);
         } else {
@@ -175,8 +182,12 @@ public final class MessageCodec {
             case TopologyPollDecoder.TEMPLATE_ID ->
                 new PeerMessage.TopologyPoll(input.begin(topologyPollDecoder).knownVersion());
             case RevocationsDecoder.TEMPLATE_ID -> {
-                input.begin(new RevocationsDecoder());
-                yield new PeerMessage.Revocations(input.readText());
+                RevocationsDecoder decoder = input.begin(new RevocationsDecoder());
+                yield new PeerMessage.Revocations(decoder.digest(), decoder.unsentCount(), input.readText());
+            }
+            case RevocationFetchDecoder.TEMPLATE_ID -> {
+                input.begin(new RevocationFetchDecoder());
+                yield new PeerMessage.RevocationFetch();
             }
             case HelloDecoder.TEMPLATE_ID -> decodeHello();
             default -> throw input.createUnknownTemplateError("Message");

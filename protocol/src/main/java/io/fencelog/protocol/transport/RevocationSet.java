@@ -2,36 +2,50 @@ package io.fencelog.protocol.transport;
 
 import java.math.BigInteger;
 import java.net.URLEncoder;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.security.cert.X509CRL;
 import java.security.cert.X509CRLEntry;
 import java.security.cert.X509Certificate;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
 import javax.security.auth.x500.X500Principal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The revoked certificates that a process knows. Entries are only appended, so their count is a version. An entry is a
- * hexadecimal serial number, a space and the issuer's URL-encoded canonical name. Thread-safe, without locks.
+ * hexadecimal serial number, a space and the issuer's URL-encoded canonical name. Thread-safe.
  */
 public final class RevocationSet {
     private static final Pattern ENTRY = Pattern.compile("-?[0-9A-F]+ [!-~]*");
 
-    private final AtomicReference<Contents> contents = new AtomicReference<>(new Contents(List.of(), Set.of()));
+    private final Set<String> members = ConcurrentHashMap.newKeySet();
+    private final AtomicReference<Version> latest = new AtomicReference<>(Version.EMPTY);
     private volatile Runnable growthListener = () -> {};
 
     /** Returns the entries in the order in which they were added. */
     public List<String> getEntries() {
-        return getContents().list();
+        Version version = getVersion();
+        String[] entries = new String[version.count];
+        for (; version.count > 0; version = version.getPrevious()) {
+            entries[version.count - 1] = version.lastEntry;
+        }
+        return List.of(entries);
+    }
+
+    public Version getVersion() {
+        return Objects.requireNonNull(latest.get());
     }
 
     /** Throws {@link IllegalArgumentException}, and adds nothing, if an entry is malformed. */
     public void addEntries(List<String> entries) {
-        if (getContents().set().containsAll(entries)) {
+        if (members.containsAll(entries)) {
             return;
         }
         for (int index = 0; index < entries.size(); index++) {
@@ -40,11 +54,13 @@ public final class RevocationSet {
                         "revocation " + (index + 1) + " is not a hexadecimal serial number and an issuer");
             }
         }
-        contents.updateAndGet(previous -> {
-            Set<String> union = new LinkedHashSet<>(previous.list());
-            union.addAll(entries);
-            return new Contents(List.copyOf(union), union);
-        });
+        for (String entry : entries) {
+            if (members.add(entry)) {
+                long hash = computeHash(entry);
+                latest.updateAndGet(
+                        previous -> new Version(previous, entry, previous.count + 1, previous.digest + hash));
+            }
+        }
         growthListener.run();
     }
 
@@ -65,13 +81,16 @@ public final class RevocationSet {
     }
 
     boolean isRevoked(X509Certificate certificate) {
-        return getContents()
-                .set()
-                .contains(formatEntry(certificate.getSerialNumber(), certificate.getIssuerX500Principal()));
+        return members.contains(formatEntry(certificate.getSerialNumber(), certificate.getIssuerX500Principal()));
     }
 
-    private Contents getContents() {
-        return Objects.requireNonNull(contents.get());
+    private static long computeHash(String entry) {
+        try {
+            return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(entry.getBytes(StandardCharsets.UTF_8)))
+                    .getLong();
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
+        }
     }
 
     private static String formatEntry(BigInteger serialNumber, X500Principal issuer) {
@@ -81,5 +100,38 @@ public final class RevocationSet {
                         URLEncoder.encode(issuer.getName(X500Principal.CANONICAL), StandardCharsets.UTF_8));
     }
 
-    private record Contents(List<String> list, Set<String> set) {}
+    /** The immutable contents after one addition, as a linked list from the newest entry. */
+    public static final class Version {
+        public static final Version EMPTY = new Version(null, "", 0, 0);
+
+        private final @Nullable Version previous;
+        private final String lastEntry;
+        private final int count;
+        private final long digest;
+
+        private Version(@Nullable Version previous, String lastEntry, int count, long digest) {
+            this.previous = previous;
+            this.lastEntry = lastEntry;
+            this.count = count;
+            this.digest = digest;
+        }
+
+        /** Requires a count above 0. */
+        public Version getPrevious() {
+            return Objects.requireNonNull(previous);
+        }
+
+        public String getLastEntry() {
+            return lastEntry;
+        }
+
+        public int getCount() {
+            return count;
+        }
+
+        /** Returns a hash of all entries that does not depend on their order. */
+        public long getDigest() {
+            return digest;
+        }
+    }
 }

@@ -75,7 +75,7 @@ final class TrustedAuthorities extends X509ExtendedTrustManager {
     }
 
     int getRevocationCount() {
-        return revocations.getEntries().size();
+        return revocations.getVersion().getCount();
     }
 
     /** Builds the paths of the chains that {@code previous} has verified, whose connections may be open. */

@@ -1,5 +1,6 @@
 package io.fencelog.server.net;
 
+import io.fencelog.protocol.TrafficClass;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.node.PeerAdmission;
 import io.fencelog.protocol.Message;
@@ -218,6 +219,8 @@ final class PeerConnection extends Connection {
         }
         if (message instanceof PeerMessage.Revocations received) {
             revocations.receiveEntries(received);
+        } else if (message instanceof PeerMessage.RevocationFetch) {
+            revocations.answerFetch();
         } else if (admitted && PROBE.equals(message)) {
             acknowledgementDue = true;
         } else if (admitted) {
@@ -225,15 +228,25 @@ final class PeerConnection extends Connection {
             Objects.requireNonNull(link).recordUse();
             PeerMessage accepted = transport.getAdmission().filterMessage(link.getPeerId(), peerMessage);
             if (accepted != null) {
-                if (transport.getAdmission().isMember(link.getPeerId())
-                        || (accepted instanceof Message.Topology
-                                && transport.getSockets().lacksRevocations())) {
-                    revocations.applyReceivedEntries();
-                }
-                transport.getInput().onPeerMessage(link.getPeerId(), accepted);
+                deliverMessage(link, accepted);
             }
         } else if (awaitingAddressCheck) {
             deferFirstMessage(peerMessage);
+        }
+    }
+
+    private void deliverMessage(PeerLink source, PeerMessage message) {
+        boolean enablesCalls =
+                message instanceof Message.Topology && transport.getSockets().lacksRevocations();
+        if (enablesCalls || transport.getAdmission().isMember(source.getPeerId())) {
+            revocations.applyReceivedEntries();
+            if (source.getTrafficClass() == TrafficClass.CONTROL) {
+                revocations.fetchMissingEntries();
+            }
+        }
+        // The node polls again for metadata that is dropped here.
+        if (!enablesCalls || revocations.isComplete()) {
+            transport.getInput().onPeerMessage(source.getPeerId(), message);
         }
     }
 

@@ -47,6 +47,10 @@ final class PeerLink {
         return peerId;
     }
 
+    TrafficClass getTrafficClass() {
+        return trafficClass;
+    }
+
     void send(PeerMessage message) {
         recordUse();
         PeerConnection connection = selectConnection();

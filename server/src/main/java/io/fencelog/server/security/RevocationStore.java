@@ -32,13 +32,13 @@ public final class RevocationStore {
                         e);
             }
         }
-        storedCount = revocations.getEntries().size();
+        storedCount = revocations.getVersion().getCount();
     }
 
     /** A failure is only logged, because a node must run on a full disk. The next call tries again. */
     public void saveEntries() {
-        List<String> entries = revocations.getEntries();
-        if (entries.size() > storedCount) {
+        if (revocations.getVersion().getCount() > storedCount) {
+            List<String> entries = revocations.getEntries();
             try {
                 DurableFiles.replaceFile(file, String.join("\n", entries) + "\n", "rw-------");
                 storedCount = entries.size();
