@@ -1,11 +1,11 @@
 package io.fencelog.node;
 
-import java.util.Map;
-import java.util.HashSet;
-import java.util.Set;
 import io.fencelog.protocol.ClusterIdentity;
 import io.fencelog.protocol.TimeSource;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -46,7 +46,8 @@ final class InstanceSelection {
                 .filter(offered::conflictsWith)
                 .count();
         List<Integer> matchingIds = identitiesByPeer.entrySet().stream()
-                .filter(peer -> !peer.getValue().equals(ClusterIdentity.UNKNOWN) && !offered.conflictsWith(peer.getValue()))
+                .filter(peer ->
+                        !peer.getValue().equals(ClusterIdentity.UNKNOWN) && !offered.conflictsWith(peer.getValue()))
                 .map(Map.Entry::getKey)
                 .toList();
         int awaitedCount = isPeerTimeoutOver() && matchingIds.stream().anyMatch(peerIdsWithLeader::contains)

@@ -1,10 +1,10 @@
 package io.fencelog.node;
 
-import io.fencelog.protocol.ShardLeader;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.PeerMessage;
+import io.fencelog.protocol.ShardLeader;
 import io.fencelog.protocol.TrafficClass;
 import io.fencelog.replica.PeerNetwork;
 import java.util.List;

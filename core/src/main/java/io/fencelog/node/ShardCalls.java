@@ -1,8 +1,8 @@
 package io.fencelog.node;
 
-import io.fencelog.node.flow.CallScheduler;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.Sharding;
+import io.fencelog.node.flow.CallScheduler;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;

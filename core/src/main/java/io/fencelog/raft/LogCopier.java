@@ -1,11 +1,11 @@
 package io.fencelog.raft;
 
-import java.util.Objects;
 import io.fencelog.protocol.EntrySlice;
 import io.fencelog.protocol.RaftMessage;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 

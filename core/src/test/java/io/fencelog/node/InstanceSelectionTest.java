@@ -2,16 +2,16 @@ package io.fencelog.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
-import io.fencelog.protocol.ShardLeader;
 import io.fencelog.protocol.ClusterIdentity;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.NodeIdentity;
 import io.fencelog.protocol.NodeInfo;
+import io.fencelog.protocol.ShardLeader;
 import io.fencelog.protocol.TimeSource;
 import io.fencelog.protocol.TrafficClass;
 import io.fencelog.protocol.WireVersion;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;

@@ -1,6 +1,5 @@
 package io.fencelog.server;
 
-import io.fencelog.server.http.MoveGuard;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.StateMachine;
 import io.fencelog.node.Node;
@@ -19,6 +18,7 @@ import io.fencelog.replica.Tuning;
 import io.fencelog.server.config.ClusterConfig;
 import io.fencelog.server.config.Limit;
 import io.fencelog.server.config.NodeConfig;
+import io.fencelog.server.http.MoveGuard;
 import io.fencelog.server.net.CallAuthorizer;
 import io.fencelog.server.net.ClientTransport;
 import io.fencelog.server.net.ConnectionLimit;
@@ -107,8 +107,7 @@ final class NodeRuntime implements NodeService {
                         peerBufferBytes,
                         4 * tuning.quorumTimeoutMillis(),
                         PEER_IDLE_TIMEOUT_MILLIS + tuning.heartbeatMillis()));
-        authorizer =
-                new CallAuthorizer(config, TimeSource.SYSTEM, auditLog, loop, sockets::lacksRevocations);
+        authorizer = new CallAuthorizer(config, TimeSource.SYSTEM, auditLog, loop, sockets::lacksRevocations);
         clients = new ClientTransport(sockets, driver, authorizer, config, TimeSource.SYSTEM, options.replyFilter());
         inProcessCalls = new InProcessCalls(loop, driver, authorizer, config);
     }

@@ -44,7 +44,12 @@ class ShardCallRelayScenarioTest extends MessageScenario {
                     && packet.receiverId() == 3
                     && packet.message() instanceof Message.Call call
                     && call.request() instanceof Request.Relay) {
-                events.scheduleMillis(0, () -> cluster.getNode(1).getProcess().getNode().onPeerMessage(3, new Message.CallReply(call.callId(), expiry)));
+                events.scheduleMillis(
+                        0,
+                        () -> cluster.getNode(1)
+                                .getProcess()
+                                .getNode()
+                                .onPeerMessage(3, new Message.CallReply(call.callId(), expiry)));
                 return true;
             }
             return false;

@@ -68,8 +68,8 @@ public final class ClusterWatcher {
             if (blockers.isEmpty()) {
                 return;
             }
-            String line =
-                    "waiting until " + condition + ": " + MembershipChecks.summarizeBlockers(blockers) + describeMissingRecords(reports);
+            String line = "waiting until " + condition + ": " + MembershipChecks.summarizeBlockers(blockers)
+                    + describeMissingRecords(reports);
             long elapsedNanos = System.nanoTime() - startNanos;
             if (Duration.ofNanos(elapsedNanos).compareTo(timeout) >= 0) {
                 throw new OperationException(

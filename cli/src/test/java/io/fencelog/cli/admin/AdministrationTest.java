@@ -117,7 +117,8 @@ class AdministrationTest {
     @Test
     void serverRefusesToMoveANodeOfTheLastMajority() {
         NodeInfo node = changes.readMetadata().findNode(2).orElseThrow();
-        NodeInfo target = new NodeInfo(2, "localhost", node.clientPort(), node.httpPort(), node.peerPort(), node.zone(), false);
+        NodeInfo target =
+                new NodeInfo(2, "localhost", node.clientPort(), node.httpPort(), node.peerPort(), node.zone(), false);
         cluster.crashNode(3);
 
         assertThatThrownBy(() -> admin.moveNode(target).join()).hasMessageContaining("cannot move node 2");

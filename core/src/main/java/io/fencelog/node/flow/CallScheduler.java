@@ -1,7 +1,7 @@
 package io.fencelog.node.flow;
 
-import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.CallClass;
+import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.TimeSource;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;

@@ -1,9 +1,7 @@
 package io.fencelog.server.http;
 
-import io.fencelog.server.service.NodeService;
 import io.fencelog.api.Limits;
 import io.fencelog.node.MembershipChecks;
-import io.fencelog.node.NodeObservation;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Generation;
@@ -16,16 +14,14 @@ import io.fencelog.protocol.admin.MetadataCalls;
 import io.fencelog.protocol.admin.MetadataChange;
 import io.fencelog.protocol.admin.MetadataResult;
 import io.fencelog.protocol.admin.ShardMembers;
-import io.fencelog.server.status.StatusReport;
+import io.fencelog.server.service.NodeService;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Calls that read and change nodes, leaders and settings. The node authorizes and logs each change. */
@@ -94,14 +90,17 @@ final class AdminRoutes {
     private CompletableFuture<Response> moveNode(Exchange exchange) {
         NodeInfo node = parseNode(getNodeId(exchange), exchange.body());
         MetadataChange.MoveNode move = new MetadataChange.MoveNode(getExpectedVersion(exchange), node);
-        return moveGuard.awaitSurvey(move).thenComposeAsync(unused -> {
-                    Reply.Failure refusal = moveGuard.findRefusal(move);
-                    if (refusal != null) {
-                        throw createRefusal(refusal.message());
-                    }
-                    return changeMetadata(exchange, version -> move);
-                },
-                exchange.gateway().getEventLoop());
+        return moveGuard
+                .awaitSurvey(move)
+                .thenComposeAsync(
+                        unused -> {
+                            Reply.Failure refusal = moveGuard.findRefusal(move);
+                            if (refusal != null) {
+                                throw createRefusal(refusal.message());
+                            }
+                            return changeMetadata(exchange, version -> move);
+                        },
+                        exchange.gateway().getEventLoop());
     }
 
     private static CompletableFuture<Response> drainNode(Exchange exchange) {

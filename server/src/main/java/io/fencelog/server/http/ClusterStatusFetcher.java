@@ -2,9 +2,8 @@ package io.fencelog.server.http;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.fencelog.node.MembershipChecks;
-import java.util.stream.Stream;
 import io.fencelog.api.internal.Futures;
+import io.fencelog.node.MembershipChecks;
 import io.fencelog.node.NodeObservation;
 import io.fencelog.protocol.ClusterIdentity;
 import io.fencelog.protocol.ClusterMetadata;
@@ -41,6 +40,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,9 +89,14 @@ final class ClusterStatusFetcher {
         ClusterStatusFetcher probes = new ClusterStatusFetcher(service, eventLoop, resolver, StatusClient.PROBE_PATH);
         Executor afterProbe =
                 CompletableFuture.delayedExecutor(NodeObservation.PROBE_MILLIS, TimeUnit.MILLISECONDS, Runnable::run);
-        return () -> probes.fetchStatuses().thenComposeAsync(unused -> fetchStatuses(), afterProbe).thenApply(nodes -> new MembershipChecks(
-                service.getConfig().shards(),
-                nodes.stream().flatMap(node -> Stream.ofNullable(node.status())).map(StatusReport::toObservation).toList()));
+        return () -> probes.fetchStatuses()
+                .thenComposeAsync(unused -> fetchStatuses(), afterProbe)
+                .thenApply(nodes -> new MembershipChecks(
+                        service.getConfig().shards(),
+                        nodes.stream()
+                                .flatMap(node -> Stream.ofNullable(node.status()))
+                                .map(StatusReport::toObservation)
+                                .toList()));
     }
 
     private CompletableFuture<List<NodeReport>> joinRound() {

@@ -147,8 +147,7 @@ public final class HttpListener implements AutoCloseable {
         CompletableFuture<?> warmUps = CompletableFuture.allOf(
                 CompletableFuture.supplyAsync(statusRoutes::renderSample, statusThread),
                 CompletableFuture.runAsync(HttpListener::warmUpSockets, acceptThread));
-        HttpRouter router = createRouter(
-                listRoutes(statusRoutes, adminRoutes), service.getTls() != null, address);
+        HttpRouter router = createRouter(listRoutes(statusRoutes, adminRoutes), service.getTls() != null, address);
         PortBudget httpBudget = new PortBudget(
                 service.getConfig().getLimit(Limit.MAX_HTTP_BODY_BYTES),
                 service.getConfig().getLimit(Limit.MAX_TOTAL_BUFFER_BYTES),

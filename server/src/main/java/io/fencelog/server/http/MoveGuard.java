@@ -71,12 +71,16 @@ public final class MoveGuard {
         surveysByMove.values().removeIf(MoveGuard::isExpired);
         return surveysByMove.computeIfAbsent(
                 move,
-                unused -> checksSource.get().thenApply(checks -> new Survey(checks, TimeSource.SYSTEM.getMonotonicMillis())));
+                unused -> checksSource
+                        .get()
+                        .thenApply(checks -> new Survey(checks, TimeSource.SYSTEM.getMonotonicMillis())));
     }
 
     private static boolean isExpired(CompletableFuture<Survey> survey) {
         return survey.isDone()
                 && (survey.isCompletedExceptionally()
-                        || TimeSource.SYSTEM.getMonotonicMillis() - survey.join().endMillis() > MAX_SURVEY_AGE_MILLIS);
+                        || TimeSource.SYSTEM.getMonotonicMillis()
+                                        - survey.join().endMillis()
+                                > MAX_SURVEY_AGE_MILLIS);
     }
 }

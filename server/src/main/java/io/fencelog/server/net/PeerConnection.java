@@ -1,12 +1,12 @@
 package io.fencelog.server.net;
 
-import io.fencelog.protocol.TrafficClass;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.node.PeerAdmission;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.NodeIdentity;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.PeerMessage;
+import io.fencelog.protocol.TrafficClass;
 import io.fencelog.protocol.transport.MessageChannel;
 import io.fencelog.server.security.Caller;
 import io.fencelog.server.security.CallerRole;

@@ -3,7 +3,6 @@ package io.fencelog.testkit.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.nio.file.Files;
 import io.fencelog.api.Committed;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.FencelogException;
@@ -30,6 +29,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -112,7 +112,11 @@ class ClusterIdentityTest {
         cluster.crashNode(3);
         Files.move(dataDirectory, dataDirectory.resolveSibling("later"));
         Files.move(earlierDirectory, dataDirectory);
-        JsonClient.of(cluster, 1).callUntil("GET /v1/shards/" + committedId.shard(), "", reply -> reply.body().has("endOffset"));
+        JsonClient.of(cluster, 1)
+                .callUntil(
+                        "GET /v1/shards/" + committedId.shard(),
+                        "",
+                        reply -> reply.body().has("endOffset"));
         cluster.startNode(3);
 
         awaitProblem(cluster.getService(3), "belong to different clusters");
@@ -241,7 +245,11 @@ class ClusterIdentityTest {
 
     @Test
     void moveOfANodeThatTheMajorityNeedsIsRefused() throws Exception {
-        long version = JsonClient.of(cluster, 1).call("GET /v1/cluster").assertSuccess().get("version").asLong();
+        long version = JsonClient.of(cluster, 1)
+                .call("GET /v1/cluster")
+                .assertSuccess()
+                .get("version")
+                .asLong();
         cluster.crashNode(3);
 
         // A move without the check would get CONFLICT for this version.
