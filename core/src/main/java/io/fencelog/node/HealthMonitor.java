@@ -25,6 +25,7 @@ final class HealthMonitor {
     private final SlownessDetector slowness;
     private final DivergenceDetector divergence;
     private final Storage storage;
+    private final PeerAdmission admission;
     private final Interval replicaCheckInterval = new Interval(100);
 
     private Health health = Health.STARTING;
@@ -53,7 +54,8 @@ final class HealthMonitor {
             LoopMeter loop,
             SlownessDetector slowness,
             DivergenceDetector divergence,
-            Storage storage) {
+            Storage storage,
+            PeerAdmission admission) {
         this.localNodeId = localNodeId;
         this.tuning = tuning;
         this.metadataStore = metadataStore;
@@ -64,6 +66,7 @@ final class HealthMonitor {
         this.slowness = slowness;
         this.divergence = divergence;
         this.storage = storage;
+        this.admission = admission;
     }
 
     Health getHealth() {
@@ -75,6 +78,7 @@ final class HealthMonitor {
         return Stream.of(
                         diskProblem,
                         stopping ? "the node is stopping" : null,
+                        admission.isMovePending() ? "the node has been moved; restart it at its new address" : null,
                         getIsolationMillis() > 0 ? "the node reaches no majority of its peers" : null,
                         slowness.getProblem())
                 .filter(Objects::nonNull)
@@ -129,7 +133,7 @@ final class HealthMonitor {
         if (stopping || leaderless || getIsolationMillis() > 0 || slowness.getProblem() != null) {
             return Health.UNREADY;
         }
-        if (diskProblem != null || divergence.hasMinorityReplica()) {
+        if (diskProblem != null || divergence.hasMinorityReplica() || admission.isMovePending()) {
             return Health.DEGRADED;
         }
         // After a stall, the node has a backlog of entries to store and apply.

@@ -142,7 +142,8 @@ public final class Node {
                 loop,
                 slowness,
                 divergence,
-                environment.storage());
+                environment.storage(),
+                environment.admission());
         enrollment = new Enrollment(
                 nodeId,
                 metadataStore,

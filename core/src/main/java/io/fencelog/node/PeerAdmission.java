@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -58,6 +59,11 @@ public final class PeerAdmission {
     private NodeIdentity identity;
     private @Nullable String addressProblem;
 
+    /** The first committed address of this node that this process saw. */
+    private @Nullable NodeInfo initialAddress;
+
+    private boolean movePending;
+
     private record Refusal(String reason, long timeMillis) {}
 
     /** {@code seedMetadata} lists the configured addresses, including that of {@code nodeId}. */
@@ -97,6 +103,10 @@ public final class PeerAdmission {
         metadata.nodes().forEach(node -> memberIds.add(node.id()));
         if (metadata.version() > 0) {
             registeredIds.addAll(memberIds);
+            metadata.findNode(configuredAddress.id()).ifPresent(registered -> {
+                initialAddress = Objects.requireNonNullElse(initialAddress, registered);
+                movePending = !isConfigured(registered) && !registered.hasSameProtocolAddresses(initialAddress);
+            });
         }
         identity = new NodeIdentity(
                 ClusterIdentity.of(metadata), identity.bootId(), identity.directoryId(), identity.startedEmpty());
@@ -265,6 +275,11 @@ public final class PeerAdmission {
     NodeInfo findAddressToRegister() {
         NodeInfo registered = getAddress(configuredAddress.id());
         return isOwnAddressVerified() || addressProblem != null || isConfigured(registered) ? null : configuredAddress;
+    }
+
+    /** Returns whether this process still runs at the address from before a move, where restarted peers refuse it. */
+    boolean isMovePending() {
+        return movePending;
     }
 
     /** Returns the directory ID of this node or of an admitted peer, or 0. */

@@ -265,6 +265,39 @@ class ClusterIdentityTest {
     }
 
     @Test
+    void movedNodeIsNeitherLeaderNorHealthyVoterUntilItRestarts() throws Exception {
+        try (PortReservation ports = PortReservation.reserveBlocks(1)) {
+            assertThat(moveToClosedPorts(2, ports.getBasePort() + 1)).isEmpty();
+            cluster.crashNode(1);
+            cluster.startNode(1);
+
+            for (int shard = 0; shard < cluster.getConfig().shards(); shard++) {
+                JsonClient.of(cluster, 1)
+                        .callUntil(
+                                "GET /v1/shards/" + shard,
+                                "",
+                                reply -> reply.body().has("endOffset"));
+            }
+            awaitProblem(cluster.getService(2), "restart it at its new address");
+            assertThat(moveToClosedPorts(3, ports.getBasePort() + 3)).isEqualTo("REFUSED");
+        }
+    }
+
+    /** Returns the error code, or an empty string. */
+    private String moveToClosedPorts(int nodeId, int firstPort) throws Exception {
+        String address = "{'host':'127.0.0.1','clientPort':%d,'httpPort':%d,'peerPort':%d}"
+                .formatted(
+                        firstPort,
+                        cluster.getConfig().getNode(nodeId).advertised().httpPort(),
+                        firstPort + 1);
+        return JsonClient.of(cluster, 3)
+                .callWithCondition("POST /v1/nodes/" + nodeId + "/move", address)
+                .body()
+                .path("error")
+                .asString("");
+    }
+
+    @Test
     void onlyNodeOfAClusterRegistersItsNewAddress() throws Exception {
         try (EmbeddedCluster single = startWithSharedClusterId(1);
                 PortReservation ports = PortReservation.reserveBlocks(1)) {
