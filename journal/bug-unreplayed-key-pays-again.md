@@ -10,5 +10,6 @@ The cost: a request that was first sent before the recovery and never answered n
 
 **Open for any other key.** Take two runs with the same backup, restore and commands. In one, key K was paid after the backup; in the other, its caller first sends it after the opening.
 The disks and the request are equal in both, and the first must be refused while the second must be paid. The shard refuses both until the operator confirms the replays.
+A build that went on refusing such keys after the opening was tried. It passed the script, and also gave `HISTORY_LOST` to a key that had never been sent.
 
 `LostExpiryScenarioTest.absentKeyFromBeforeTheRecoveryNeedsAnAdministrator` shows the fix. `tools/reproductions/run unreplayed-key-pays-again-after-restore` is the expected failure.

@@ -13,3 +13,5 @@ leader's boot ID. From format 4 on, a snapshot keeps that ID for each term, at 1
 acknowledged, and was then rolled back; or node 2 never received it. All three disks are the same in both cases, and the second is an ordinary failure of a leader. Any report would therefore also fire
 after most such failures. Only storing the commit index before each acknowledgement would separate them. That adds a second round of fsyncs to every write, for a report beyond the tolerated faults, and was
 not built; see [forked-tails.md](forked-tails.md). `tools/reproductions/run lost-tail-is-not-reported` is the expected failure.
+
+A build that saved every replaced tail was tried. It passed that script in all six rounds, but failed the control of `uncommitted-tail-reported-as-lost-history`: the ordinary crash of a leader produced a `lost-history` file.
