@@ -30,6 +30,14 @@ public final class BackupCheckpoints {
         return formatPrefix(owner) + HexFormat.of().toHexDigits(directoryId);
     }
 
+    /** Returns the name for a backup that does not keep the checkpoint {@code name}. It has the same length. */
+    static String toTemporaryName(String name) {
+        int idIndex = name.length() - ID_LENGTH;
+        return name.substring(0, idIndex)
+                + CheckpointQuota.TEMPORARY_ID_PREFIX
+                + name.substring(idIndex + CheckpointQuota.TEMPORARY_ID_PREFIX.length());
+    }
+
     static void checkOwner(String owner) {
         Limits.checkRange(
                 "the length of the identity of a consumer that takes backups",

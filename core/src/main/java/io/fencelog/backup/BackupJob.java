@@ -33,13 +33,16 @@ public final class BackupJob {
     /** Each has one chunk in flight, which bounds the memory. */
     public static final int CONCURRENT_SHARDS = 8;
 
+    /** A leader deletes a temporary checkpoint that was not saved for 15 s. */
+    public static final int RENEWAL_INTERVAL_MILLIS = 4000;
+
     private static final int MAX_CUTS = 20;
 
     private final BackupContext context;
     private final BackupSource source;
     private final int shardCount;
     private final @Nullable BackupManifest previous;
-    private List<ShardBackup> shards = List.of();
+    private volatile List<ShardBackup> shards = List.of();
     private List<Reply.ShardInfo> cut = List.of();
     private @Nullable List<Backup> intactBackups;
     private long cutMillis;
@@ -75,6 +78,9 @@ public final class BackupJob {
                 .thenAccept(prepared -> shards = prepared)
                 .thenCompose(unused -> runOnAllShards(ShardBackup::saveCheckpoint))
                 .thenCompose(unused -> context.repeatStep(this::copyThroughNewCut))
+                .thenCompose(unused -> keepCheckpoint
+                        ? CompletableFuture.completedFuture(List.<Void>of())
+                        : runOnAllShards(ShardBackup::checkRecordsRetained))
                 .thenCompose(unused -> source.readMetadata())
                 .thenApply(this::writeManifest)
                 .whenComplete((manifest, failure) -> context.directory().discardPartialFiles());
@@ -83,6 +89,13 @@ public final class BackupJob {
                         .thenCompose(unused -> written)
                 : written.handle((manifest, failure) -> runOnAllShards(ShardBackup::deleteCheckpoint))
                         .thenCompose(deleted -> written.thenCombine(deleted, (manifest, unused) -> manifest));
+    }
+
+    /** Must be called every {@link #RENEWAL_INTERVAL_MILLIS}, on any thread, until the job has ended. */
+    public void renewCheckpoints() {
+        if (!context.options().keepCheckpoint()) {
+            shards.forEach(ShardBackup::renewCheckpoint);
+        }
     }
 
     /** Makes the job fail after its current calls. Any thread may call this. */

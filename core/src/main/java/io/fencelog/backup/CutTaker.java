@@ -16,6 +16,9 @@ final class CutTaker {
 
     private static final int MAX_ROUNDS = 50;
 
+    /** Exceeds the time in which the whole quota of a consumer's holds refills. */
+    private static final int QUOTA_TIMEOUT_MILLIS = 300_000;
+
     private final BackupContext context;
     private List<Reply.ShardInfo> cut = List.of();
     private int holdMillis = FIRST_HOLD_MILLIS;
@@ -26,7 +29,37 @@ final class CutTaker {
     }
 
     CompletableFuture<List<Reply.ShardInfo>> takeCut() {
-        return context.repeatStep(this::runRound).thenApply(unused -> cut);
+        // The first calls may wait for connections or an election.
+        return measureRoundTrip()
+                .thenCompose(firstMillis -> measureRoundTrip()
+                        .thenAccept(secondMillis -> raiseHold(Math.min(firstMillis, secondMillis) * 5 / 4)))
+                .thenCompose(unused -> context.repeatStep(this::runRound))
+                .thenApply(unused -> cut);
+    }
+
+    private CompletableFuture<Long> measureRoundTrip() {
+        BackupSource source = context.source();
+        long startMillis = getNowMillis();
+        return Futures.collectShards(source.metadata().shardCount(), source::describeShard)
+                .thenApply(unused -> getNowMillis() - startMillis);
+    }
+
+    private void raiseHold(long millis) {
+        holdMillis = (int) Math.min(Math.max(holdMillis, millis), BackupRequest.HoldMessages.MAX_HOLD_MILLIS);
+    }
+
+    private long getNowMillis() {
+        return context.source().time().getMonotonicMillis();
+    }
+
+    private CompletableFuture<byte[]> holdMessages(int shard, long deadlineMillis) {
+        return context.source()
+                .fetchBytes(shard, new BackupRequest.HoldMessages(holdMillis))
+                .exceptionallyCompose(failure -> Futures.unwrapFailure(failure) instanceof FencelogException refusal
+                                && refusal.getCode() == ErrorCode.OVERLOADED
+                                && getNowMillis() < deadlineMillis
+                        ? holdMessages(shard, deadlineMillis)
+                        : CompletableFuture.failedFuture(failure));
     }
 
     /** No shard is read before all hold their messages. Yields whether some hold ended early. */
@@ -38,17 +71,21 @@ final class CutTaker {
         }
         BackupSource source = context.source();
         int shardCount = source.metadata().shardCount();
+        long startMillis = getNowMillis();
         // The first calls wait for a leader of every shard, so that no message is held during an election.
         return Futures.collectShards(shardCount, source::describeShard)
                 .thenCompose(unused -> Futures.collectShards(
-                        shardCount, shard -> source.fetchBytes(shard, new BackupRequest.HoldMessages(holdMillis))))
+                        shardCount, shard -> holdMessages(shard, startMillis + QUOTA_TIMEOUT_MILLIS)))
                 .thenCompose(holds -> Futures.collectShards(shardCount, shard -> readIndex(shard, holds.get(shard))))
                 .thenApply(replies -> {
                     cut = replies.stream()
                             .filter(Reply.ShardInfo.class::isInstance)
                             .map(Reply.ShardInfo.class::cast)
                             .toList();
-                    holdMillis = Math.min(2 * holdMillis, BackupRequest.HoldMessages.MAX_HOLD_MILLIS);
+                    // A round has three calls. If it waited longer, as for its quota, no hold could have lasted.
+                    if (getNowMillis() - startMillis < 3L * BackupRequest.HoldMessages.MAX_HOLD_MILLIS) {
+                        raiseHold(2L * holdMillis);
+                    }
                     return cut.size() < shardCount;
                 });
     }

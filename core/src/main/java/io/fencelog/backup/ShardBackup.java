@@ -14,9 +14,10 @@ import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.ToLongFunction;
 
-/** The steps of a {@link BackupJob} on one shard. They run one at a time. */
+/** The steps of a {@link BackupJob} on one shard. They run one at a time, except for {@link #renewCheckpoint}. */
 final class ShardBackup {
     /** See {@link BackupManifest#survivingOffsets}. */
     final long survivingOffset;
@@ -25,7 +26,12 @@ final class ShardBackup {
     private final ShardFiles files;
     private final RecordCopier records;
     private final KeyCopier keys;
+    private final String consumerName;
+    private final AtomicBoolean isRenewing = new AtomicBoolean();
     private AbandonedRecords abandoned = AbandonedRecords.NONE;
+
+    /** The offset at which the checkpoint was saved; {@code DELETE} before that, and from the start of its deletion on. */
+    private volatile long savedOffset = Command.SetCheckpoint.DELETE;
 
     ShardBackup(BackupContext context, int shard, long generation, long survivingOffset) {
         this.survivingOffset = survivingOffset;
@@ -33,16 +39,57 @@ final class ShardBackup {
         files = context.directory().getShardFiles(shard, generation);
         records = new RecordCopier(context, files);
         keys = new KeyCopier(context, files);
+        String keptName = context.directory().getConsumerName();
+        consumerName = context.options().keepCheckpoint() ? keptName : BackupCheckpoints.toTemporaryName(keptName);
     }
 
     /** Makes the cluster keep the records that are not copied yet, as far as it still has them. */
     CompletableFuture<Void> saveCheckpoint() {
-        return changeCheckpoint(
-                info -> Math.max(info.trimOffset(), Math.min(info.endOffset(), records.getEndOffset())));
+        return changeCheckpoint(consumerName, info -> {
+            savedOffset = Math.max(info.trimOffset(), Math.min(info.endOffset(), records.getEndOffset()));
+            return savedOffset;
+        });
     }
 
+    /** A deletion that starts after the read makes the renewal stale. */
+    @SuppressWarnings("FutureReturnValueIgnored") // checkRecordsRetained detects the effect of failures.
+    void renewCheckpoint() {
+        if (isRenewing.compareAndSet(false, true)) {
+            context.source()
+                    .describeShard(files.shard)
+                    .thenCompose(info -> {
+                        long offset = savedOffset;
+                        return offset == Command.SetCheckpoint.DELETE
+                                ? CompletableFuture.<Reply>completedFuture(info)
+                                : context.source()
+                                        .call(
+                                                files.shard,
+                                                new Command.SetCheckpoint(
+                                                        consumerName, offset, info.readIndex(), files.generation),
+                                                1);
+                    })
+                    .whenComplete((reply, failure) -> isRenewing.set(false));
+        }
+    }
+
+    /** Fails if a trim has passed the checkpoint, because a copy skips trimmed records. */
+    CompletableFuture<Void> checkRecordsRetained() {
+        return context.source().describeShard(files.shard).thenAccept(info -> {
+            if (info.trimOffset() > savedOffset) {
+                throw new FencelogException(
+                        ErrorCode.UNAVAILABLE,
+                        "checkpoint=%s at offset=%d of shard=%d expired or was deleted during the backup, and trimOffset=%d has passed it, so records may be missing; run it again"
+                                .formatted(consumerName, savedOffset, files.shard, info.trimOffset()));
+            }
+        });
+    }
+
+    /** Also deletes the checkpoint that an earlier backup has kept. */
     CompletableFuture<Void> deleteCheckpoint() {
-        return changeCheckpoint(info -> Command.SetCheckpoint.DELETE);
+        savedOffset = Command.SetCheckpoint.DELETE;
+        return CompletableFuture.allOf(
+                changeCheckpoint(consumerName, info -> Command.SetCheckpoint.DELETE),
+                changeCheckpoint(context.directory().getConsumerName(), info -> Command.SetCheckpoint.DELETE));
     }
 
     /** Copies the present records and keys, and a snapshot from which to replay, so that little remains after the cut. */
@@ -115,16 +162,13 @@ final class ShardBackup {
     }
 
     /** Reads first, as every change of a checkpoint does. A trim or a duplicate attempt after that read makes it start again. */
-    private CompletableFuture<Void> changeCheckpoint(ToLongFunction<Reply.ShardInfo> offsetForInfo) {
+    private CompletableFuture<Void> changeCheckpoint(String consumer, ToLongFunction<Reply.ShardInfo> offsetForInfo) {
         BackupSource source = context.source();
         return source.repeatStep(() -> source.describeShard(files.shard)
                 .thenCompose(info -> source.call(
                         files.shard,
                         new Command.SetCheckpoint(
-                                context.directory().getConsumerName(),
-                                offsetForInfo.applyAsLong(info),
-                                info.readIndex(),
-                                files.generation)))
+                                consumer, offsetForInfo.applyAsLong(info), info.readIndex(), files.generation)))
                 .handle((reply, failure) -> {
                     if (failure != null
                             && !(Futures.unwrapFailure(failure) instanceof FencelogException refusal

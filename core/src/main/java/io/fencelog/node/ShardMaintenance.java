@@ -24,6 +24,7 @@ final class ShardMaintenance {
     private final DivergenceDetector divergence;
     private final Storage storage;
     private final int machineVersion;
+    private final CheckpointExpiry checkpointExpiry = new CheckpointExpiry();
     private long runCount;
 
     ShardMaintenance(
@@ -47,6 +48,7 @@ final class ShardMaintenance {
 
     void run() {
         runCount++;
+        checkpointExpiry.deleteExpiredCheckpoints(replicas.getAll(), runCount);
         for (Replica replica : replicas.getAll()) {
             if (!replica.isServing()) {
                 continue;

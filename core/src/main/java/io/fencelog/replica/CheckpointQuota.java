@@ -10,12 +10,20 @@ public final class CheckpointQuota {
     /** Starts the name of a backup's checkpoint, whose owner precedes its last dot. */
     public static final String BACKUP_PREFIX = "fencelog-backup.";
 
+    /** Follows the last dot in the name of a backup's checkpoint that expires unless it is saved again. */
+    public static final String TEMPORARY_ID_PREFIX = "tmp-";
+
     /** Leaves 128 of a shard's checkpoints. */
     private static final int UNRESERVED_COUNT = 896;
 
     private static final int GUARANTEED_COUNT = 8;
 
     private CheckpointQuota() {}
+
+    public static boolean isTemporary(String consumer) {
+        return consumer.startsWith(BACKUP_PREFIX)
+                && consumer.startsWith(TEMPORARY_ID_PREFIX, consumer.lastIndexOf('.') + 1);
+    }
 
     /** Returns why {@code consumer} may not be added to the shard's {@code consumers}, or null. */
     static Reply.@Nullable Failure findRefusal(String consumer, List<String> consumers) {

@@ -56,6 +56,14 @@ final class BackupProcess {
                 directory,
                 options);
         result = job.start().whenComplete((manifest, failure) -> scheduleTask(this::kill));
+        scheduleRenewal();
+    }
+
+    private void scheduleRenewal() {
+        scheduleTask(BackupJob.RENEWAL_INTERVAL_MILLIS, () -> {
+            job.renewCheckpoints();
+            scheduleRenewal();
+        });
     }
 
     /** Sets the milliseconds by which a call to a shard starts late. */

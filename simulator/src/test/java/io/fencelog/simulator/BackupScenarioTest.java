@@ -235,6 +235,60 @@ class BackupScenarioTest extends MessageScenario {
         assertThat(restored.getState(SHARD).describe().checkpoints()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void killedBackupBlocksTrimsOnlyWithKeptCheckpoint(boolean keepCheckpoint) throws IOException {
+        startSlowBackup(keepCheckpoint).kill();
+
+        events.runFor(18_000);
+        trimBefore(getEndOffset());
+
+        assertThat(getSourceState().getTrimOffset()).isEqualTo(keepCheckpoint ? 0 : getEndOffset());
+    }
+
+    @Test
+    void slowBackupRenewsItsCheckpoint() throws IOException {
+        BackupProcess process = startSlowBackup(false);
+
+        for (int count = 0; count < 40; count++) {
+            events.runFor(500);
+            trimBefore(getEndOffset());
+        }
+
+        assertThat(process.awaitBackup().getManifest().cuts().get(SHARD).archivedRecordCount())
+                .isEqualTo(getEndOffset());
+        assertThat(getSourceState().describe().checkpoints()).isEmpty();
+    }
+
+    @Test
+    void backupFailsIfATrimPassedItsExpiredCheckpoint() throws IOException {
+        BackupProcess process = startSlowBackup(false);
+        process.setCallDelays((shard, request) ->
+                request instanceof Command.SetCheckpoint change && !change.isDeletion() ? 60_000 : 0);
+
+        events.runFor(18_000);
+        trimBefore(getEndOffset());
+
+        assertThatThrownBy(process::awaitBackup).hasMessageContaining("records may be missing");
+        assertThat(BackupDirectory.open(directory).getBackupNumbers()).isEmpty();
+    }
+
+    @Test
+    void firstHoldCoversALongRoundTrip() throws IOException {
+        List<Request> holds = new ArrayList<>();
+        BackupProcess process = startBackup(false, Generation.UNSPECIFIED);
+        process.setCallDelays((shard, request) -> {
+            if (shard == SHARD && request instanceof BackupRequest.HoldMessages) {
+                holds.add(request);
+            }
+            return 560;
+        });
+
+        process.awaitBackup();
+
+        assertThat(holds).hasSize(1);
+    }
+
     @Test
     void reportsRecordsTrimmedAfterCopiedDirectoryMovedTheCheckpoint() throws IOException {
         long firstEndOffset = takeBackup(true).getManifest().cuts().get(SHARD).endOffset();
@@ -392,6 +446,17 @@ class BackupScenarioTest extends MessageScenario {
         List<BackupManifest.ShardCut> cuts = process.awaitBackup().getManifest().cuts();
         events.runFor(100);
         return cuts;
+    }
+
+    /** Returns a backup that has saved its checkpoints, and copies no record for 25 s. */
+    private BackupProcess startSlowBackup(boolean keepCheckpoint) throws IOException {
+        commitPayments(5);
+        long endMillis = events.getNowMillis() + 25_000;
+        BackupProcess process = startBackup(keepCheckpoint, Generation.UNSPECIFIED);
+        process.setCallDelays((shard, request) ->
+                request instanceof FetchHistory ? Math.max(0, endMillis - events.getNowMillis()) : 0);
+        events.runFor(1000);
+        return process;
     }
 
     private Backup takeBackup(boolean keepCheckpoint) throws IOException {

@@ -5,7 +5,9 @@ import io.fencelog.protocol.BackupRequest;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.TimeSource;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Limits the time for which the backups of one identity hold back the messages of a shard, through this node. */
@@ -22,6 +24,8 @@ final class HoldQuota {
     /** When each quota is whole again. */
     private final Map<Key, Long> refillMillisByKey = new HashMap<>();
 
+    private final Set<Key> refusedKeys = new HashSet<>();
+
     private record Key(String identity, int slot) {}
 
     HoldQuota(TimeSource time, int shardCount) {
@@ -34,15 +38,19 @@ final class HoldQuota {
         long maxMillis = BackupRequest.HoldMessages.MAX_HOLD_MILLIS;
         long nowMillis = time.getMonotonicMillis();
         Key key = new Key(identity, Math.floorMod(shard, shardCount + 1));
-        long refillMillis = Math.max(nowMillis, refillMillisByKey.getOrDefault(key, nowMillis))
-                + REFILL_FACTOR * Math.min(maxMillis, Math.max(MIN_CHARGE_MILLIS, hold.holdMillis()));
-        if (refillMillis - nowMillis > REFILL_FACTOR * maxMillis) {
+        long refillMillis = Math.max(nowMillis, refillMillisByKey.getOrDefault(key, nowMillis));
+        long chargeMillis = Math.min(maxMillis, Math.max(MIN_CHARGE_MILLIS, hold.holdMillis()));
+        // Retries reach the shards at different times, so their holds do not overlap. The next round must not be
+        // refused too.
+        long requiredMillis = refusedKeys.remove(key) ? Math.min(maxMillis, 2 * chargeMillis) : chargeMillis;
+        if (refillMillis - nowMillis > REFILL_FACTOR * (maxMillis - requiredMillis)) {
+            refusedKeys.add(key);
             return new Reply.Failure(
                     ErrorCode.OVERLOADED,
                     "identity=%s may hold back the messages of shard=%d for %d ms at once, and for 1 s in every %d; retry later, or use role=admin"
                             .formatted(identity, shard, maxMillis, REFILL_FACTOR));
         }
-        refillMillisByKey.put(key, refillMillis);
+        refillMillisByKey.put(key, refillMillis + REFILL_FACTOR * chargeMillis);
         return null;
     }
 }

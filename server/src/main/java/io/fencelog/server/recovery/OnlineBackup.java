@@ -49,6 +49,17 @@ public final class OnlineBackup implements AutoCloseable {
             throw e;
         }
         result = job.start();
+        scheduleRenewal();
+    }
+
+    private void scheduleRenewal() {
+        CompletableFuture.delayedExecutor(BackupJob.RENEWAL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)
+                .execute(() -> {
+                    if (!result.isDone()) {
+                        scheduleRenewal();
+                        job.renewCheckpoints();
+                    }
+                });
     }
 
     public BackupProgress getProgress() {

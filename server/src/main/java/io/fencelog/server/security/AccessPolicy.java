@@ -10,6 +10,7 @@ import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.admin.MetadataChange;
+import io.fencelog.replica.CheckpointQuota;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
@@ -85,7 +86,7 @@ public final class AccessPolicy {
             return "GrantEpoch[clientId=%s, expectedEpoch=%d]".formatted(grant.clientId(), grant.expectedEpoch());
         }
         boolean isAdministrative = request instanceof Command.SetCheckpoint checkpoint
-                ? isForeignName || checkpoint.isDeletion()
+                ? (isForeignName && !CheckpointQuota.isTemporary(checkpoint.consumer())) || checkpoint.isDeletion()
                 : isForeignName && request instanceof Command.Close;
         return isAdministrative ? request.toString() : null;
     }
