@@ -17,4 +17,4 @@ metadata shard would have made a revocation wait for a majority.
 Cost: a revocation or a hold cannot be lifted, so its holder needs a new certificate. The wire has the message `Revocations`, and each new peer connection carries the whole set.
 A node whose data directory and `tls.crl` were both rolled back accepts the certificate until a peer's first message.
 
-Test: `RevocationTest`. Scripts: `failed-certificate-reload-ignores-revocations`, `older-crl-accepts-revoked-certificate`, and for the fsyncs, which only a trace shows, `cert-revoke-omits-fsync`.
+Tests: `RevocationTest` and `RevocationDurabilityTest`. Scripts: `failed-certificate-reload-ignores-revocations`, `older-crl-accepts-revoked-certificate`, and `cert-revoke-omits-fsync`.

@@ -6,6 +6,7 @@ import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class KeyAbandonmentScenarioTest extends KeyScenario {
@@ -15,15 +16,22 @@ class KeyAbandonmentScenarioTest extends KeyScenario {
         ALL_NODE_IDS.forEach(this::saveSnapshot);
         List<List<String>> lostRuns = ALL_NODE_IDS.stream().map(this::listRuns).toList();
         List<KeyedPayment> intactPayments = commitKeys(1, this::createKeyed);
+        // No replica can rebuild a key from its record.
+        trimBefore(getEndOffset());
+        assertThat(getReplica(1).getState().getTrimOffset()).isEqualTo(getEndOffset());
         ALL_NODE_IDS.forEach(this::saveSnapshot);
+        // The WAL reuses the files that held those records.
+        IntStream.range(0, 200).forEach(unused -> commitPayments(1));
         crashNodes(ALL_NODE_IDS);
         ALL_NODE_IDS.forEach(nodeId -> deleteFiles(nodeId, lostRuns.get(nodeId - 1)));
+        deleteFiles(5, listRuns(5));
         startNodes(ALL_NODE_IDS);
         commitPayments(1);
         assertThat(awaitAnswer(sendCall(1, createKeyed().createLookup()))).isEqualTo(ErrorCode.UNAVAILABLE);
 
         assertThat(callWithRetries(createAbandonment(6), SHARD)).isInstanceOf(Reply.Done.class);
 
+        assertDuplicates(intactPayments);
         commitKeys(1, this::createKeyed);
         crashNodes(List.of(5));
         deleteFiles(5, listRuns(5));

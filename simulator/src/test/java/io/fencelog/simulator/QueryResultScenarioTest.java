@@ -2,13 +2,16 @@ package io.fencelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.api.ErrorCode;
 import io.fencelog.ledger.LedgerQuery;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class QueryResultScenarioTest extends Scenario {
@@ -25,5 +28,33 @@ class QueryResultScenarioTest extends Scenario {
         Arrays.fill(machineResults.get(0), (byte) -1);
 
         assertThat(value.bytes()).isEqualTo(expected);
+    }
+
+    @Test
+    void queriesExpireUnexecutedBehindLargeResults() {
+        NodeProcess leader = cluster.getNode(1).getProcess();
+        List<Long> executionMillis = new ArrayList<>();
+        DivergentMachine.observeQueryResults(getReplica(1), result -> {
+            executionMillis.add(events.getNowMillis());
+            // Each flush with results takes this long.
+            events.scheduleMillis(30, leader.pause()::heal);
+        });
+        Request query = new Request.Query(LedgerQuery.encodeBalances(
+                LongStream.rangeClosed(1, LedgerQuery.MAX_ACCOUNTS).toArray()));
+        List<Reply> replies = new ArrayList<>();
+        int queryCount = 2000;
+        long startMillis = events.getNowMillis();
+
+        leader.submit(node -> Collections.nCopies(queryCount, query)
+                .forEach(copy -> getReplica(1).serve(copy, replies::add)));
+        simulation.waitUntil("queries-answered", () -> replies.size() == queryCount);
+
+        assertThat(Collections.max(executionMillis) - startMillis).isBetween(900L, 1200L);
+        assertThat(replies.subList(executionMillis.size(), queryCount))
+                .isNotEmpty()
+                .allMatch(reply -> reply instanceof Reply.Failure failure
+                        && failure.code() == ErrorCode.UNAVAILABLE
+                        && failure.message().contains("waited behind large results"));
+        DivergentMachine.observeQueryResults(getReplica(1), result -> {});
     }
 }

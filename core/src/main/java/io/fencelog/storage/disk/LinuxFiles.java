@@ -107,7 +107,7 @@ public final class LinuxFiles {
         return TimeUnit.SECONDS.toNanos(result.getLong(field)) + result.getInt(field + Long.BYTES);
     }
 
-    private static int invokeCall(String name, Path path, Object... arguments) throws IOException {
+    static int invokeCall(String name, Path path, Object... arguments) throws IOException {
         int result = invokeFunction(name, arguments);
         // A call that succeeds may set errno too.
         if (result < 0) {

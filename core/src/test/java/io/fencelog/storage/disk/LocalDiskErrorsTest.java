@@ -29,4 +29,11 @@ class LocalDiskErrorsTest {
         assertThat(disk.getFreeBytes()).isZero();
         assertThatThrownBy(() -> disk.open("open_0_1_2", Disk.Mode.WRITE)).isInstanceOf(FileSystemException.class);
     }
+
+    @Test
+    void onlyTheResultOfACallShowsItsFailure(@TempDir Path directory) throws IOException {
+        // Both calls set errno to EBADF.
+        assertThat(LinuxFiles.invokeCall("isatty", directory, -1)).isZero();
+        assertThatThrownBy(() -> LinuxFiles.invokeCall("close", directory, -1)).isInstanceOf(IOException.class);
+    }
 }
