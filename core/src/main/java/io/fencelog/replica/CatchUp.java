@@ -21,6 +21,7 @@ final class CatchUp {
     private final LostKeyDonor lostKeyDonor;
     private final EntryDigests digests;
     private final TailSaver tailSaver;
+    private final PrefixDonor prefixDonor;
     private final ConflictResolver conflicts;
 
     private @Nullable SnapshotReceiver receiver;
@@ -37,7 +38,8 @@ final class CatchUp {
         lostKeyDonor = new LostKeyDonor(replica.getShard(), replica, context);
         digests = new EntryDigests(replica, context, store);
         tailSaver = new TailSaver(replica, context);
-        conflicts = new ConflictResolver(replica, context, digests, tailSaver);
+        prefixDonor = new PrefixDonor(replica, context);
+        conflicts = new ConflictResolver(replica, context, digests, tailSaver, prefixDonor);
     }
 
     void onMessage(int senderId, CatchUpMessage message) {
@@ -49,6 +51,7 @@ final class CatchUp {
         } else if (message instanceof CatchUpMessage.ChunkReply reply) {
             history.onReply(reply);
             keys.onReply(reply);
+            prefixDonor.onReply(reply);
             if (receiver != null) {
                 receiver.onHistoryReply(reply);
                 receiver.onReply(reply);
@@ -125,6 +128,10 @@ final class CatchUp {
     /** Returns the index after which the log should stay in memory. */
     long getPinnedIndex() {
         return donor.getPinnedIndex();
+    }
+
+    PrefixDonor getPrefixDonor() {
+        return prefixDonor;
     }
 
     LostKeyDonor getLostKeyDonor() {

@@ -9,6 +9,8 @@ import io.fencelog.protocol.ChunkRequest.FetchResults;
 import io.fencelog.protocol.ChunkRequest.FetchSnapshot;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Generation;
+import io.fencelog.protocol.KeyCursor;
+import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.TrafficClass;
 import io.fencelog.storage.ShardStore;
@@ -259,6 +261,10 @@ final class ChunkDonor {
                 && isCurrent
                 && fetch.generation() == getKeyGeneration(read)) {
             readKeys(fetch, read);
+        } else if (read.request instanceof FetchKeys fetch && read.receiverId != BACKUP_RECEIVER_ID) {
+            readSharedKeys(fetch, read);
+        } else if (read.request instanceof ChunkRequest.FetchTerms && read.receiverId != BACKUP_RECEIVER_ID) {
+            read.finish(replica.getCatchUp().getPrefixDonor().describeTerms(read.receiverId));
         } else {
             read.finish(Chunk.UNAVAILABLE);
         }
@@ -278,6 +284,23 @@ final class ChunkDonor {
                     exported.nextIndex() > fetch.toIndex() ? null : nextRequestFactory.apply(exported.nextIndex());
             read.finish(Chunk.of(replica.getTerm(), appliedIndex, next, exported.chunk()));
         });
+    }
+
+    /** A replica with lost history donates the keys that precede it, and denies having the others. */
+    private void readSharedKeys(FetchKeys fetch, Read read) {
+        long sharedCount = replica.getCatchUp().getPrefixDonor().getSharedKeyCount(fetch.generation());
+        KeyCursor cursor = fetch.cursor();
+        if (sharedCount <= 0) {
+            read.finish(Chunk.UNAVAILABLE);
+        } else if (cursor.endOrdinal() <= sharedCount) {
+            readKeys(fetch, read);
+        } else if (cursor.fromOrdinal() < sharedCount) {
+            readKeys(
+                    new FetchKeys(fetch.generation(), new KeyCursor(cursor.fromOrdinal(), sharedCount, KeyId.MIN)),
+                    read);
+        } else {
+            read.finish(Chunk.of(replica.getTerm(), replica.getAppliedIndex(), null, new byte[0]));
+        }
     }
 
     private void readKeys(FetchKeys fetch, Read read) {

@@ -27,6 +27,7 @@ final class ConflictResolver {
     private final ReplicaContext context;
     private final EntryDigests digests;
     private final TailSaver tailSaver;
+    private final PrefixDonor prefixDonor;
     private @Nullable PendingFetch pending;
     private @Nullable PendingRemoval removal;
     private int verifiedPeerId;
@@ -52,11 +53,17 @@ final class ConflictResolver {
 
     private record PendingRemoval(int leaderId, Runnable callback) {}
 
-    ConflictResolver(Replica replica, ReplicaContext context, EntryDigests digests, TailSaver tailSaver) {
+    ConflictResolver(
+            Replica replica,
+            ReplicaContext context,
+            EntryDigests digests,
+            TailSaver tailSaver,
+            PrefixDonor prefixDonor) {
         this.replica = replica;
         this.context = context;
         this.digests = digests;
         this.tailSaver = tailSaver;
+        this.prefixDonor = prefixDonor;
         raft = replica.getRaft();
     }
 
@@ -159,14 +166,20 @@ final class ConflictResolver {
             return;
         } else {
             raft.getConflicts().add(answered.peerId(), reply.lastTerm());
-            search = new LogComparison(answered.commitIndex());
+            prefixDonor.fetchTerms(answered.peerId(), reply.lastTerm());
+            search = new LogComparison(answered.commitIndex(), prefixDonor.findTermMatchIndex());
         }
-        if (!reply.authoritative() || replica.getAppliedIndex() < answered.commitIndex() || !trySaveTail()) {
+        if (!reply.authoritative()
+                || !prefixDonor.hasAnswer()
+                || replica.getAppliedIndex() < answered.commitIndex()
+                || !trySaveTail()) {
             resumeMillis = context.getNowMillis() + PendingDigest.RESEND_MILLIS;
-        } else if (search.isFinished()) {
+        } else if (!search.isFinished()) {
+            fetchDigest(answered.peerId(), search, search.getNextIndex());
+        } else if (!search.isPrefixShared() || prefixDonor.tryFinishDonation(search.getFirstConflictIndex())) {
             saveAndReset(answered, search);
         } else {
-            fetchDigest(answered.peerId(), search, search.getNextIndex());
+            resumeMillis = context.getNowMillis() + RETRY_MILLIS;
         }
     }
 

@@ -7,6 +7,7 @@ import io.fencelog.storage.file.FileHeader;
 import io.fencelog.storage.segment.ExportedHistory;
 import io.fencelog.storage.segment.HistoryChunk;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Reads the stored entries that a leader has applied so far, in log order. It waits for every gap that a peer may fill. */
@@ -66,19 +67,21 @@ final class HistoryScan {
     }
 
     private void visitChunk(ExportedHistory exported) {
-        byte[] chunk = exported.chunk();
+        decodeEntries(replica.getShard(), exported.chunk(), nextIndex).forEach(visitor);
+        nextIndex = exported.chunk().length == 0 ? toIndex + 1 : exported.nextIndex();
+    }
+
+    /** Returns the entries from {@code fromIndex} on of a {@code chunk} that the local store has exported. */
+    static List<AppliedEntry> decodeEntries(int shard, byte[] chunk, long fromIndex) {
         if (chunk.length == 0) {
-            nextIndex = toIndex + 1;
-            return;
+            return List.of();
         }
         try {
-            HistoryChunk.decode(FileHeader.readCluster(LittleEndian.wrap(chunk)), replica.getShard(), chunk).stream()
-                    .filter(applied -> applied.entry().index() >= nextIndex)
-                    .forEach(visitor);
+            return HistoryChunk.decode(FileHeader.readCluster(LittleEndian.wrap(chunk)), shard, chunk).stream()
+                    .filter(applied -> applied.entry().index() >= fromIndex)
+                    .toList();
         } catch (DamagedFileException e) {
-            throw new UncheckedIOException(
-                    "shard=" + replica.getShard() + " exported a malformed chunk at index=" + nextIndex, e);
+            throw new UncheckedIOException("shard=" + shard + " exported a malformed chunk at index=" + fromIndex, e);
         }
-        nextIndex = exported.nextIndex();
     }
 }

@@ -7,6 +7,8 @@ import io.fencelog.protocol.EntryDigest;
  * agree, and the search then bisects.
  */
 final class LogComparison {
+    private final long termMatchIndex;
+
     /** The logs agree at this index, or this replica has no entry there to keep. */
     private long lowIndex;
 
@@ -14,8 +16,10 @@ final class LogComparison {
     private long step = 1;
     private boolean isPrefixShared = true;
 
-    LogComparison(long conflictIndex) {
+    /** {@code termMatchIndex} is the last index with equal committed terms, or 0. It is compared first. */
+    LogComparison(long conflictIndex, long termMatchIndex) {
         this.conflictIndex = conflictIndex;
+        this.termMatchIndex = termMatchIndex;
     }
 
     boolean isFinished() {
@@ -32,12 +36,17 @@ final class LogComparison {
     }
 
     long getNextIndex() {
+        if (lowIndex < termMatchIndex && termMatchIndex < conflictIndex) {
+            return termMatchIndex;
+        }
         return Math.max(conflictIndex - step, (lowIndex + conflictIndex) / 2);
     }
 
-    /** Takes both digests at {@link #getNextIndex}. An entry that the peer has trimmed may be lost too, so it is kept. */
+    /** Takes both digests at {@link #getNextIndex}. An entry that the peer does not store counts as lost, except at {@code termMatchIndex}. */
     void addDigests(EntryDigest own, EntryDigest peer) {
-        if (!own.isKnown() || own.matches(peer)) {
+        if (getNextIndex() == termMatchIndex && !(own.isKnown() && peer.isKnown())) {
+            lowIndex = termMatchIndex;
+        } else if (!own.isKnown() || own.matches(peer)) {
             lowIndex = getNextIndex();
             isPrefixShared = own.isKnown();
         } else {

@@ -19,7 +19,8 @@ public final class BackupLayouts {
             BackupRequest.DescribeAbandoned.class,
             ChunkRequest.FetchLostKeys.class,
             ChunkRequest.FetchResults.class,
-            ChunkRequest.CompareKeys.class);
+            ChunkRequest.CompareKeys.class,
+            ChunkRequest.FetchTerms.class);
 
     private static final List<CommandLayout> LAYOUTS =
             TYPES.stream().map(CommandLayout::new).toList();

@@ -25,6 +25,12 @@ public sealed interface ChunkRequest extends BackupRequest.OfGeneration {
     record FetchResults(long generation, long fromIndex, long toIndex, long fromOffset) implements ChunkRequest {}
 
     /**
+     * Requests the committed terms of a leader with which the sender's log conflicts. The chunk is empty unless that leader lacks
+     * or has abandoned records or keys. Its index is the number of gaps in the leader's keys that the sender has yet to deny having.
+     */
+    record FetchTerms(long generation) implements ChunkRequest {}
+
+    /**
      * Asks whether a peer's key index has another result for any of {@code rows}.
      *
      * @param rows per key: 3 int64 of its {@link KeyId}, int64 offset, int32 CRC32C of the result (little-endian)

@@ -1,0 +1,111 @@
+package io.fencelog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencelog.api.ErrorCode;
+import io.fencelog.protocol.CatchUpMessage;
+import io.fencelog.protocol.ChunkRequest;
+import io.fencelog.protocol.Command;
+import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.RecordVerdict;
+import io.fencelog.protocol.Request;
+import io.fencelog.replica.Replica;
+import io.fencelog.storage.disk.MemoryDisk;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The survivor has a snapshot without its records and keys. Node 1 returns with them, and with lost history. */
+class SharedPrefixScenarioTest extends LostKeyScenario {
+    private static final int KEY_COUNT = 150;
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "2, false", "0, true"})
+    void returningNodeSuppliesWhatPrecedesItsLostHistory(int countAfterSnapshot, boolean isTrimmed) {
+        List<KeyedPayment> surviving = commitPayments(KEY_COUNT);
+        if (isTrimmed) {
+            checker.awaitReply(SHARD, new Command.Trim(KEY_COUNT));
+            assertThat(getState().getTrimOffset()).isEqualTo(KEY_COUNT);
+        }
+        List<KeyedPayment> lost = recoverDuringCatchUp(countAfterSnapshot);
+
+        simulation.cluster.getNode(1).start();
+
+        simulation.pollUntil("history-complete", () -> getLeader().isHistoryComplete());
+        operator.reconcileKeys();
+        assertThat(surviving.stream().map(payment -> awaitAnswer(new Request.Replay(payment.createAppend()))))
+                .containsOnly(RecordVerdict.Status.DUPLICATE);
+        assertThat(lost.stream().map(payment -> awaitAnswer(payment.createAppend())))
+                .containsOnly(ErrorCode.HISTORY_LOST);
+        assertThat(awaitAnswer(new Request.Replay(lost.get(0).createAppend()))).isEqualTo(RecordVerdict.Status.APPLIED);
+    }
+
+    @Test
+    void lostKeysDoNotFillTheOrdinalsOfLaterKeys() {
+        commitPayments(KEY_COUNT);
+        recoverDuringCatchUp(0);
+        for (int index = 0; index < 3; index++) {
+            getLeader().propose(new Command.StoreLostKey(new KeyId(0, 1, index)));
+        }
+        simulation.context.events().runFor(1000);
+        getLeader().saveSnapshot();
+        stopSurvivor();
+        MemoryDisk files = simulation.cluster.getNode(SURVIVOR_ID).disk.getFiles();
+        files.retainFiles(files.listFiles().stream()
+                .filter(name -> !name.startsWith("keys_"))
+                .toList());
+        simulation.cluster.replicaChecker.forgetDisk(SURVIVOR_ID);
+
+        simulation.cluster.getNode(SURVIVOR_ID).start();
+        simulation.cluster.getNode(1).start();
+        simulation.context.events().runFor(10_000);
+
+        assertThat(getLeader().getStatus().keys().missingCount()).isEqualTo(3);
+        assertThat(getLeader().getStatus().missingRecords()).isZero();
+    }
+
+    /** Returns the lost payments. */
+    private List<KeyedPayment> recoverDuringCatchUp(int countAfterSnapshot) {
+        SimulatedNode survivor = simulation.cluster.getNode(SURVIVOR_ID);
+        stopSurvivor();
+        for (int nodeId = 1; nodeId < SURVIVOR_ID; nodeId++) {
+            simulation.cluster.getNode(nodeId).getReplicas().forEach(Replica::saveSnapshot);
+        }
+        survivor.replaceDirectory(new MemoryDisk());
+        ActiveFault outage = simulation.cluster.network.dropPackets(
+                packet -> packet.message() instanceof CatchUpMessage.ChunkFetch fetch
+                        && fetch.shard() == SHARD
+                        && !(fetch.request() instanceof ChunkRequest.FetchSnapshot));
+        survivor.start();
+        simulation.pollUntil(
+                "snapshot-installed",
+                () -> survivor.findReplica(SHARD)
+                        .filter(replica -> !replica.hasAllKeys())
+                        .isPresent());
+        commitPayments(countAfterSnapshot);
+        simulation.context.events().runFor(countAfterSnapshot == 0 ? 20 : 3000);
+        survivor.crash(SimulatedNode.CrashMode.KILL);
+        List<KeyedPayment> lost = commitPayments(40);
+        simulation.context.events().runFor(1000);
+        outage.heal();
+        loseHistory();
+        assertThat(getLeader().getStatus().keys().missingCount()).isEqualTo(KEY_COUNT);
+        return lost;
+    }
+
+    private List<KeyedPayment> commitPayments(int count) {
+        List<KeyedPayment> payments = Stream.generate(() -> KeyedPayment.createUnordered(
+                        simulation.context, Payment.createDeposit(simulation.context, SHARD, 2000)))
+                .limit(count)
+                .toList();
+        payments.forEach(
+                payment -> assertThat(awaitAnswer(payment.createAppend())).isEqualTo(RecordVerdict.Status.APPLIED));
+        return payments;
+    }
+
+    private Replica getLeader() {
+        return operator.findOpenLeader(SHARD).orElseThrow();
+    }
+}
