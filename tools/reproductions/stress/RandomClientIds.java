@@ -1,9 +1,10 @@
 import io.fencelog.client.FencelogClient;
 import io.fencelog.client.FencelogTransport;
+import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
 
-/** Usage: SERVERS FORMAT. Connects clients whose IDs are FORMAT with a UUID until one fails, and prints their count and that failure. */
+/** Usage: SERVERS FORMAT. Connects clients whose IDs are FORMAT with a UUID and random letters until one fails, and prints that failure. */
 public final class RandomClientIds {
     public static void main(String[] arguments) throws Exception {
         int clientCount = 0;
@@ -11,7 +12,8 @@ public final class RandomClientIds {
                 FencelogClient.builder().servers(arguments[0]).sessionsOnDemand(true).connectTransport()) {
             while (true) {
                 UUID uuid = UUID.nameUUIDFromBytes(Integer.toString(clientCount).getBytes());
-                transport.connectClient(arguments[1].formatted(uuid)).join().close();
+                String letters = new String(new Random(uuid.hashCode()).ints(20, 'g', 'z').toArray(), 0, 20);
+                transport.connectClient(arguments[1].formatted(uuid, letters)).join().close();
                 clientCount++;
             }
         } catch (CompletionException failure) {

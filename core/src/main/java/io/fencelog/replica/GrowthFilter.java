@@ -41,10 +41,10 @@ final class GrowthFilter {
         String cause;
         if (counts.getCount(identity) * shardCount >= quota) {
             cause = "identity=\"" + identity + "\" has reached its quota of about " + quota + " client IDs";
-        } else if (clientId.indexOf('.') < 0 && counts.getUndottedCount() * shardCount >= quota * 3 / 2) {
+        } else if (ClientIdCounts.isUnnamed(clientId) && counts.getUnnamedCount() * shardCount >= quota * 3 / 2) {
             // Random IDs have many identities, and evade the quota of each.
             cause = "new client IDs need the form NAME.NUMBER, because there are about " + quota * 3 / 2
-                    + " without a dot";
+                    + " without a dot or with a generated NAME";
         } else {
             return null;
         }

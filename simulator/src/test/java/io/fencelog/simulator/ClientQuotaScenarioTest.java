@@ -8,6 +8,7 @@ import io.fencelog.protocol.Reply;
 import io.fencelog.replica.StateGrowth;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -37,6 +38,20 @@ class ClientQuotaScenarioTest extends Scenario {
         assertThat(getStatus(1).problems()).containsExactly(StateGrowth.NEW_CLIENT_ID.describeRefusal(1));
         assertThat(awaitReply(sendAppend(1, 1))).isInstanceOf(Reply.Applied.class);
         // The final liveness check needs a new client ID.
+        startDefaultCluster();
+    }
+
+    @Test
+    void generatedNamesLeaveRoomForOtherIdentities() {
+        startCluster(Profile.createFixed(1).withMaxStateBytes(1 << 20));
+        Reply reply = new Reply.Done();
+        for (int index = 0; !(reply instanceof Reply.Failure); index++) {
+            reply = awaitReply(sendCall(1, new Command.GrantEpoch(new UUID(index, index) + ".worker", 0, "nonce")));
+        }
+
+        assertThat(((Reply.Failure) reply).message()).contains("generated NAME");
+        callWithRetries(new Command.GrantEpoch("shop.1", 0, "nonce"), SHARD);
+        // The final liveness check needs a client ID without a dot.
         startDefaultCluster();
     }
 

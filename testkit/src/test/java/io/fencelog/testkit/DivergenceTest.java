@@ -36,8 +36,7 @@ class DivergenceTest {
                         .servers(cluster.getServers())
                         .clientId("a")
                         .connect()) {
-            assertThat(((Committed) client.append(new byte[1], new byte[1]).join()).result())
-                    .hasSize(1);
+            assertThat(((Committed) client.append(new byte[1], new byte[1]).join()).result()).isEmpty();
             Polling.waitUntil(
                     Duration.ofSeconds(60),
                     () -> "a halted replica",

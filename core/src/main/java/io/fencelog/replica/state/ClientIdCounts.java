@@ -8,6 +8,9 @@ public final class ClientIdCounts {
     /** The text before the first dot, or else the leading letters unless all of them are hexadecimal digits. */
     private static final Pattern IDENTITY = Pattern.compile("[^.]*+(?=\\.)|(?i:[a-f]*+[g-z][a-z]*+)");
 
+    /** Matches in a UUID, a ULID, a hexadecimal token, a timestamp and a plain number. */
+    private static final Pattern GENERATED_TOKEN = Pattern.compile("\\p{XDigit}{8}|[0-7]\\p{Alnum}{25}|^\\d+$");
+
     /** A row of {@link SessionTable} without its client ID. */
     private static final int SESSION_ROW_BYTES = 20;
 
@@ -16,7 +19,7 @@ public final class ClientIdCounts {
 
     private long sessionBytesPerShard;
 
-    private long undottedCount;
+    private long unnamedCount;
 
     ClientIdCounts() {}
 
@@ -34,9 +37,16 @@ public final class ClientIdCounts {
         return row == RowTable.NONE ? 0 : countsByIdentity.get(row);
     }
 
-    /** Returns the number of client IDs without a dot, whose identity is a guess. */
-    public long getUndottedCount() {
-        return undottedCount;
+    /** Returns whether {@code clientId} has no dot, or a generated token before it, so that its identity may name no application. */
+    public static boolean isUnnamed(String clientId) {
+        int dotIndex = clientId.indexOf('.');
+        return dotIndex < 0
+                || GENERATED_TOKEN.matcher(clientId).region(0, dotIndex).find();
+    }
+
+    /** Returns the number of client IDs for which {@link #isUnnamed} holds. */
+    public long getUnnamedCount() {
+        return unnamedCount;
     }
 
     /** Returns the heap that one shard needs for a session of each of these client IDs. */
@@ -45,7 +55,7 @@ public final class ClientIdCounts {
     }
 
     void addClientId(String clientId) {
-        undottedCount += clientId.indexOf('.') < 0 ? 1 : 0;
+        unnamedCount += isUnnamed(clientId) ? 1 : 0;
         sessionBytesPerShard += SESSION_ROW_BYTES + clientId.length();
         long row = countsByIdentity.findRow(key.setName(getIdentity(clientId)));
         if (row == RowTable.NONE) {
