@@ -1,9 +1,21 @@
-# Open: a diverged leader answers before it is outvoted
+# A diverged leader answered before it was outvoted
 
-A model found this in the manual, which admits it. A leader whose state machine is nondeterministic returns its own result, and halts only at the next hash check.
-`tools/reproductions/run diverged-leader-returns-wrong-result` is the expected failure.
+A model found this in the manual, which admitted it. A leader whose state machine is nondeterministic returned its own result, and halted only at the next hash check.
 
-No fix was built. For the results of appends, one exists: hold each reply until a majority has applied the entry and reported the same hash. That puts the followers' apply and another round trip
-into every write, and a bare majority with one diverged replica would answer nothing. A query would also have to run on a majority at one index, because no hash covers its answer.
-For corrupt memory no fix inside one process is complete, since the reply can change after any check; the client would have to compare the replies of several nodes.
-Both causes are outside the fault model; [containing-divergence.md](containing-divergence.md) describes what limits their effect.
+`UnconfirmedReplies` now holds each reply with results until a majority has reported the same hash of all results at that index or a later one.
+The query also announces the commit, and a follower applies up to 16 KiB at once on its event loop.
+`ResultConfirmationScenarioTest`, `DivergenceTest` and `diverged-leader-returns-wrong-result` show it.
+
+Each write takes another round trip and the followers' apply. A bare majority with one diverged replica answers nothing. The first version had these faults:
+
+| Fault | Change |
+| --- | --- |
+| In `BacklogScenarioTest`, flow control took the followers' backlog for network delay, and writes stalled for over 5 s | The wait counts as queue delay, which left 14% resends. Its mean also shrinks the budget from 100 ms on |
+| A failover with round trips of 800 ms exceeded 5 s | A candidate opens its slow replication connections during the election |
+| A leader that paused for its held bytes never reached the index of the followers' reports | It applies while such reports could complete a majority |
+| Seed 25: a report carried a term that was not durable | Reports carry none |
+
+## Open
+
+No hash covers the answer of a query, so `diverged-leader-returns-wrong-result --query` still fails. A majority would have to run each query at one index, which was not attempted.
+Messages still leave before the confirmation; [containing-divergence.md](containing-divergence.md) describes their repair.

@@ -8,7 +8,10 @@ The manual admitted these, and a model listed them as bugs.
 | Without TLS, client IDs of random letters evaded the quota | IDs without a dot share one and a half quotas | | `StateLimitTest` |
 | `probePort` showed consumer names | It shows salted hashes | Alerts from that port name no consumer | `StatusRoutesTest` |
 
-Without TLS, a caller that puts random text before a dot still reaches 90% of the state limit. I tried a limit on the number of identities, but it refused
+Without TLS, a caller that puts random letters before a dot still reaches 90% of the state limit. I tried a limit on the number of identities, but it refused
 many honest identities below that documented threshold too: nothing tells the two apart without a certificate.
 
-`tools/reproductions/run dotted-client-ids-exhaust-state-limit` shows that open case.
+`tools/reproductions/run dotted-client-ids-exhaust-state-limit --letters` shows that open case.
+
+IDs with a UUID, a ULID or a number before the dot now share the quota of those without a dot, also under TLS. The same script without `--letters` and
+`ClientQuotaScenarioTest.generatedNamesLeaveRoomForOtherIdentities` show that.

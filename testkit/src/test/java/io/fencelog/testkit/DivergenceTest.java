@@ -36,7 +36,8 @@ class DivergenceTest {
                         .servers(cluster.getServers())
                         .clientId("a")
                         .connect()) {
-            assertThat(((Committed) client.append(new byte[1], new byte[1]).join()).result()).isEmpty();
+            assertThat(((Committed) client.append(new byte[1], new byte[1]).join()).result())
+                    .isEmpty();
             Polling.waitUntil(
                     Duration.ofSeconds(60),
                     () -> "a halted replica",
