@@ -8,7 +8,7 @@ delivery. The source first examines the orphans there, also while it is open, an
 displaced or may have applied. The ledger matches them by request ID. A reader of an unknown generation gets `survivingOffset` 0.
 
 Refusing such a recovery was rejected, because its copy may be the only one. If a destination returns with an orphan that is unidentified or was repeated, all later messages of the pair are disputed,
-and each unpaid one needs `post-missing`. Once the source has trimmed a disputed session transfer, the audit can list its twin as an orphan. Format 4 has the new command.
+and each unpaid one needs `post-missing`. A disputed session transfer that is trimmed had [a bug of its own](bug-trimmed-session-transfer-listed-as-orphan.md). Format 4 has the new command.
 
 `RepeatedRecoveryTest`, `OrphanScenarioTest` and `GenerationRulesTest` show it, as does `tools/reproductions/run` with the three scripts `second-recovery-*`,
 `second-restore-of-payee-shard-pays-again` and `discarded-generation-overstates-surviving-offset`.

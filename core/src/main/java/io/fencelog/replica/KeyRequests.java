@@ -12,6 +12,7 @@ import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
+import io.fencelog.protocol.Setting;
 import io.fencelog.replica.state.KeyState;
 import io.fencelog.replica.state.RecoveryStage;
 import io.fencelog.replica.state.ShardState;
@@ -23,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,7 @@ final class KeyRequests {
     private final ShardState state;
     private final ProposalQueue proposals;
     private final GrowthFilter growth;
+    private final KeyLossFilter losses;
     private final Map<KeyId, Attempt> reservations = new LinkedHashMap<>();
     private Reply.@Nullable Failure stopFailure;
 
@@ -52,6 +55,7 @@ final class KeyRequests {
         this.growth = growth;
         index = replica.getKeyIndex();
         state = replica.getState();
+        losses = new KeyLossFilter(state, context);
     }
 
     void append(
@@ -159,8 +163,8 @@ final class KeyRequests {
         if (lookup instanceof KeyLookup.Settled settled && settled.isLost()) {
             return new Reply.Failure(
                     ErrorCode.HISTORY_LOST,
-                    "requestId=%s was lost with the shard's history, but another shard has or may have applied its credit or message, so it cannot commit again; see `fencelog ledger audit`"
-                            .formatted(id.toRequestId(replica.getShard())));
+                    "requestId=%s was lost with the shard's history, but another shard has or may have applied its credit or message, so it cannot commit again; see `fencelog ledger audit`. The key of a correction starts with `%s`"
+                            .formatted(id.toRequestId(replica.getShard()), losses.getRepairPrefix()));
         }
         if (lookup instanceof KeyLookup.Settled settled) {
             return new Reply.Verdicts(false, List.of(createVerdict(settled, command)));
@@ -285,7 +289,11 @@ final class KeyRequests {
             }
             Reply reply = findReply(search, lookup, command, isReplay);
             reply = reply == null ? findRefusal() : reply;
-            if (reply == null) {
+            OptionalLong lossMillis =
+                    reply == null ? losses.findLossMillis(search.id(), command, isReplay) : OptionalLong.empty();
+            if (lossMillis.isPresent()) {
+                refuseKey(lossMillis.getAsLong());
+            } else if (reply == null) {
                 proposals.addAttempt(command, this);
                 replica.requestFlush();
             } else if (lookup instanceof KeyLookup.Settled settled
@@ -302,6 +310,21 @@ final class KeyRequests {
             }
         }
 
+        /** Stores the refusal, so that no delayed copy commits once an operator has accepted the loss. */
+        private void refuseKey(long lossMillis) {
+            Reply refusal = new Reply.Failure(
+                    ErrorCode.HISTORY_LOST,
+                    "requestId=%s may have taken effect before the shard lost its key, so it cannot commit; other absent keys count as new after `fencelog config set %s %d`"
+                            .formatted(
+                                    search.id().toRequestId(replica.getShard()),
+                                    Setting.ACCEPTED_KEY_LOSS_MILLIS.getKey(),
+                                    lossMillis));
+            proposals.add(
+                    new Command.StoreLostKey(search.id()),
+                    reply -> complete(reply instanceof Reply.Done ? refusal : reply));
+            replica.requestFlush();
+        }
+
         private Reply.@Nullable Failure findRefusal() {
             if (!(command instanceof Command.Append append)) {
                 return command instanceof Command.Resolve resolve ? findRecordKeyRefusal(resolve.key()) : null;
@@ -310,7 +333,8 @@ final class KeyRequests {
             if (refusal != null) {
                 return refusal;
             }
-            refusal = context.admission().findRefusal(replica.getMembership());
+            refusal = isReplay ? OrphanFilter.findCorrectionRefusal(state, replica.getShard(), append) : null;
+            refusal = refusal == null ? context.admission().findRefusal(replica.getMembership()) : refusal;
             return refusal == null ? growth.findRefusal(append, 1, 0, destinationRefusal) : refusal;
         }
 

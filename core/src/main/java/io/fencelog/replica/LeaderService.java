@@ -57,9 +57,9 @@ final class LeaderService {
         growth = new GrowthFilter(replica, context.host());
         sessions = new SessionRequests(replica, context, applied, proposals, opener, growth);
         keys = new KeyRequests(replica, context, proposals, growth);
-        orphanFilter = new OrphanFilter(state, keys);
         openingReport = new OpeningReport(replica, context);
         orphans = new OrphanSearch(replica, context, proposals, keys);
+        orphanFilter = new OrphanFilter(state, context, keys, orphans);
         keyExpiry = new KeyExpiry(replica, context, proposals);
         keyAbandonment = new KeyAbandonment(replica, context, proposals);
         spellingScan = new SpellingScan(replica, context, proposals);

@@ -3,17 +3,18 @@ package io.fencelog.replica;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.MessageStream;
 import io.fencelog.api.RequestId;
-import io.fencelog.api.internal.MachineFailures;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.KeyedBatch;
+import io.fencelog.protocol.MessageRange;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Reply;
+import io.fencelog.replica.state.OrphanState;
 import io.fencelog.replica.state.RecoveryStage;
 import io.fencelog.replica.state.ShardState;
 import io.fencelog.storage.keys.KeyLookup;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -21,15 +22,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Stores the idempotency key of an append as lost, before its lookup, if the append could repeat an orphan with another request ID. */
 final class OrphanFilter {
-    /** Those of an operator's corrections, which repeat no lost request: a message's request ID, and any other. */
+    /** Those of an operator's corrections, which are no request IDs of sessions: a message's request ID, and any other. */
     private static final List<String> CORRECTION_KEY_PREFIXES = List.of(MessageStream.CLIENT_ID + ":", "repair:");
 
     private final ShardState state;
     private final KeyRequests keys;
+    private final OrphanSearch search;
+    private final KeyLossFilter losses;
 
-    OrphanFilter(ShardState state, KeyRequests keys) {
+    OrphanFilter(ShardState state, ReplicaContext context, KeyRequests keys, OrphanSearch search) {
         this.state = state;
         this.keys = keys;
+        this.search = search;
+        losses = new KeyLossFilter(state, context);
     }
 
     /** As {@link KeyRequests#append}. */
@@ -46,11 +51,18 @@ final class OrphanFilter {
         RecordBatch batch = new RecordBatch().wrap(append.batch(), 0);
         batch.next();
         String idempotencyKey = KeyedBatch.decodeKey(batch).text();
-        RequestId sessionRequestId = parseRequestId(idempotencyKey);
+        RequestId sessionRequestId = CORRECTION_KEY_PREFIXES.stream().anyMatch(idempotencyKey::startsWith)
+                ? null
+                : parseRequestId(idempotencyKey);
         if (state.getRecoveryStage() == RecoveryStage.ORPHANS) {
             // The search may end during the lookup of the key, and this filter has not seen its results.
             keys.append(append, refusal, false, callback);
-        } else if (isReplay && mayRepeatSkippedOrphan(append, idempotencyKey)) {
+        } else if (isReplay && maySendTo(search.findUnreviewedShards(), append, idempotencyKey)) {
+            callback.accept(new Reply.Failure(
+                    ErrorCode.UNAVAILABLE,
+                    "an earlier release searched for orphans, so this replay waits until all replicas are upgraded and the leader has searched shards=%s again"
+                            .formatted(search.findUnreviewedShards())));
+        } else if (isReplay && maySendTo(state.getOrphans().getSkippedShards(), append, idempotencyKey)) {
             storeLostKey(append, callback, appender);
         } else if (sessionRequestId == null || (!isReplay && state.getRecoveryStage() != RecoveryStage.OPEN)) {
             appender.run();
@@ -61,6 +73,31 @@ final class OrphanFilter {
                     KeyId.ofSessionReplay(sessionRequestId),
                     continueOnSuccess(callback, () -> lookUpOrphan(sessionRequestId, append, callback, appender)));
         }
+    }
+
+    /** Returns a refusal if the absent key of {@code replay} is the request ID of a message of {@code shard} that is no orphan. */
+    static Reply.@Nullable Failure findCorrectionRefusal(ShardState state, int shard, Command.Append replay) {
+        RecordBatch batch = new RecordBatch().wrap(replay.batch(), 0);
+        batch.next();
+        String key = KeyedBatch.decodeKey(batch).text();
+        RequestId id = key.startsWith(MessageStream.CLIENT_ID + ":") ? parseRequestId(key) : null;
+        MessageStream stream = id == null ? null : MessageStream.of(id).orElse(null);
+        if (id == null || stream == null || stream.sourceShard() != shard) {
+            return null;
+        }
+        MessageRange message = new MessageRange(stream.generation(), id.sequence(), id.sequence());
+        OrphanState orphans = state.getOrphans();
+        boolean mayBeOrphan = MessageRange.subtractAll(List.of(message), orphans.getUnmatchedRanges(id.shard()))
+                        .isEmpty()
+                || !state.supports(CommandType.SETTLE_ORPHANS)
+                || orphans.isLegacyRange(message)
+                || orphans.getSkippedShards().contains(id.shard());
+        return mayBeOrphan && state.describePair(id.shard()).hasLostMessage(id)
+                ? null
+                : new Reply.Failure(
+                        ErrorCode.INVALID_REQUEST,
+                        "idempotencyKey=%s names a message that is no orphan in generation=%d; omit this correction, and replay the original request"
+                                .formatted(key, state.getLostGeneration()));
     }
 
     private void lookUpOrphan(RequestId id, Command.Append append, Consumer<Reply> callback, Runnable appender) {
@@ -90,35 +127,16 @@ final class OrphanFilter {
         };
     }
 
-    private boolean mayRepeatSkippedOrphan(Command.Append append, String idempotencyKey) {
-        Set<Integer> skippedShards = state.getOrphans().getSkippedShards();
-        if (skippedShards.isEmpty() || isCorrection(idempotencyKey)) {
-            return false;
-        }
-        Set<Integer> destinations = new HashSet<>();
-        try {
-            state.createMessageFinder()
-                    .predictMessages(append.batch(), (message, index) -> destinations.add(message.destinationShard()));
-        } catch (Throwable exception) {
-            MachineFailures.rethrowIfFatal(exception);
-            return true;
-        }
-        return !Collections.disjoint(destinations, skippedShards);
-    }
-
-    private static boolean isCorrection(String idempotencyKey) {
-        return CORRECTION_KEY_PREFIXES.stream().anyMatch(idempotencyKey::startsWith);
+    private boolean maySendTo(Set<Integer> shards, Command.Append append, String idempotencyKey) {
+        return !shards.isEmpty()
+                && !losses.isCorrection(idempotencyKey)
+                && !Collections.disjoint(losses.predictDestinations(append), shards);
     }
 
     /** A session's request is replayed with its request ID as the idempotency key. */
     private static @Nullable RequestId parseRequestId(String idempotencyKey) {
         try {
-            return !isCorrection(idempotencyKey)
-                            && idempotencyKey
-                                            .chars()
-                                            .filter(character -> character == ':')
-                                            .count()
-                                    == 3
+            return idempotencyKey.chars().filter(character -> character == ':').count() == 3
                     ? RequestId.parse(idempotencyKey)
                     : null;
         } catch (IllegalArgumentException otherSyntax) {

@@ -9,9 +9,12 @@ import io.fencelog.replica.state.RecoveryStage;
 import io.fencelog.replica.state.ShardState;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -39,6 +42,10 @@ final class OrphanSearch {
     private List<PairRecovery> pairs = List.of();
 
     private final Map<Integer, PairRecovery> reviewsByShard = new TreeMap<>();
+
+    /** The destinations at which this term has finished a review that {@link PairRecovery#repeatsLegacySearch}. */
+    private final Set<Integer> reviewedShards = new HashSet<>();
+
     private long generation;
 
     /** The cluster's generation at the last {@link #reviewIdlePairs}. */
@@ -70,10 +77,29 @@ final class OrphanSearch {
             startSteps(pairs);
         }
         reviewIdlePairs();
+        if (state.supports(CommandType.RECORD_KEY_LOSS)) {
+            findUnreviewedShards().forEach(this::reviewPair);
+        }
         if (!reviewsByShard.isEmpty()) {
+            reviewsByShard.values().stream()
+                    .filter(review -> review.isFinished() && review.repeatsLegacySearch)
+                    .forEach(review -> reviewedShards.add(review.otherShard));
             reviewsByShard.values().removeIf(PairRecovery::isFinished);
             startSteps(List.copyOf(reviewsByShard.values()));
         }
+    }
+
+    /** Returns the destinations whose orphans an earlier release may have skipped in the recovery that is in progress. */
+    Set<Integer> findUnreviewedShards() {
+        if (state.getRecoveryStage() != RecoveryStage.REPLAYS
+                || (state.supports(CommandType.RECORD_KEY_LOSS)
+                        && !state.getOrphans().isLegacySearch(state.getLostGeneration()))) {
+            return Set.of();
+        }
+        return IntStream.range(0, context.host().getMetadata().shardCount())
+                .filter(shard -> !reviewedShards.contains(shard))
+                .boxed()
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     void reviewPair(int otherShard) {
@@ -131,7 +157,14 @@ final class OrphanSearch {
     }
 
     private PairRecovery createPair(int otherShard, boolean isReview) {
-        return new PairRecovery(replica, context, proposals, keys, otherShard, isReview);
+        return new PairRecovery(
+                replica,
+                context,
+                proposals,
+                keys,
+                otherShard,
+                isReview,
+                findUnreviewedShards().contains(otherShard));
     }
 
     private void startSteps(List<PairRecovery> pairs) {

@@ -4,9 +4,12 @@ import io.fencelog.api.FencelogException;
 import io.fencelog.api.LogRecord;
 import io.fencelog.api.MessageStream;
 import io.fencelog.api.RequestId;
+import io.fencelog.api.ShardMessage;
 import io.fencelog.api.internal.Futures;
 import io.fencelog.api.internal.MachineFailures;
+import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.MessageRange;
 import io.fencelog.protocol.MessageReader;
@@ -19,6 +22,7 @@ import io.fencelog.replica.state.RecoveryStage;
 import io.fencelog.replica.state.ShardState;
 import io.fencelog.storage.keys.KeyLookup;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -47,6 +51,10 @@ final class PairRecovery {
     private static final long NO_FAILURE = Long.MAX_VALUE;
 
     final int otherShard;
+
+    /** Whether this review must find the orphans that an earlier release has skipped, because their replays are still to come. */
+    final boolean repeatsLegacySearch;
+
     private final Replica replica;
     private final ReplicaContext context;
     private final ShardState state;
@@ -61,6 +69,11 @@ final class PairRecovery {
     // The examined orphans that are not logged as settled.
     private final List<MessageRange> identifiedRanges = new ArrayList<>();
     private final List<MessageRange> unidentifiedRanges = new ArrayList<>();
+
+    /** See {@link Command.MatchOrphans}. */
+    private final List<MessageRange> matchedRanges = new ArrayList<>();
+
+    private boolean isKeyLossLogged;
 
     /** Whether this shard's history may have the request of an examined orphan. */
     private boolean mayRepeatOrphan;
@@ -90,13 +103,15 @@ final class PairRecovery {
             ProposalQueue proposals,
             KeyRequests keys,
             int otherShard,
-            boolean isReview) {
+            boolean isReview,
+            boolean repeatsLegacySearch) {
         this.replica = replica;
         this.context = context;
         this.keys = keys;
         this.otherShard = otherShard;
         this.proposals = proposals;
         this.isReview = isReview;
+        this.repeatsLegacySearch = repeatsLegacySearch;
         term = replica.getTerm();
         state = replica.getState();
     }
@@ -140,6 +155,9 @@ final class PairRecovery {
 
     /** Logs that the shard continues without the orphans that are unidentified or were not reached. */
     void skipUnidentifiedOrphans() {
+        if (!unidentifiedRanges.isEmpty()) {
+            proposals.add(createKeyLoss(), reply -> {});
+        }
         if (!finished || !unidentifiedRanges.isEmpty()) {
             proposals.add(new Command.SkipOrphans(otherShard), reply -> {});
         }
@@ -154,13 +172,14 @@ final class PairRecovery {
                 || (isReview && state.getRecoveryStage() == RecoveryStage.ORPHANS)) {
             return CompletableFuture.completedFuture(StepResult.WAITING);
         }
-        if (isReview && firstAnswer == null && !needsRestart(other.getLastReceived())) {
+        if (isReview && !repeatsLegacySearch && firstAnswer == null && !needsRestart(other.getLastReceived())) {
             return CompletableFuture.completedFuture(StepResult.FINISHED);
         }
         if (firstAnswer == null || firstAnswer.lostGeneration() != other.lostGeneration()) {
             firstAnswer = other;
             identifiedRanges.clear();
             unidentifiedRanges.clear();
+            matchedRanges.clear();
             mayRepeatOrphan = false;
             identifiedCount = 0;
             unidentifiedCount = 0;
@@ -179,6 +198,9 @@ final class PairRecovery {
         for (MessageRange range : removeExamined(other.findSkippedOrphans(own))) {
             recordExamined(range, 0, other);
         }
+        if (isReview && !unidentifiedRanges.isEmpty() && !isKeyLossLogged) {
+            return logKeyLoss();
+        }
         if (needsRestart(other.getLastReceived())) {
             return restartStream(own, other);
         }
@@ -186,12 +208,33 @@ final class PairRecovery {
             return CompletableFuture.completedFuture(StepResult.WAITING);
         }
         finished = true;
+        matchedRanges.forEach(range -> proposals.add(new Command.MatchOrphans(otherShard, range), reply -> {}));
         settleRanges(identifiedRanges);
         if (isReview) {
-            skipUnidentifiedOrphans();
+            settleRanges(unidentifiedRanges);
         }
         replica.requestFlush();
         return CompletableFuture.completedFuture(StepResult.FINISHED);
+    }
+
+    /** The second entry follows every append that was admitted before the loss was applied, so the restart disputes those. */
+    private CompletableFuture<StepResult> logKeyLoss() {
+        return commitCommand(createKeyLoss())
+                .thenCompose(done -> commitCommand(new Command.SkipOrphans(otherShard)))
+                .thenApply(done -> {
+                    isKeyLossLogged = true;
+                    return StepResult.ADVANCED;
+                });
+    }
+
+    private Command createKeyLoss() {
+        return new Command.RecordKeyLoss(otherShard, Generation.getStartMillis(state.getLostGeneration()));
+    }
+
+    private CompletableFuture<Reply> commitCommand(Command command) {
+        CompletableFuture<Reply> reply = toFuture(callback -> proposals.add(command, callback));
+        replica.requestFlush();
+        return reply;
     }
 
     /** The other shard answers, so it will fetch the records, or report them as lost. Until then its orphans must not be skipped. */
@@ -265,12 +308,69 @@ final class PairRecovery {
                 .handle((exclusions, failure) -> {
                     if (failure != null) {
                         // The key index is incomplete. That must not let an operator skip orphans that are identified.
-                        return StepResult.WAITING;
+                        return CompletableFuture.completedFuture(StepResult.WAITING);
                     }
                     recordExamined(range, causes.size(), other);
                     mayRepeatOrphan |= exclusions.contains(false);
-                    return StepResult.ADVANCED;
-                });
+                    return matchOrphans(range.generation(), exclusions.contains(false) ? records : List.of())
+                            .thenApply(done -> StepResult.ADVANCED);
+                })
+                .thenCompose(Function.identity());
+    }
+
+    /** Extends {@link #matchedRanges}, with one read in flight. */
+    private CompletableFuture<?> matchOrphans(long generation, List<LogRecord> orphans) {
+        CompletableFuture<?> done = CompletableFuture.allOf();
+        for (LogRecord orphan : orphans) {
+            long number = orphan.requestId().sequence();
+            done = done.thenCompose(unused -> recoverMessagesOfCause(orphan)).thenAccept(messages -> {
+                if (messages.stream()
+                        .anyMatch(message -> message.destinationShard() == otherShard
+                                && Arrays.equals(message.key(), orphan.key()))) {
+                    new MessageRange(generation, number, number).appendTo(matchedRanges);
+                }
+            });
+        }
+        return done;
+    }
+
+    /** Completes with the messages of this shard's retained record that has the idempotency key of the cause of {@code orphan}. */
+    private CompletableFuture<List<ShardMessage>> recoverMessagesOfCause(LogRecord orphan) {
+        RequestId cause = findCause(orphan).orElse(null);
+        if (cause == null || !KeyId.isKeyEpoch(cause.epoch())) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        CompletableFuture<List<ShardMessage>> result = new CompletableFuture<>();
+        keys.searchIndex(KeyId.of(SessionId.of(cause), cause.sequence()), lookup -> {
+            if (lookup instanceof KeyLookup.Settled settled
+                    && settled.offset() >= 0
+                    && replica.isServing()
+                    && replica.getTerm() == term) {
+                replica.getStore()
+                        .readByOffset(
+                                settled.offset(),
+                                1,
+                                1,
+                                entries -> result.complete(recoverMessages(entries, settled.offset())));
+            } else {
+                result.complete(List.of());
+            }
+        });
+        return result;
+    }
+
+    private List<ShardMessage> recoverMessages(List<AppliedEntry> entries, long recordOffset) {
+        List<ShardMessage> messages = new ArrayList<>();
+        try {
+            if (replica.isServing() && replica.getTerm() == term) {
+                entries.forEach(entry -> state.createMessageFinder()
+                        .recoverMessages(entry, offset -> offset == recordOffset, messages::add));
+            }
+        } catch (Throwable exception) {
+            MachineFailures.rethrowIfFatal(exception);
+            LOG.warn("shard={}: recoverMessages failed at offset={}", replica.getShard(), recordOffset, exception);
+        }
+        return messages;
     }
 
     /** {@code causeCount} of the orphans in {@code range} name their request. An operator has already skipped the rest of a legacy range. */
@@ -278,7 +378,7 @@ final class PairRecovery {
         boolean isIdentified = causeCount == range.getCount();
         identifiedCount += causeCount;
         if (isIdentified || state.getOrphans().isLegacyRange(range)) {
-            range.appendTo(identifiedRanges);
+            range.appendTo(!isIdentified && repeatsLegacySearch ? unidentifiedRanges : identifiedRanges);
             mayRepeatOrphan |=
                     !isIdentified && state.getOrphans().mayLackLegacyMessage(otherShard, other.lostGeneration());
         } else {

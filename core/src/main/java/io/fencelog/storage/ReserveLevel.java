@@ -49,6 +49,8 @@ public enum ReserveLevel {
                     RESTART_STREAM,
                     SETTLE_ORPHANS,
                     SKIP_ORPHANS,
+                    MATCH_ORPHANS,
+                    RECORD_KEY_LOSS,
                     ABANDON_RECORDS,
                     RECONCILE_KEYS,
                     OPEN_SHARD,

@@ -143,15 +143,20 @@ public final class LedgerStateMachine implements StateMachine, MigrationHooks {
 
     @Override
     public void checkReplay(RecordView record) {
-        if (credits == null || !credits.hasMissingCredits() || !hasType(record, OperationLayout.TRANSFER)) {
+        if (!hasType(record, OperationLayout.TRANSFER)) {
             return;
         }
         long account = OperationLayout.getAccount(record.getArray(), record.getPayloadIndex());
         long amount = OperationLayout.getAmount(record.getArray(), record.getPayloadIndex());
         if (account >= 0 && balances.get(account) < amount) {
-            throw new IllegalArgumentException(
-                    "account=%d lacks amount=%d, and shard=%d has missing credits; post those that `fencelog ledger audit` lists, then repeat this replay"
-                            .formatted(account, amount, shard));
+            throw new IllegalArgumentException("account=%d lacks amount=%d%s, then repeat this replay"
+                    .formatted(
+                            account,
+                            amount,
+                            credits != null && credits.hasMissingCredits()
+                                    ? ", and shard=" + shard
+                                            + " has missing credits; post those that `fencelog ledger audit` lists"
+                                    : "; replay the request that funded it, which may have had no answer"));
         }
     }
 

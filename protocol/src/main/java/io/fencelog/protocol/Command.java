@@ -343,6 +343,18 @@ public sealed interface Command extends Request {
     /** Proposed by leaders only. Until the next recovery, any replay that sends to {@code destinationShard} may repeat an orphan. */
     record SkipOrphans(int destinationShard) implements Command {}
 
+    /** Proposed by leaders only. The shard's history sends the messages of the orphans in {@code range} under other pair numbers. */
+    record MatchOrphans(int destinationShard, MessageRange range) implements Command {}
+
+    /**
+     * Proposed by leaders only. Requests from before {@code lossMillis} that sent a message to {@code destinationShard} have taken
+     * effect, and their idempotency keys are unknown.
+     */
+    record RecordKeyLoss(int destinationShard, long lossMillis) implements Command {
+        /** The {@code destinationShard} of a loss that concerns all requests, also those without a message. */
+        public static final int ALL_REQUESTS = Integer.MAX_VALUE;
+    }
+
     /** Proposed by leaders only. Settles the absent key of a lost request whose message another shard has applied. */
     record StoreLostKey(KeyId id) implements Command {}
 

@@ -24,7 +24,7 @@ public enum CommandType {
     MARK_UNCOMMITTED(21, Command.MarkUncommitted.class, Sender.LEADER, ReplicatedFormat.V2),
     ABANDON_RECORDS(22, Command.AbandonRecords.class, Sender.CLIENT, ReplicatedFormat.V3),
     CHANGE_MACHINE(40, Command.ChangeMachine.class, Sender.CLIENT, ReplicatedFormat.V2),
-    // The message commands, which are not requests, have the IDs 32 to 34. 127 marks a compressed entry.
+    // The message commands, which are not requests, have the IDs 32 to 34, 75 and 76. 127 marks a compressed entry.
     RESUME_MESSAGES(35, Command.ResumeMessages.class, Sender.CLIENT, ReplicatedFormat.V2),
     CLOSE_STREAMS(36, Command.CloseStreams.class, Sender.LEADER, ReplicatedFormat.V3),
     EXPIRE_KEYS(60, Command.ExpireKeys.class, Sender.LEADER, ReplicatedFormat.V2),
@@ -38,6 +38,8 @@ public enum CommandType {
     SKIP_ORPHANS(73, Command.SkipOrphans.class, Sender.LEADER, ReplicatedFormat.V4),
     RESTART_STREAM(74, Command.RestartStream.class, Sender.NODE, ReplicatedFormat.V4),
     OPEN_SHARD(69, Command.OpenShard.class, Sender.CLIENT, ReplicatedFormat.V4),
+    MATCH_ORPHANS(80, Command.MatchOrphans.class, Sender.LEADER, ReplicatedFormat.V4),
+    RECORD_KEY_LOSS(81, Command.RecordKeyLoss.class, Sender.LEADER, ReplicatedFormat.V4),
     ;
 
     /** Who may request a command. */

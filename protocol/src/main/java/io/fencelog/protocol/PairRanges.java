@@ -14,7 +14,8 @@ import java.util.stream.Stream;
  *
  * @param lostGeneration the generation of the shard's offsets
  * @param hasSettledOrphans whether {@code settledOrphans} has a range for any other shard
- * @param settledOrphans the orphans that the shard's searches have found at the other shard, in any order
+ * @param settledOrphans the orphans that the shard's searches have found at the other shard, in any order,
+ *     without those of {@link Command.MatchOrphans}
  * @param sent one range per stream
  * @param received the messages that the shard has applied, so without the skipped ones
  * @param skipped the skipped or disputed messages after each range of {@code received} but the last. Each has the generation of

@@ -14,7 +14,9 @@ public enum Setting {
     /** 1 moves leaders to their preferred nodes; 0 leaves them where they are elected. */
     LEADER_BALANCING("leaderBalancing", 1, 0, 1),
     /** How long an idempotency key that contains its time is kept; 0 keeps every key. */
-    KEY_RETENTION_MILLIS("idempotencyKeyRetentionMillis", 0, 0, 1L << 45);
+    KEY_RETENTION_MILLIS("idempotencyKeyRetentionMillis", 0, 0, 1L << 45),
+    /** The latest {@link Command.RecordKeyLoss#lossMillis} despite which absent idempotency keys count as new. */
+    ACCEPTED_KEY_LOSS_MILLIS("acceptedKeyLossMillis", 0, 0, 1L << 45);
 
     private final String key;
     private final long defaultValue;

@@ -12,6 +12,7 @@ import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.KeyTimes;
 import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.MessageRange;
@@ -30,6 +31,7 @@ import io.fencelog.storage.segment.HistoryGap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -265,9 +267,13 @@ class OrphanScenarioTest {
         getSurvivor(SOURCE).start();
 
         assertLost(new Request.Replay(orphan.createAppend()));
-        callShard(SOURCE, new Request.Replay(createAppend(createTransfer(1), "repair:unpaid")));
+        assertLost(new Request.Replay(createAppend(createTransfer(1), "repair:earlier")));
+        callShard(
+                SOURCE,
+                new Request.Replay(createAppend(createTransfer(1), "repair:" + getSourceGeneration() + ":unpaid")));
         openSource();
 
+        acceptKeyLoss();
         assertLost(orphan.createAppend());
         commitTransfer(SOURCE, 300);
         awaitBalance(DESTINATION, 321);
@@ -399,10 +405,84 @@ class OrphanScenarioTest {
         assertSearchWaits(new OrphanStatus(0, 1, List.of(), List.of()));
         assertSkipAllowsOnlyReplays();
         openSource();
+        acceptKeyLoss();
 
         assertLost(new Request.Replay(orphan.createAppend()));
         assertLost(orphan.createAppend());
         assertNextRecoveryAcceptsReplays();
+    }
+
+    @Test
+    void retryAndResolveOfASkippedOrphanAreRefusedWhileNewRequestsCommit() {
+        stopSurvivor(SOURCE);
+        KeyedPayment orphan = commitTrimmedTransfer();
+        recoverFromSurvivors(SOURCE);
+        assertSearchWaits(new OrphanStatus(0, 1, List.of(), List.of()));
+        assertSkipAllowsOnlyReplays();
+        openSource();
+        getLeader(SOURCE).saveSnapshot();
+        simulation.context.events().runFor(61_000);
+        getSurvivor(SOURCE).crash(SimulatedNode.CrashMode.KILL);
+        getSurvivor(SOURCE).start();
+
+        assertLost(orphan.createAppend());
+        assertLost(new KeyedPayment(createTransfer(1), "unanswered").createResolve());
+        long futureMillis = SimulatedClock.getTrueWallMillis(simulation.context.events()) + 3_600_000;
+        assertLost(createAppend(createTransfer(1), KeyTimes.createOrderedKey(futureMillis, new UUID(0, 0))));
+        commitOperation(new LedgerOperation.Deposit(getAccount(SOURCE), 1));
+        callShard(SOURCE, createAppend(createTransfer(1), "repair:" + getSourceGeneration() + ":unpaid"));
+        callShard(
+                SOURCE,
+                KeyedPayment.createOrdered(simulation.context, createTransfer(2))
+                        .createAppend());
+        acceptKeyLoss();
+
+        assertLost(orphan.createAppend());
+        callShard(SOURCE, createAppend(createTransfer(300), "new"));
+        awaitBalance(DESTINATION, 323);
+    }
+
+    @Test
+    void retryOfATrimmedOrphanIsRefusedAfterItsDestinationReturns() {
+        stopSurvivor(SOURCE);
+        KeyedPayment orphan = commitTrimmedTransfer();
+        recoverWithoutDestination().heal();
+        simulation.context.events().runFor(10_000);
+
+        assertLost(orphan.createAppend());
+    }
+
+    @Test
+    void orphanAtAnUnreachableDestinationIsNotResolvedAsNever() {
+        stopSurvivor(SOURCE);
+        KeyedPayment orphan = commitTransfer(SOURCE, 20);
+        awaitBalance(DESTINATION, 20);
+        recoverWithoutDestination();
+
+        assertLost(orphan.createResolve());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void upgradeBeforeTheReplaysRepeatsTheSearch(boolean hasOrphan) {
+        startCluster(Release.FORMAT_3);
+        stopSurvivor(SOURCE);
+        KeyedPayment transfer = hasOrphan ? commitTrimmedTransfer() : new KeyedPayment(createTransfer(20), "unpaid");
+        recoverFromSurvivors(SOURCE);
+        // What release 1e01aa45 logged for --skip-orphans.
+        long generation = getSourceGeneration();
+        getLeader(DESTINATION).propose(new Command.CloseStreams(SOURCE, generation, 0, 0));
+        getLeader(SOURCE).propose(new Command.FinishOrphans(generation));
+        awaitReplays(SOURCE);
+        simulation.healAll();
+        new Upgrade(simulation).restartNodes();
+
+        if (hasOrphan) {
+            assertLost(new Request.Replay(transfer.createAppend()));
+        } else {
+            replayTransfer(transfer);
+        }
+        awaitBalance(DESTINATION, 20);
     }
 
     @Test
@@ -411,6 +491,7 @@ class OrphanScenarioTest {
         commitTrimmedTransfer();
         recoverWithoutDestination().heal();
         simulation.context.events().runFor(10_000);
+        acceptKeyLoss();
 
         commitTransfer(SOURCE, 300);
 
@@ -431,15 +512,18 @@ class OrphanScenarioTest {
                 "retention-continues", () -> getLeader(DESTINATION).getState().getTrimOffset() > 0);
     }
 
-    private void exceedDestinationRetention() {
+    private void changeSetting(String key, long value) {
         long version = ((MetadataMachine)
                         getLeader(ClusterMetadata.METADATA_SHARD).getMachine())
                 .getMetadata()
                 .version();
         callShard(
                 ClusterMetadata.METADATA_SHARD,
-                new Command.Administer(
-                        new MetadataChange.SetSetting(version, Setting.RETENTION_BYTES.getKey(), 1).encode()));
+                new Command.Administer(new MetadataChange.SetSetting(version, key, value).encode()));
+    }
+
+    private void exceedDestinationRetention() {
+        changeSetting(Setting.RETENTION_BYTES.getKey(), 1);
         for (int index = 0; index < 500; index++) {
             commitOperation(new LedgerOperation.Deposit(getAccount(DESTINATION), 1));
         }
@@ -566,8 +650,13 @@ class OrphanScenarioTest {
         return checker.awaitReply(SOURCE, new Command.FinishOrphans(getSourceGeneration()));
     }
 
+    private void acceptKeyLoss() {
+        changeSetting("acceptedKeyLossMillis", Generation.getStartMillis(getSourceGeneration()));
+        simulation.context.events().runFor(1000);
+    }
+
     private void openSource() {
-        callShard(SOURCE, new Command.ReconcileKeys(getSourceGeneration(), 0));
+        callShard(SOURCE, operator.createOpening(getLeader(SOURCE).getState()));
     }
 
     private Reply callShard(int shard, Request request) {
@@ -577,7 +666,8 @@ class OrphanScenarioTest {
     }
 
     private void assertSearchWaits(OrphanStatus expected) {
-        assertThat(checker.awaitReply(SOURCE, new Command.ReconcileKeys(getSourceGeneration(), 0)))
+        assertThat(checker.awaitReply(
+                        SOURCE, operator.createOpening(getLeader(SOURCE).getState())))
                 .isInstanceOf(Reply.Failure.class);
         simulation.context.events().runFor(10_000);
         assertThat(getLeader(SOURCE).getState().getRecoveryStage()).isEqualTo(RecoveryStage.ORPHANS);

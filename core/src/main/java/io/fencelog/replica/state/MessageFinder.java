@@ -10,6 +10,7 @@ import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.ReplicatedFormat;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.ObjIntConsumer;
 
 /** Asks a machine for the messages of records that it is not applying. */
@@ -48,7 +49,15 @@ public final class MessageFinder {
 
     /** Passes the results of {@link StateMachine#recoverMessages} for each record of {@code entry}. */
     public void recoverMessages(AppliedEntry entry, Consumer<ShardMessage> consumer) {
+        recoverMessages(entry, offset -> true, consumer);
+    }
+
+    /** As {@link #recoverMessages(AppliedEntry, Consumer)}, for the records that {@code offsetFilter} accepts. */
+    public void recoverMessages(AppliedEntry entry, LongPredicate offsetFilter, Consumer<ShardMessage> consumer) {
         for (AppliedRecordCursor records = new AppliedRecordCursor(entry); records.next(); ) {
+            if (!offsetFilter.test(records.getOffset())) {
+                continue;
+            }
             // Format 2 omits the request ID. An orphan must not count as identified by an ID that a retry may not look
             // up.
             view.setFormatVersion(hasCaseSensitiveId(records.getBatch()) ? ReplicatedFormat.V2 : formatVersion);

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -18,8 +19,13 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** The replicated results of a shard's searches for orphans. */
+/** The replicated results of a shard's searches for orphans, and its losses of idempotency keys. */
 public final class OrphanState {
+    /** Replaces the count of skipped shards in a snapshot, if the matched ranges and the key losses precede that count. */
+    private static final long EXTENSION_TAG = -1;
+
+    private final SortedMap<Integer, List<MessageRange>> matchedRangesByShard = new TreeMap<>();
+    private final SortedMap<Integer, Long> keyLossMillisByShard = new TreeMap<>();
     private final SortedMap<Integer, List<MessageRange>> settledRangesByShard = new TreeMap<>();
     private final SortedSet<Integer> skippedShards = new TreeSet<>();
     private long contentHash;
@@ -38,6 +44,22 @@ public final class OrphanState {
     /** Returns the orphans at {@code destinationShard} whose requests are stored as lost, or that an operator has skipped. */
     public List<MessageRange> getSettledRanges(int destinationShard) {
         return List.copyOf(settledRangesByShard.getOrDefault(destinationShard, List.of()));
+    }
+
+    /** Returns the settled orphans whose request is not known to send its message in this shard's history too. */
+    public List<MessageRange> getUnmatchedRanges(int destinationShard) {
+        return MessageRange.subtractAll(
+                getSettledRanges(destinationShard), matchedRangesByShard.getOrDefault(destinationShard, List.of()));
+    }
+
+    /** Returns the latest {@link Command.RecordKeyLoss#lossMillis} by {@code destinationShard}. */
+    public Map<Integer, Long> getKeyLosses() {
+        return Collections.unmodifiableMap(keyLossMillisByShard);
+    }
+
+    /** Returns whether an earlier release ended the search of {@code lostGeneration}. It did not log what it skipped. */
+    public boolean isLegacySearch(long lostGeneration) {
+        return lostGeneration == legacyLostGeneration;
     }
 
     boolean hasSettledRanges() {
@@ -68,9 +90,22 @@ public final class OrphanState {
     }
 
     Reply settleOrphans(Command.SettleOrphans command) {
-        addSettledRange(command.destinationShard(), command.range());
+        addRange(settledRangesByShard, command.destinationShard(), command.range());
         contentHash = Hashing.combine(
                 contentHash + command.destinationShard(), command.range().lastNumber());
+        return new Reply.Done();
+    }
+
+    Reply matchOrphans(Command.MatchOrphans command) {
+        addRange(matchedRangesByShard, command.destinationShard(), command.range());
+        contentHash = Hashing.combine(
+                contentHash + command.destinationShard(), -command.range().lastNumber());
+        return new Reply.Done();
+    }
+
+    Reply recordKeyLoss(Command.RecordKeyLoss command) {
+        keyLossMillisByShard.merge(command.destinationShard(), command.lossMillis(), Math::max);
+        contentHash = Hashing.combine(contentHash + command.destinationShard(), command.lossMillis());
         return new Reply.Done();
     }
 
@@ -88,21 +123,33 @@ public final class OrphanState {
     }
 
     StateMachine.Snapshot snapshot() {
-        LongStream.Builder values = LongStream.builder().add(contentHash).add(skippedShards.size());
+        LongStream.Builder values = LongStream.builder().add(contentHash);
+        if (!matchedRangesByShard.isEmpty() || !keyLossMillisByShard.isEmpty()) {
+            values.add(EXTENSION_TAG);
+            writeRanges(matchedRangesByShard, values);
+            values.add(keyLossMillisByShard.size());
+            keyLossMillisByShard.forEach(
+                    (shard, lossMillis) -> values.add(shard).add(lossMillis));
+        }
+        values.add(skippedShards.size());
         skippedShards.forEach(values::add);
         values.add(legacyLostGeneration).add(upgradeGeneration).add(upgradeBacklogShards.size());
         upgradeBacklogShards.forEach(values::add);
-        values.add(settledRangesByShard.values().stream().mapToLong(List::size).sum());
-        settledRangesByShard.forEach((shard, ranges) -> ranges.forEach(range -> values.add(shard)
-                .add(range.generation())
-                .add(range.firstNumber())
-                .add(range.lastNumber())));
+        writeRanges(settledRangesByShard, values);
         return StateMachine.Snapshot.ofLongs(values.build().toArray());
     }
 
     void restore(DataInput input) throws IOException {
         contentHash = input.readLong();
-        for (long remaining = input.readLong(); remaining > 0; remaining--) {
+        long skippedCount = input.readLong();
+        if (skippedCount == EXTENSION_TAG) {
+            readRanges(matchedRangesByShard, input);
+            for (long remaining = input.readLong(); remaining > 0; remaining--) {
+                keyLossMillisByShard.put((int) input.readLong(), input.readLong());
+            }
+            skippedCount = input.readLong();
+        }
+        for (long remaining = skippedCount; remaining > 0; remaining--) {
             skippedShards.add((int) input.readLong());
         }
         legacyLostGeneration = input.readLong();
@@ -110,13 +157,28 @@ public final class OrphanState {
         for (long remaining = input.readLong(); remaining > 0; remaining--) {
             upgradeBacklogShards.add((int) input.readLong());
         }
+        readRanges(settledRangesByShard, input);
+    }
+
+    private static void writeRanges(SortedMap<Integer, List<MessageRange>> rangesByShard, LongStream.Builder values) {
+        values.add(rangesByShard.values().stream().mapToLong(List::size).sum());
+        rangesByShard.forEach((shard, ranges) -> ranges.forEach(range -> values.add(shard)
+                .add(range.generation())
+                .add(range.firstNumber())
+                .add(range.lastNumber())));
+    }
+
+    private static void readRanges(Map<Integer, List<MessageRange>> rangesByShard, DataInput input) throws IOException {
         for (long remaining = input.readLong(); remaining > 0; remaining--) {
-            addSettledRange(
-                    (int) input.readLong(), new MessageRange(input.readLong(), input.readLong(), input.readLong()));
+            addRange(
+                    rangesByShard,
+                    (int) input.readLong(),
+                    new MessageRange(input.readLong(), input.readLong(), input.readLong()));
         }
     }
 
-    private void addSettledRange(int destinationShard, MessageRange range) {
-        range.appendTo(settledRangesByShard.computeIfAbsent(destinationShard, unused -> new ArrayList<>()));
+    private static void addRange(
+            Map<Integer, List<MessageRange>> rangesByShard, int destinationShard, MessageRange range) {
+        range.appendTo(rangesByShard.computeIfAbsent(destinationShard, unused -> new ArrayList<>()));
     }
 }

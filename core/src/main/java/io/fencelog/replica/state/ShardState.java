@@ -412,7 +412,7 @@ public final class ShardState {
         return new PairRanges(
                 getLostGeneration(),
                 orphans.hasSettledRanges(),
-                orphans.getSettledRanges(otherShard),
+                orphans.getUnmatchedRanges(otherShard),
                 messages.getOutbox().getPair(otherShard).getSentRanges(),
                 messages.getInbox().getReceivedRanges(otherShard),
                 messages.getInbox().getSkippedRanges(otherShard));
@@ -684,6 +684,8 @@ public final class ShardState {
             case RESTART_STREAM -> messages.restartStream((Command.RestartStream) command);
             case SETTLE_ORPHANS -> orphans.settleOrphans((Command.SettleOrphans) command);
             case SKIP_ORPHANS -> orphans.skipOrphans((Command.SkipOrphans) command);
+            case MATCH_ORPHANS -> orphans.matchOrphans((Command.MatchOrphans) command);
+            case RECORD_KEY_LOSS -> orphans.recordKeyLoss((Command.RecordKeyLoss) command);
             case STORE_LOST_KEY -> keys.storeLostKey(((Command.StoreLostKey) command).id());
             case FINISH_ORPHANS -> finishOrphans(((Command.FinishOrphans) command).generation());
             case RAISE_VERSION -> raiseVersions((Command.RaiseVersion) command);

@@ -109,6 +109,7 @@ public final class LedgerAudit {
                             List<String> violations =
                                     new ArrayList<>(AuditRules.findViolations(shards, laterShards, reader.getTotals()));
                             violations.addAll(stopped);
+                            violations.addAll(reader.describeUndecidedCredits());
                             orphanRanges.forEach(ranges -> violations.addAll(ranges.findViolations(shards)));
                             return createReport(shards, matches, orphans, violations);
                         }));

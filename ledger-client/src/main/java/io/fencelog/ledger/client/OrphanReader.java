@@ -2,6 +2,7 @@ package io.fencelog.ledger.client;
 
 import io.fencelog.api.Committed;
 import io.fencelog.api.ErrorCode;
+import io.fencelog.api.MessageStream;
 import io.fencelog.api.RequestId;
 import io.fencelog.client.LogOperations;
 import io.fencelog.ledger.AuditRules;
@@ -13,7 +14,9 @@ import io.fencelog.protocol.MessageRange;
 import io.fencelog.protocol.MessageReader;
 import io.fencelog.protocol.PairRanges;
 import io.fencelog.protocol.Request;
+import io.fencelog.protocol.SessionId;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +31,9 @@ final class OrphanReader {
 
     private final Map<AuditRules.ShardPair, AuditRules.Orphans> totalsByPair = new HashMap<>();
 
+    /** The credits whose transfer the source may have debited in a trimmed record, under another request ID. */
+    private final List<OrphanedCredit> undecidedCredits = new ArrayList<>();
+
     OrphanReader(LogOperations log) {
         this.log = log;
     }
@@ -35,6 +41,21 @@ final class OrphanReader {
     /** Returns the totals of the pairs of which {@link #readOrphans} has found every orphan. */
     Map<AuditRules.ShardPair, AuditRules.Orphans> getTotals() {
         return totalsByPair;
+    }
+
+    /** Returns one violation for each credit that {@link #readOrphans} could neither list nor exclude. */
+    List<String> describeUndecidedCredits() {
+        return undecidedCredits.stream()
+                .map(credit ->
+                        ("the credit with requestId=%s debitAccount=%d creditAccount=%d amount=%d transferRequestId=%s may belong to a "
+                                        + "disputed transfer that is trimmed; post its debit only if your own records show that the payer was not debited")
+                                .formatted(
+                                        credit.requestId(),
+                                        credit.debitAccount(),
+                                        credit.creditAccount(),
+                                        credit.amount(),
+                                        credit.transferRequestId()))
+                .toList();
     }
 
     CompletableFuture<List<OrphanedCredit>> readOrphans(Set<AuditRules.ShardPair> pairs) {
@@ -69,13 +90,14 @@ final class OrphanReader {
                                 .forEach(record -> credits.add(OrphanedCredit.of(record))));
             }
         }
-        return done.thenCompose(unused -> removeDebitedCredits(pair, targetRanges, credits))
+        return done.thenCompose(unused -> removeDebitedCredits(pair, sourceRanges, targetRanges, credits))
                 .thenAccept(undebited -> {
                     orphans.addAll(undebited);
                     if (credits.size()
                                     == ranges.stream()
                                             .mapToLong(MessageRange::getCount)
                                             .sum()
+                            && Collections.disjoint(Set.copyOf(undecidedCredits), credits)
                             && targetRanges.findSkippedOrphans(sourceRanges).isEmpty()) {
                         totalsByPair.put(
                                 pair,
@@ -90,7 +112,7 @@ final class OrphanReader {
 
     /** The source's history may have the transfer of a lost message under another pair number, which is then disputed. */
     private CompletableFuture<List<OrphanedCredit>> removeDebitedCredits(
-            AuditRules.ShardPair pair, PairRanges targetRanges, List<OrphanedCredit> credits) {
+            AuditRules.ShardPair pair, PairRanges sourceRanges, PairRanges targetRanges, List<OrphanedCredit> credits) {
         List<MissingCredits> ranges = targetRanges.skipped().stream()
                 .filter(range -> range.getCount() > 0)
                 .map(range -> new MissingCredits(pair.source(), pair.target(), range.firstNumber(), range.lastNumber()))
@@ -109,7 +131,11 @@ final class OrphanReader {
                                             ? CompletableFuture.completedFuture(false)
                                             : lookUpDebit(credit))
                                     .thenAccept(isDebited -> {
-                                        if (!isDebited) {
+                                        if (!isDebited
+                                                && !match.isComplete()
+                                                && mayHaveOtherRequestId(credit, sourceRanges, targetRanges)) {
+                                            undecidedCredits.add(credit);
+                                        } else if (!isDebited) {
                                             undebited.add(credit);
                                         }
                                     });
@@ -117,6 +143,19 @@ final class OrphanReader {
                     }
                     return done.thenApply(unused -> undebited);
                 });
+    }
+
+    /** A session's transfer and its replay have different request IDs, and only a record at the source connects them. */
+    private static boolean mayHaveOtherRequestId(OrphanedCredit credit, PairRanges source, PairRanges target) {
+        RequestId id = credit.transferRequestId();
+        long generation = MessageStream.ofEpoch(credit.requestId().epoch()).generation();
+        if (id == null || !KeyId.isKeyEpoch(id.epoch())) {
+            // A replay is in a later stream.
+            return target.skipped().stream().anyMatch(range -> range.getCount() > 0 && range.generation() > generation);
+        }
+        // The source can have the original only if it has discarded the generation of the replay.
+        return !KeyId.of(SessionId.of(id), id.sequence()).hasTime()
+                && source.sent().stream().noneMatch(stream -> stream.generation() == generation);
     }
 
     /** Completes with whether the key of the credit's transfer is posted. That verdict outlasts a trim. */

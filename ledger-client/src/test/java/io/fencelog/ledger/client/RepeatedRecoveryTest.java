@@ -288,10 +288,47 @@ class RepeatedRecoveryTest {
         restoreCopies(payeeCopy);
 
         waitUntil("the original credit", () -> getBalance(PAYEE) == 1250);
+        assertThat(runAudit().violations()).isEmpty();
+    }
+
+    @Test
+    void auditReportsALostCreditWhoseKeyTheSourceHasRefused() throws Exception {
+        Copy payeeCopy = copyShard(PAYEE_SHARD);
+        Copy refused = loseUndeliveredTransfers(
+                () -> ledger.transfer("rent", PAYER, PAYEE, 6000).join());
+        ledger.deposit("wage", PAYER, 1000).join();
+        payTransfer("rent", PAYEE, 6000);
+        restoreCopies(refused);
+
+        restoreCopies(payeeCopy);
+
         assertThat(runAudit().violations())
                 .singleElement()
                 .asString()
                 .contains("may already be paid", "only if an earlier audit listed it as orphaned");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void creditOfATrimmedSessionTransferOrOfItsReplayIsNoOrphan(boolean sourceHasReplay) throws Exception {
+        Copy payerCopy = copyShard(PAYER_SHARD);
+        Copy payeeCopy = copyShard(PAYEE_SHARD);
+        String requestId = postSessionTransfer();
+        waitUntil("the credit", () -> getBalance(PAYEE) == 1250);
+        Copy original = copyShard(sourceHasReplay ? PAYEE_SHARD : PAYER_SHARD);
+        restoreCopies(payerCopy, payeeCopy);
+        payTransfer(requestId, PAYEE, 1250);
+        restoreCopies(original);
+        trimShard(PAYER_SHARD);
+
+        AuditReport report = runAudit();
+
+        assertThat(List.of(getBalance(PAYER), getBalance(PAYEE))).containsExactly(3750L, 1250L);
+        assertThat(report.orphanedCredits()).isEmpty();
+        assertThat(report.violations()).anyMatch(violation -> violation.contains("post its debit only if"));
+        LedgerAudit.postMissingCredit(log, new Credit(PAYER_SHARD, 1, PAYEE, 1250), CreditDecision.PAID)
+                .join();
+        assertThat(runAudit().violations()).isEmpty();
     }
 
     @Test
@@ -361,6 +398,37 @@ class RepeatedRecoveryTest {
 
         assertThat(replays.transfer("onward", PAYEE, OTHER_PAYEE, 1250).join())
                 .isInstanceOf(LedgerOutcome.Posted.class);
+    }
+
+    @Test
+    void replayWithoutFundsKeepsItsKeyUnsettled() throws Exception {
+        confirmCopies(copyShard(PAYER_SHARD));
+        KeyedLedgerClient replays = new KeyedLedgerClient(log.withReplays());
+
+        assertThatThrownBy(replays.transfer("rent", PAYER, PAYEE, 6000)::join)
+                .hasMessageContaining("lacks amount=6000");
+        replays.deposit("unanswered", PAYER, 1000).join();
+
+        assertThat(replays.transfer("rent", PAYER, PAYEE, 6000).join()).isInstanceOf(LedgerOutcome.Posted.class);
+    }
+
+    @Test
+    void replayOfAMissingDebitIsRefusedOnceItsTransferIsRegained() throws Exception {
+        Copy olderCopy = copyShard(PAYER_SHARD);
+        payTransfer("rent", PAYEE, 1250);
+        Copy newerCopy = copyShard(PAYER_SHARD);
+        restoreCopies(olderCopy);
+        String creditId = runAudit().orphanedCredits().get(0).requestId().toString();
+        KeyedLedgerClient replays = new KeyedLedgerClient(log.withReplays());
+        long suspenseAccount = 2;
+        assertThat(replays.transfer(creditId, PAYER, suspenseAccount, 1250).join())
+                .isInstanceOf(LedgerOutcome.Posted.class);
+
+        confirmCopies(newerCopy);
+
+        assertThatThrownBy(replays.transfer(creditId, PAYER, suspenseAccount, 1250)::join)
+                .hasMessageContaining("is no orphan");
+        assertThat(getBalance(PAYER)).isEqualTo(3750);
     }
 
     private void createOrphan() throws Exception {
@@ -442,6 +510,21 @@ class RepeatedRecoveryTest {
     private LedgerOutcome.Posted postTransfer(String idempotencyKey, long payee, long amount) {
         return (LedgerOutcome.Posted)
                 ledger.transfer(idempotencyKey, PAYER, payee, amount).join();
+    }
+
+    /** Returns the request ID. */
+    private String postSessionTransfer() throws IOException {
+        try (FencelogClient client = FencelogClient.builder()
+                .servers(cluster.getServers())
+                .clientId("engine")
+                .deadline(Duration.ofMinutes(1))
+                .connect()) {
+            return new LedgerClient(client)
+                    .transfer(PAYER, PAYEE, 1250)
+                    .join()
+                    .requestId()
+                    .toString();
+        }
     }
 
     private void payTransfer(String idempotencyKey, long payee, long amount) {

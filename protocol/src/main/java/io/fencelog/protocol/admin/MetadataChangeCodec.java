@@ -44,6 +44,9 @@ final class MetadataChangeCodec {
     /** Like {@link #SET_SETTING}, for a setting that release 0.3.0 would refuse. */
     private static final int SET_LATER_SETTING = 30;
 
+    /** Like {@link #SET_SETTING}, for a setting that a release before format 4 would refuse. */
+    private static final int SET_FORMAT_4_SETTING = 31;
+
     private MetadataChangeCodec() {}
 
     static byte[] encode(MetadataChange change) {
@@ -57,7 +60,11 @@ final class MetadataChangeCodec {
     }
 
     static boolean isUnconditional(byte[] bytes) {
-        return bytes.length > 0 && (bytes[0] == START_GENERATION || bytes[0] == REINSTATE || bytes[0] == OPEN_SHARD);
+        return bytes.length > 0
+                && (bytes[0] == START_GENERATION
+                        || bytes[0] == REINSTATE
+                        || bytes[0] == OPEN_SHARD
+                        || bytes[0] == SET_FORMAT_4_SETTING);
     }
 
     static MetadataChange decode(byte[] bytes) {
@@ -77,6 +84,13 @@ final class MetadataChangeCodec {
             return ReplicatedFormat.V4;
         }
         return bytes[0] > SET_SETTING ? ReplicatedFormat.V2 : ReplicatedFormat.V1;
+    }
+
+    private static int getSettingType(String key) {
+        if (key.equals(Setting.ACCEPTED_KEY_LOSS_MILLIS.getKey())) {
+            return SET_FORMAT_4_SETTING;
+        }
+        return key.equals(Setting.KEY_RETENTION_MILLIS.getKey()) ? SET_LATER_SETTING : SET_SETTING;
     }
 
     private static void writeChange(DataOutput output, MetadataChange change) throws IOException {
@@ -120,10 +134,7 @@ final class MetadataChangeCodec {
             output.writeInt(prefer.nodeId());
         } else {
             SetSetting setting = (SetSetting) change;
-            writeHeader(
-                    output,
-                    setting.key().equals(Setting.KEY_RETENTION_MILLIS.getKey()) ? SET_LATER_SETTING : SET_SETTING,
-                    change);
+            writeHeader(output, getSettingType(setting.key()), change);
             output.writeUTF(setting.key());
             output.writeLong(setting.value());
         }
@@ -144,7 +155,8 @@ final class MetadataChangeCodec {
             case REPLACE_NODE -> new ReplaceNode(expectedVersion, input.readInt(), readNode(input));
             case PREFER_LEADER -> new PreferLeader(expectedVersion, input.readInt(), input.readInt());
             case ENROLL -> new MetadataChange.Enroll(expectedVersion, input.readLong(), readDirectoryIds(input));
-            case SET_SETTING, SET_LATER_SETTING -> new SetSetting(expectedVersion, input.readUTF(), input.readLong());
+            case SET_SETTING, SET_LATER_SETTING, SET_FORMAT_4_SETTING ->
+                new SetSetting(expectedVersion, input.readUTF(), input.readLong());
             default -> throw new IllegalArgumentException("metadata change type=" + type + " is unknown");
         };
     }

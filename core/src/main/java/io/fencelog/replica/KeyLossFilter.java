@@ -1,0 +1,95 @@
+package io.fencelog.replica;
+
+import io.fencelog.api.internal.MachineFailures;
+import io.fencelog.protocol.Command;
+import io.fencelog.protocol.Generation;
+import io.fencelog.protocol.IdempotencyKey;
+import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.KeyedBatch;
+import io.fencelog.protocol.RecordBatch;
+import io.fencelog.protocol.Setting;
+import io.fencelog.replica.state.ShardState;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Decides whether an absent idempotency key may be one that the shard has lost; see {@link Command.RecordKeyLoss}. */
+final class KeyLossFilter {
+    /** How far the time in a key may be ahead of the cluster's clocks. */
+    private static final long MAX_CLOCK_SKEW_MILLIS = 60_000;
+
+    private final ShardState state;
+    private final ReplicaContext context;
+
+    KeyLossFilter(ShardState state, ReplicaContext context) {
+        this.state = state;
+        this.context = context;
+    }
+
+    /** Returns the prefix of an operator's corrections. No lost request has it, because its generation began after the loss. */
+    String getRepairPrefix() {
+        return "repair:" + state.getLostGeneration() + ":";
+    }
+
+    boolean isCorrection(String idempotencyKey) {
+        return idempotencyKey.startsWith(getRepairPrefix());
+    }
+
+    /** Returns the time of the latest unaccepted loss that may include {@code id}, which {@code command} would settle. */
+    OptionalLong findLossMillis(KeyId id, Command command, boolean isReplay) {
+        Map<Integer, Long> losses = state.getOrphans().getKeyLosses();
+        long lossMillis = 0;
+        if (command instanceof Command.Append append && !losses.isEmpty()) {
+            lossMillis = findAppendLossMillis(append, losses);
+        } else if (command instanceof Command.Resolve resolve && !isReplay) {
+            lossMillis = findResolveLossMillis(resolve, losses);
+        }
+        return lossMillis == 0
+                        || lossMillis <= context.host().getMetadata().getSetting(Setting.ACCEPTED_KEY_LOSS_MILLIS)
+                        || isCreatedAfter(id, lossMillis)
+                ? OptionalLong.empty()
+                : OptionalLong.of(lossMillis);
+    }
+
+    /** Returns the shards to which {@code append} may send a message. */
+    Set<Integer> predictDestinations(Command.Append append) {
+        Set<Integer> destinations = new HashSet<>();
+        try {
+            state.createMessageFinder()
+                    .predictMessages(append.batch(), (message, index) -> destinations.add(message.destinationShard()));
+        } catch (Throwable exception) {
+            MachineFailures.rethrowIfFatal(exception);
+            IntStream.range(0, context.host().getMetadata().shardCount()).forEach(destinations::add);
+        }
+        return destinations;
+    }
+
+    private long findAppendLossMillis(Command.Append append, Map<Integer, Long> losses) {
+        RecordBatch batch = new RecordBatch().wrap(append.batch(), 0);
+        batch.next();
+        return isCorrection(KeyedBatch.decodeKey(batch).text())
+                ? 0
+                : predictDestinations(append).stream()
+                        .mapToLong(shard -> losses.getOrDefault(shard, 0L))
+                        .reduce(losses.getOrDefault(Command.RecordKeyLoss.ALL_REQUESTS, 0L), Math::max);
+    }
+
+    /** A Resolve names no destination. Unlike a message, its never cannot be disputed when an unreachable one returns. */
+    private long findResolveLossMillis(Command.Resolve resolve, Map<Integer, Long> losses) {
+        IdempotencyKey key = resolve.key();
+        long skipMillis = state.getOrphans().getSkippedShards().isEmpty()
+                ? 0
+                : Generation.getStartMillis(state.getLostGeneration());
+        return key != null && isCorrection(key.text())
+                ? 0
+                : losses.values().stream().reduce(skipMillis, Math::max);
+    }
+
+    /** A time in the future shows that the caller's clock is wrong, or that the key holds no time. */
+    private boolean isCreatedAfter(KeyId id, long lossMillis) {
+        long earliestMillis = id.timeMillis() - MAX_CLOCK_SKEW_MILLIS;
+        return earliestMillis > lossMillis && earliestMillis <= context.time().getWallMillis();
+    }
+}
