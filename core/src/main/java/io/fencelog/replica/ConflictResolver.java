@@ -77,13 +77,15 @@ final class ConflictResolver {
     }
 
     /**
-     * Returns whether this replica's keys stay in service with a verified donor's snapshot, which has {@code donorTerms}. Equal terms are
-     * weaker evidence than equal digests, so they count only if the donor cannot replace the keys.
+     * Returns whether this replica's keys stay in service with a verified donor's snapshot, which has {@code donorTerms}. Without a
+     * digest, the donor must be unable to replace the keys, and one leader must have written both entries: a term can be reused.
      */
     boolean canKeepKeys(CommittedTerms donorTerms) {
         LogBase committed = replica.getCommittedPrefix();
         return isMatchKnown
-                || (!verifiedPeerHasAllKeys && donorTerms.hasTermAfter(committed.index() - 1, committed.term()));
+                || (!verifiedPeerHasAllKeys
+                        && donorTerms.hasTermAfter(committed.index() - 1, committed.term())
+                        && donorTerms.hasSameLeader(replica.getState().getTerms(), committed.term()));
     }
 
     /**
