@@ -28,8 +28,16 @@ final class KeyRepairs {
     private int runningCount;
     private long resumeMillis = Long.MIN_VALUE;
 
-    /** @param needsAbsence whether {@code command} could hide another verdict in a gap of the index */
-    private record Repair(Command.StoreKey command, List<KeyId> searchedIds, boolean needsAbsence) {}
+    private record Repair(Command.StoreKey command, List<KeyId> searchedIds, Condition condition) {}
+
+    /** What must hold for the searched IDs. */
+    private enum Condition {
+        NOT_FOUND,
+        /** The repair waits until the index has no gap, which could hold a verdict. */
+        ABSENT,
+        /** Like {@link #ABSENT}, but the repair is dropped if the index has abandoned keys. */
+        NEVER_SETTLED
+    }
 
     KeyRepairs(Replica replica, ReplicaContext context, ProposalQueue proposals) {
         this.replica = replica;
@@ -40,18 +48,18 @@ final class KeyRepairs {
 
     /** Stores the verdict that a retained entry gave to {@code id}. */
     void restoreVerdict(KeyId id, KeyLookup.Settled verdict) {
-        addRepair(id, verdict, List.of(id), false);
+        addRepair(id, verdict, List.of(id), Condition.NOT_FOUND);
     }
 
     /** Stores the verdict of a mixed-case key under the lower case, unless that or the upper case has its own. */
     void storeLowerCase(IdempotencyKey key, KeyLookup.Settled verdict) {
         List<KeyId> spellingIds = key.listSpellingIds();
-        addRepair(key.getId(), verdict, spellingIds.subList(1, spellingIds.size()), true);
+        addRepair(key.getId(), verdict, spellingIds.subList(1, spellingIds.size()), Condition.ABSENT);
     }
 
-    /** Stores that only a replay may settle {@code id}. */
-    void storeReplayMarker(KeyId id) {
-        addRepair(id.toReplayMarker(), KeyLookup.Settled.LOST, List.of(id, id.toReplayMarker()), false);
+    /** Stores that only a replay may settle {@code id}. If its entry {@code mayHaveSurvived}, the index must disprove that, or the replay would pay again. */
+    void storeReplayMarker(KeyId id, boolean mayHaveSurvived) {
+        addRepair(id.toReplayMarker(), KeyLookup.Settled.LOST, List.of(id, id.toReplayMarker()), mayHaveSurvived ? Condition.NEVER_SETTLED : Condition.NOT_FOUND);
     }
 
     /** Returns whether every repair so far is applied, or was not needed. */
@@ -72,9 +80,9 @@ final class KeyRepairs {
         }
     }
 
-    private void addRepair(KeyId id, KeyLookup.Settled verdict, List<KeyId> searchedIds, boolean needsAbsence) {
+    private void addRepair(KeyId id, KeyLookup.Settled verdict, List<KeyId> searchedIds, Condition condition) {
         Command.StoreKey command = new Command.StoreKey(id, verdict.offset(), verdict.payloadHash(), verdict.result());
-        waitingRepairs.putIfAbsent(id, new Repair(command, searchedIds, needsAbsence));
+        waitingRepairs.putIfAbsent(id, new Repair(command, searchedIds, condition));
     }
 
     /** Drops {@code callback} once the term has ended, because the store may then be closed. */
@@ -87,7 +95,10 @@ final class KeyRepairs {
     }
 
     private void onLookup(Repair repair, KeyLookup lookup) {
-        if (lookup == KeyLookup.Missing.ABSENT || (lookup == KeyLookup.Missing.UNKNOWN && !repair.needsAbsence())) {
+        boolean isNeeded = lookup == KeyLookup.Missing.ABSENT
+                ? repair.condition() != Condition.NEVER_SETTLED || !replica.getKeyIndex().hasAbandonedKeys()
+                : lookup == KeyLookup.Missing.UNKNOWN && repair.condition() == Condition.NOT_FOUND;
+        if (isNeeded) {
             proposals.add(repair.command(), reply -> finishRepair(repair, reply instanceof Reply.Done));
             replica.requestFlush();
         } else {

@@ -22,12 +22,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the idempotency keys of one shard's {@code lost-history} files on this node, for a {@link LostKeyImport}. */
 public final class LostKeyDonor {
-    private static final int ID_BYTES = 3 * Long.BYTES;
+    private static final int KEY_BYTES = 5 * Long.BYTES;
 
     private final int shard;
     private final @Nullable Replica replica;
     private final ReplicaContext context;
     private boolean isReading;
+
+    /** A key, and the entry that holds it. */
+    record SavedKey(long index, long term, KeyId id) {}
 
     /** {@code replica} is null if this node has none, since the files outlast it. */
     public LostKeyDonor(int shard, @Nullable Replica replica, ReplicaContext context) {
@@ -36,13 +39,13 @@ public final class LostKeyDonor {
         this.context = context;
     }
 
-    /** Returns the IDs in a chunk from {@link #readKeys}. */
-    static List<KeyId> decodeIds(Chunk chunk) {
-        List<KeyId> ids = new ArrayList<>();
-        for (ByteBuffer input = LittleEndian.wrap(chunk.bytes()); input.remaining() >= ID_BYTES; ) {
-            ids.add(new KeyId(input.getLong(), input.getLong(), input.getLong()));
+    /** Returns the keys in a chunk from {@link #readKeys}. */
+    static List<SavedKey> decodeKeys(Chunk chunk) {
+        List<SavedKey> keys = new ArrayList<>();
+        for (ByteBuffer input = LittleEndian.wrap(chunk.bytes()); input.remaining() >= KEY_BYTES; ) {
+            keys.add(new SavedKey(input.getLong(), input.getLong(), new KeyId(input.getLong(), input.getLong(), input.getLong())));
         }
-        return ids;
+        return keys;
     }
 
     public void onFetch(int receiverId, long nonce, ChunkRequest.FetchLostKeys request) {
@@ -99,14 +102,14 @@ public final class LostKeyDonor {
     }
 
     private static Chunk createChunk(ChunkRequest.FetchLostKeys next, List<AppliedEntry> entries) {
-        List<KeyId> ids = new ArrayList<>();
+        List<SavedKey> keys = new ArrayList<>();
         entries.stream()
                 .map(AppliedEntry::entry)
                 .filter(entry -> Generation.of(entry.term()) < next.generation())
-                .forEach(entry -> LoggedKeys.visitIds(entry, ids::add));
-        byte[] bytes = new byte[ids.size() * ID_BYTES];
+                .forEach(entry -> LoggedKeys.visitIds(entry, id -> keys.add(new SavedKey(entry.index(), entry.term(), id))));
+        byte[] bytes = new byte[keys.size() * KEY_BYTES];
         ByteBuffer output = LittleEndian.wrap(bytes);
-        ids.forEach(id -> output.putLong(id.timeMillis()).putLong(id.highBits()).putLong(id.lowBits()));
+        keys.forEach(key -> output.putLong(key.index).putLong(key.term).putLong(key.id.timeMillis()).putLong(key.id.highBits()).putLong(key.id.lowBits()));
         return new Chunk(0, 0, BackupLayouts.encode(next), bytes);
     }
 }

@@ -169,7 +169,9 @@ final class LostKeyImport {
         source.replyDeadlineMillis =
                 context.getNowMillis() + 2L * context.tuning().quorumTimeoutMillis();
         if (chunk.findNextRequest() instanceof ChunkRequest.FetchLostKeys next) {
-            LostKeyDonor.decodeIds(chunk).forEach(repairs::storeReplayMarker);
+            for (LostKeyDonor.SavedKey key : LostKeyDonor.decodeKeys(chunk)) {
+                repairs.storeReplayMarker(key.id(), state.getTerms().hasTermAfter(key.index() - 1, key.term()));
+            }
             source.isComplete = next.equals(request);
             source.request = next;
             source.dueMillis = context.getNowMillis() + (source.isComplete ? POLL_INTERVAL_MILLIS : 0);

@@ -1,5 +1,10 @@
 package io.fencelog.simulator;
 
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import io.fencelog.storage.keys.KeyLookup;
+import io.fencelog.storage.ShardStore;
+import io.fencelog.storage.Storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.ErrorCode;
@@ -50,6 +55,39 @@ class SharedPrefixScenarioTest extends LostKeyScenario {
             getLeader().propose(new Command.StoreLostKey(new KeyId(0, 1, index)));
         }
         simulation.context.events().runFor(1000);
+        loseSurvivorRuns();
+
+        simulation.cluster.getNode(1).start();
+        simulation.context.events().runFor(10_000);
+
+        assertThat(getLeader().getStatus().keys().missingCount()).isEqualTo(3);
+        assertThat(getLeader().getStatus().missingRecords()).isZero();
+    }
+
+    /** A node saves surviving entries too if a complete leader has trimmed them. */
+    @Test
+    void abandonedKeyOfASurvivingEntryGetsNoReplayMarker() {
+        KeyedPayment surviving = commitPayments(1).get(0);
+        long index = getLeader().getAppliedIndex();
+        stopSurvivor();
+        loseHistory();
+        operator.reconcileKeys();
+        getSurvivorStorage().getLostHistory().saveEntries(SHARD, getSurvivorStore(), 1, index, isSaved -> {});
+        loseSurvivorRuns();
+        simulation.context.events().runFor(5000);
+        assertThat(getLeader().getStatus().keys().missingCount()).isEqualTo(1);
+
+        getSurvivorStore().getKeyIndex().getTransfer().abandonGaps(1, isComplete -> {});
+        simulation.context.events().runFor(5000);
+
+        CompletableFuture<KeyLookup> marker = new CompletableFuture<>();
+        KeyId id = KeyId.of(surviving.payment().key(), surviving.idempotencyKey());
+        getSurvivorStore().getKeyIndex().lookUpKey(id.toReplayMarker(), marker::complete);
+        simulation.pollUntil("lookup-answered", marker::isDone);
+        assertThat(marker.join()).isEqualTo(KeyLookup.Missing.ABSENT);
+    }
+
+    private void loseSurvivorRuns() {
         getLeader().saveSnapshot();
         stopSurvivor();
         MemoryDisk files = simulation.cluster.getNode(SURVIVOR_ID).disk.getFiles();
@@ -59,11 +97,6 @@ class SharedPrefixScenarioTest extends LostKeyScenario {
         simulation.cluster.replicaChecker.forgetDisk(SURVIVOR_ID);
 
         simulation.cluster.getNode(SURVIVOR_ID).start();
-        simulation.cluster.getNode(1).start();
-        simulation.context.events().runFor(10_000);
-
-        assertThat(getLeader().getStatus().keys().missingCount()).isEqualTo(3);
-        assertThat(getLeader().getStatus().missingRecords()).isZero();
     }
 
     /** Returns the lost payments. */
@@ -103,6 +136,14 @@ class SharedPrefixScenarioTest extends LostKeyScenario {
         payments.forEach(
                 payment -> assertThat(awaitAnswer(payment.createAppend())).isEqualTo(RecordVerdict.Status.APPLIED));
         return payments;
+    }
+
+    private Storage getSurvivorStorage() {
+        return simulation.cluster.getNode(SURVIVOR_ID).getProcess().getStorage();
+    }
+
+    private ShardStore getSurvivorStore() {
+        return Objects.requireNonNull(getSurvivorStorage().getShards().get(SHARD));
     }
 
     private Replica getLeader() {
