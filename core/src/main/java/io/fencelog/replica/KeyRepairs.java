@@ -59,7 +59,11 @@ final class KeyRepairs {
 
     /** Stores that only a replay may settle {@code id}. If its entry {@code mayHaveSurvived}, the index must disprove that, or the replay would pay again. */
     void storeReplayMarker(KeyId id, boolean mayHaveSurvived) {
-        addRepair(id.toReplayMarker(), KeyLookup.Settled.LOST, List.of(id, id.toReplayMarker()), mayHaveSurvived ? Condition.NEVER_SETTLED : Condition.NOT_FOUND);
+        addRepair(
+                id.toReplayMarker(),
+                KeyLookup.Settled.LOST,
+                List.of(id, id.toReplayMarker()),
+                mayHaveSurvived ? Condition.NEVER_SETTLED : Condition.NOT_FOUND);
     }
 
     /** Returns whether every repair so far is applied, or was not needed. */
@@ -96,7 +100,8 @@ final class KeyRepairs {
 
     private void onLookup(Repair repair, KeyLookup lookup) {
         boolean isNeeded = lookup == KeyLookup.Missing.ABSENT
-                ? repair.condition() != Condition.NEVER_SETTLED || !replica.getKeyIndex().hasAbandonedKeys()
+                ? repair.condition() != Condition.NEVER_SETTLED
+                        || !replica.getKeyIndex().hasAbandonedKeys()
                 : lookup == KeyLookup.Missing.UNKNOWN && repair.condition() == Condition.NOT_FOUND;
         if (isNeeded) {
             proposals.add(repair.command(), reply -> finishRepair(repair, reply instanceof Reply.Done));

@@ -43,7 +43,8 @@ public final class LostKeyDonor {
     static List<SavedKey> decodeKeys(Chunk chunk) {
         List<SavedKey> keys = new ArrayList<>();
         for (ByteBuffer input = LittleEndian.wrap(chunk.bytes()); input.remaining() >= KEY_BYTES; ) {
-            keys.add(new SavedKey(input.getLong(), input.getLong(), new KeyId(input.getLong(), input.getLong(), input.getLong())));
+            keys.add(new SavedKey(
+                    input.getLong(), input.getLong(), new KeyId(input.getLong(), input.getLong(), input.getLong())));
         }
         return keys;
     }
@@ -106,10 +107,15 @@ public final class LostKeyDonor {
         entries.stream()
                 .map(AppliedEntry::entry)
                 .filter(entry -> Generation.of(entry.term()) < next.generation())
-                .forEach(entry -> LoggedKeys.visitIds(entry, id -> keys.add(new SavedKey(entry.index(), entry.term(), id))));
+                .forEach(entry ->
+                        LoggedKeys.visitIds(entry, id -> keys.add(new SavedKey(entry.index(), entry.term(), id))));
         byte[] bytes = new byte[keys.size() * KEY_BYTES];
         ByteBuffer output = LittleEndian.wrap(bytes);
-        keys.forEach(key -> output.putLong(key.index).putLong(key.term).putLong(key.id.timeMillis()).putLong(key.id.highBits()).putLong(key.id.lowBits()));
+        keys.forEach(key -> output.putLong(key.index)
+                .putLong(key.term)
+                .putLong(key.id.timeMillis())
+                .putLong(key.id.highBits())
+                .putLong(key.id.lowBits()));
         return new Chunk(0, 0, BackupLayouts.encode(next), bytes);
     }
 }

@@ -1,10 +1,5 @@
 package io.fencelog.simulator;
 
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import io.fencelog.storage.keys.KeyLookup;
-import io.fencelog.storage.ShardStore;
-import io.fencelog.storage.Storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.ErrorCode;
@@ -15,8 +10,13 @@ import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Request;
 import io.fencelog.replica.Replica;
+import io.fencelog.storage.ShardStore;
+import io.fencelog.storage.Storage;
 import io.fencelog.storage.disk.MemoryDisk;
+import io.fencelog.storage.keys.KeyLookup;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

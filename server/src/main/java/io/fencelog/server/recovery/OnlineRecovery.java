@@ -162,6 +162,7 @@ public final class OnlineRecovery extends RecoveryProcedure {
                 if (replica.role() == ReplicaRole.LEADER
                         && replica.hasLoggedGeneration(plan.generation())
                         && (replica.missingRecords() > 0
+                                || replica.keys().missingCount() > 0
                                 || report.placement().getOrDefault(replica.shard(), List.of()).stream()
                                         .filter(runningIds::contains)
                                         .allMatch(replica.voters()::contains))) {
@@ -169,9 +170,16 @@ public final class OnlineRecovery extends RecoveryProcedure {
                 }
             }
         }
+        String problems = reports.stream()
+                .flatMap(StatusReport::streamReplicas)
+                .filter(replica -> replica.role() == ReplicaRole.LEADER
+                        && closedShards.contains(replica.shard())
+                        && replica.keys().missingCount() > 0)
+                .map(leader -> "; shard " + leader.shard() + ": " + leader.problem())
+                .collect(Collectors.joining());
         return closedShards.isEmpty()
                 ? Optional.empty()
-                : Optional.of("shards " + closedShards + " serve with all their running replicas");
+                : Optional.of("shards " + closedShards + " serve with all their running replicas" + problems);
     }
 
     private static Set<Integer> getNodeIds(List<StatusReport> reports) {
