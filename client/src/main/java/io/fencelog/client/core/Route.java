@@ -1,5 +1,6 @@
 package io.fencelog.client.core;
 
+import io.fencelog.api.MessageStream;
 import io.fencelog.protocol.CallClass;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.NodeInfo;
@@ -8,6 +9,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 
 /** One shard's last known leader and its send queues. */
 final class Route {
@@ -23,7 +25,13 @@ final class Route {
     /** The application's Resolves leave half of their window to the sessions' fences, for which appends wait. */
     private final SendQueue resolves;
 
+    /** By the other shard of the pair, whose outage must not limit the waits of other pairs, or the polls, to probes. */
+    private final Map<Integer, SendQueue> messageQueues = new TreeMap<>();
+
+    private final Scheduler scheduler;
+
     Route(Scheduler scheduler, int shard) {
+        this.scheduler = scheduler;
         this.shard = shard;
         for (CallClass callClass : CallClass.values()) {
             queues.put(callClass, new SendQueue(scheduler, this, callClass, 1));
@@ -44,12 +52,24 @@ final class Route {
         if (request instanceof Request.Replay) {
             return replayQueues.getOrDefault(callClass, getQueue(callClass));
         }
+        if (request instanceof Request.AwaitDelivery delivery) {
+            return getMessageQueue(delivery.destinationShard());
+        }
+        if (request instanceof Command.Resolve resolve && resolve.session().isMessageStream()) {
+            return getMessageQueue(
+                    MessageStream.ofEpoch(resolve.session().epoch()).sourceShard());
+        }
         return callClass == CallClass.FENCE && request instanceof Command.Resolve ? resolves : getQueue(callClass);
     }
 
     void resumeTasks(boolean hasNewLeader) {
         queues.values().forEach(queue -> queue.resumeTasks(hasNewLeader));
         replayQueues.values().forEach(queue -> queue.resumeTasks(hasNewLeader));
+        messageQueues.values().forEach(queue -> queue.resumeTasks(hasNewLeader));
         resolves.resumeTasks(hasNewLeader);
+    }
+
+    private SendQueue getMessageQueue(int otherShard) {
+        return messageQueues.computeIfAbsent(otherShard, unused -> new SendQueue(scheduler, this, CallClass.POLL, 1));
     }
 }

@@ -189,6 +189,22 @@ class RoutingTest {
     }
 
     @Test
+    void refusedWaitsForOneDestinationDelayNoOtherPoll() {
+        for (int pairNumber = 1; pairNumber <= 2 * SendQueue.FAILURE_BUDGET; pairNumber++) {
+            cluster.core.call(0, new Request.AwaitDelivery(1, pairNumber, 0), replies::add);
+        }
+        cluster.takeCalls().forEach(call -> cluster.refuse(call, ErrorCode.OVERLOADED));
+
+        List<Request> otherPolls = List.of(
+                new Request.AwaitDelivery(2, 1, 0),
+                new Request.AwaitDelivery(2, 2, 0),
+                new Request.Read(0, 1, 1, 1000, 0));
+        otherPolls.forEach(request -> cluster.core.call(0, request, replies::add));
+
+        assertThat(cluster.takeCalls()).map(SentCall::request).containsAll(otherPolls);
+    }
+
+    @Test
     void refusalsOfAClosedShardDelayNoReplay() {
         SessionId session = new SessionId("other", 1);
         for (int sequence = 1; sequence <= SendQueue.FAILURE_BUDGET; sequence++) {
