@@ -75,15 +75,17 @@ final class StateLimit {
 
     /**
      * No limit refuses an Open, so a granted client ID counts on every shard at once. A hash spreads the IDs over their home
-     * shards, which makes this node's grants a sample of all.
+     * shards, which makes this node's grants a sample of all. Earlier releases granted IDs without that room, so those reserve none.
      */
     private long estimateUnopenedSessionBytes() {
         long unopenedBytes = 0;
+        long reservedBytes = 0;
         for (Replica replica : replicas.getAll()) {
+            reservedBytes += replica.getState().getReservedSessionBytes();
             unopenedBytes += replica.getState().getGrantedSessionBytes()
                     - replica.getState().getLatestSessionBytes();
         }
-        return Math.max(0, unopenedBytes);
+        return Math.max(0, Math.min(unopenedBytes, reservedBytes));
     }
 
     /**

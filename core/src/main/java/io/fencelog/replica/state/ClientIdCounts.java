@@ -19,6 +19,7 @@ public final class ClientIdCounts {
 
     private long sessionBytesPerShard;
 
+    private long reservedBytesPerShard;
     private long unnamedCount;
 
     ClientIdCounts() {}
@@ -54,7 +55,13 @@ public final class ClientIdCounts {
         return sessionBytesPerShard;
     }
 
-    void addClientId(String clientId) {
+    /** Returns the part of {@link #getSessionBytesPerShard} for the client IDs that were granted with room for all their sessions. */
+    public long getReservedBytesPerShard() {
+        return reservedBytesPerShard;
+    }
+
+    void addClientId(String clientId, boolean reservesSessions) {
+        reservedBytesPerShard += reservesSessions ? SESSION_ROW_BYTES + clientId.length() : 0;
         unnamedCount += isUnnamed(clientId) ? 1 : 0;
         sessionBytesPerShard += SESSION_ROW_BYTES + clientId.length();
         long row = countsByIdentity.findRow(key.setName(getIdentity(clientId)));

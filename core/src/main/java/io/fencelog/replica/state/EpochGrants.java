@@ -24,6 +24,9 @@ final class EpochGrants {
     /** The address of the nonce: its capacity in words, then the words of {@link #packNonce}. */
     private static final int NONCE = 1;
 
+    /** Set in the nonce's capacity if the client ID got its first epoch in format 4 or later. It is no part of the state hash. */
+    private static final long RESERVES_SESSIONS_FLAG = 1L << 32;
+
     private final RowTable grants = new RowTable(2);
     private final RowKey key = new RowKey();
     private final ClientIdCounts clientIdCounts = new ClientIdCounts();
@@ -32,7 +35,7 @@ final class EpochGrants {
     private long contentHash;
 
     /** Grants the next epoch if the expected one is current. A retry of the latest grant succeeds without a change. */
-    Reply grantEpoch(Command.GrantEpoch command, long generation) {
+    Reply grantEpoch(Command.GrantEpoch command, long generation, int formatVersion) {
         long nextEpoch = Math.max(command.expectedEpoch(), Generation.getBase(generation)) + 1;
         long row = grants.findRow(key.setName(command.clientId()));
         long epoch = getEpoch(row);
@@ -46,14 +49,15 @@ final class EpochGrants {
                     "clientId=" + command.clientId() + " has used every epoch of generation=" + generation
                             + "; use another client ID");
         }
+        boolean reservesSessions = row == RowTable.NONE ? formatVersion >= ReplicatedFormat.V4 : reservesSessions(row);
         if (row == RowTable.NONE) {
             row = grants.addRow(key);
-            clientIdCounts.addClientId(command.clientId());
+            clientIdCounts.addClientId(command.clientId(), reservesSessions);
         } else {
             contentHash -= hashGrant(row);
         }
         grants.set(row + EPOCH, nextEpoch);
-        storeNonce(row, nonce);
+        storeNonce(row, nonce, reservesSessions);
         contentHash += hashGrant(row);
         return new Reply.Epoch(true, nextEpoch);
     }
@@ -81,7 +85,7 @@ final class EpochGrants {
     void restore(DataInput input) throws IOException {
         grants.restore(input, row -> {
             contentHash += hashGrant(row);
-            clientIdCounts.addClientId(grants.readKey(row).decodeName());
+            clientIdCounts.addClientId(grants.readKey(row).decodeName(), reservesSessions(row));
         });
     }
 
@@ -103,11 +107,15 @@ final class EpochGrants {
         return row == RowTable.NONE ? 0 : grants.get(row + EPOCH);
     }
 
-    private void storeNonce(long row, long[] nonce) {
+    private boolean reservesSessions(long row) {
+        return (grants.get(grants.get(row + NONCE)) & RESERVES_SESSIONS_FLAG) != 0;
+    }
+
+    private void storeNonce(long row, long[] nonce, boolean reservesSessions) {
         long address = grants.get(row + NONCE);
-        if (address == RowTable.NONE || grants.get(address) < nonce.length) {
+        if (address == RowTable.NONE || (int) grants.get(address) < nonce.length) {
             address = grants.allocate(1 + nonce.length);
-            grants.set(address, nonce.length);
+            grants.set(address, nonce.length | (reservesSessions ? RESERVES_SESSIONS_FLAG : 0));
             grants.set(row + NONCE, address);
         }
         for (long word : nonce) {

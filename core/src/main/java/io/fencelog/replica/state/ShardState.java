@@ -303,6 +303,11 @@ public final class ShardState {
         return getClientIdCounts().getSessionBytesPerShard() * shardCount;
     }
 
+    /** Returns the part of {@link #getGrantedSessionBytes} for the client IDs that format 4 or later has granted. */
+    public long getReservedSessionBytes() {
+        return getClientIdCounts().getReservedBytesPerShard() * shardCount;
+    }
+
     /** Returns the part of {@link #getSessionBytes} that holds the latest session of each client ID. */
     public long getLatestSessionBytes() {
         return sessions.getLatestHeapBytes();
@@ -652,7 +657,7 @@ public final class ShardState {
         return switch (command.getType()) {
             case APPEND -> throw new IllegalArgumentException("command=APPEND is not a control command");
             case RESOLVE -> fenceSequences((Command.Resolve) command);
-            case GRANT_EPOCH -> grants.grantEpoch((Command.GrantEpoch) command, getGeneration());
+            case GRANT_EPOCH -> grants.grantEpoch((Command.GrantEpoch) command, getGeneration(), getFormatVersion());
             case OPEN -> openSession(((Command.Open) command).session());
             case CLOSE -> closeSession(((Command.Close) command).session());
             case TRIM ->

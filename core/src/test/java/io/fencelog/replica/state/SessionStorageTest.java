@@ -149,8 +149,9 @@ class SessionStorageTest {
     void restoredGrantsHaveTheSameHashAndCountsPerIdentity() throws IOException {
         EpochGrants grants = new EpochGrants();
         for (String clientId : List.of("a-long-identity.1", "a-long-identity.2", "payment-7", "0f3a")) {
-            grants.grantEpoch(new Command.GrantEpoch(clientId, 0, "a nonce of three words"), 0);
-            grants.grantEpoch(new Command.GrantEpoch(clientId, 1, "short"), 0);
+            grants.grantEpoch(
+                    new Command.GrantEpoch(clientId, 0, "a nonce of three words"), 0, ReplicatedFormat.CURRENT);
+            grants.grantEpoch(new Command.GrantEpoch(clientId, 1, "short"), 0, ReplicatedFormat.CURRENT);
         }
         EpochGrants restored = new EpochGrants();
         restored.restore(writeSnapshot(grants.snapshot()));
