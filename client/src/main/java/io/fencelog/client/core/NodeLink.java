@@ -80,6 +80,13 @@ final class NodeLink {
         return hasSlowFrame;
     }
 
+    /** Returns whether a slow frame has advanced so recently that it may still take bandwidth. */
+    boolean isTransferringSlowly(long nowMillis) {
+        long progressMillis = slowUntilMillis - SLOW_LINK_MILLIS;
+        return hasSlowFrame
+                && nowMillis - progressMillis < CONGESTED_TIMEOUT_FACTOR * SilenceDetector.MIN_SILENCE_MILLIS;
+    }
+
     boolean isBypassed() {
         return bypassed;
     }
@@ -186,7 +193,7 @@ final class NodeLink {
         attempts.rerouteAttempts(filter);
     }
 
-    /** @param mayBeCongested whether any link has a slow frame, which may delay the bytes of this one */
+    /** @param mayBeCongested whether another link {@link #isTransferringSlowly}, which may delay the bytes of this one */
     void tick(long nowMillis, long elapsedMillis, boolean mayBeCongested) {
         if (state == State.CONNECTED) {
             if (frameTransitMillis != NO_PARTIAL_FRAME) {

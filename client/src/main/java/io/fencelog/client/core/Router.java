@@ -242,9 +242,11 @@ final class Router {
         long nowMillis = scheduler.getNowMillis();
         long elapsedMillis = Math.min(nowMillis - lastTickMillis, MAX_TICK_MILLIS);
         lastTickMillis = nowMillis;
-        boolean mayBeCongested = links.values().stream().anyMatch(NodeLink::hasSlowFrame);
+        long slowCount = links.values().stream()
+                .filter(link -> link.isTransferringSlowly(nowMillis))
+                .count();
         for (NodeLink link : links.values()) {
-            link.tick(nowMillis, elapsedMillis, mayBeCongested);
+            link.tick(nowMillis, elapsedMillis, slowCount > (link.isTransferringSlowly(nowMillis) ? 1 : 0));
         }
         for (NodeLink link : links.values()) {
             if (link.isBypassed() && !canBypassSlowLink(link)) {
