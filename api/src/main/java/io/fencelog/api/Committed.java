@@ -8,7 +8,7 @@ package io.fencelog.api;
  * @param duplicate whether the record was applied before the attempt or Resolve that got this verdict
  */
 public record Committed(RequestId requestId, long offset, byte[] result, boolean duplicate) implements Verdict {
-    /** Returns whether the record was trimmed from the log, so that its offset and result are no longer known. */
+    /** Returns whether the record was trimmed, so that its offset and result are no longer known. An idempotency key keeps both. */
     public boolean detailsTrimmed() {
         return offset < 0;
     }

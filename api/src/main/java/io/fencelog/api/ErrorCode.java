@@ -10,7 +10,10 @@ public enum ErrorCode {
     DISK_FULL(true),
     /** An earlier sequence number of the session is not settled yet. */
     OUT_OF_ORDER(true),
-    /** The node is starting, or is still fetching the requested records from its peers. */
+    /**
+     * The call timed out, or the node or shard cannot serve it yet; the message says why. A closed shard, a stopped pair and keys
+     * that no replica has need an operator.
+     */
     UNAVAILABLE(true),
     /** The state machine threw an exception; status has the reason. */
     SHARD_HALTED(true),

@@ -3,7 +3,8 @@ package io.fencelog.api;
 import org.jspecify.annotations.Nullable;
 
 /**
- * No verdict arrived before the deadline. The request may still commit; resolve it before sending it again.
+ * No verdict arrived before the deadline. The request may still commit. Repeat one with an idempotency key, since a Resolve
+ * would cancel it. Resolve that of a session before sending it under a new request ID.
  *
  * @param cause the error code and the message of the last failure, for logs
  */

@@ -1,4 +1,4 @@
 package io.fencelog.api;
 
-/** The final state of a request. Every process gets the same verdict, at any later time. */
+/** The final state of a request. Every process gets the same verdict, until a retention expires its idempotency key. */
 public sealed interface Verdict extends Outcome permits Committed, Never {}

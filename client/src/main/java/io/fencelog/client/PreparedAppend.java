@@ -40,7 +40,8 @@ public final class PreparedAppend extends PreparedRequest {
 
     /**
      * Sends the record and retries it under the same ID; a second call returns the same future. The future fails only
-     * for a refusal that no retry can overcome, such as {@code FORBIDDEN}. Cancelling the future does not stop the request.
+     * for a refusal that no retry can overcome, such as {@code FORBIDDEN}, or with {@code DISK_FULL} once the request is never.
+     * Cancelling the future does not stop the request.
      *
      * @throws IllegalStateException if the request was cancelled
      */

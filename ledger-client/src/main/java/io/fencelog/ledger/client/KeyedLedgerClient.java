@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Deposits and transfers that are identified by the caller's own payment ID. Any process may repeat one at any time: it is
  * applied at most once, and every repetition gets the first outcome. A key belongs to the debited or funded account.
+ * Past a configured retention, a UUIDv7 or ULID gets {@code KEY_EXPIRED} instead.
  *
  * <p>After {@code Unknown}, send the same payment with the same key again. Methods throw, and their futures fail, as those of
  * {@link LogOperations#append(byte[], byte[], String)} do.
