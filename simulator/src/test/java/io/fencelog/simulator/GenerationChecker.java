@@ -27,6 +27,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -143,8 +144,7 @@ final class GenerationChecker {
         List<CompletableFuture<Reply>> replies = new ArrayList<>();
         keyedPayments.stream()
                 .filter(payment -> isAcknowledged(payment.getRequestId()))
-                .forEach(payment ->
-                        replies.add(sendCall(payment.payment().shard(), new Request.Replay(payment.createAppend()))));
+                .forEach(payment -> replies.add(replayPayment(payment)));
         cancelledPayments.forEach(payment ->
                 replies.add(sendCall(payment.payment().shard(), new Request.Replay(payment.createResolve()))));
         for (CompletableFuture<Reply> reply : replies) {
@@ -154,6 +154,31 @@ final class GenerationChecker {
                     !(reply.join() instanceof Reply.Failure failure) || failure.code() == ErrorCode.HISTORY_LOST,
                     reply.join());
         }
+    }
+
+    /** The ledger refuses the replay of a transfer without funds, so the operator replays a deposit and repeats it. */
+    private CompletableFuture<Reply> replayPayment(KeyedPayment payment) {
+        int shard = payment.payment().shard();
+        return sendCall(shard, new Request.Replay(payment.createAppend()))
+                .thenCompose(reply -> reply instanceof Reply.Failure failure
+                                && failure.code() == ErrorCode.INVALID_REQUEST
+                                && failure.message().contains("lacks amount=")
+                        ? replayFunding(payment)
+                                .thenCompose(funding -> funding instanceof Reply.Failure
+                                        ? CompletableFuture.completedFuture(funding)
+                                        : replayPayment(payment))
+                        : CompletableFuture.completedFuture(reply));
+    }
+
+    private CompletableFuture<Reply> replayFunding(KeyedPayment payment) {
+        LedgerOperation.Transfer transfer = (LedgerOperation.Transfer)
+                Objects.requireNonNull(LedgerOperation.decode(payment.payment().payload()));
+        Payment deposit = Payment.create(
+                simulation.context, new LedgerOperation.Deposit(transfer.debitAccount(), transfer.amount()), 0);
+        return sendCall(
+                deposit.shard(),
+                new Request.Replay(KeyedPayment.createUnordered(simulation.context, deposit)
+                        .createAppend()));
     }
 
     private void repeatKeyed(KeyedPayment payment) {
