@@ -2,7 +2,7 @@ package io.fencelog.protocol;
 
 /** The calls that share a budget in a node and a window on a connection, in the order in which a node starts them. */
 public enum CallClass {
-    /** Resolve and every other command but Append. */
+    /** Resolve and every other command but Append, and the check for which a keyed append waits. */
     FENCE,
     APPEND,
     READ,
@@ -40,7 +40,7 @@ public enum CallClass {
         } else if (request instanceof Request.AwaitDelivery || request instanceof Request.AwaitReceipt) {
             return POLL;
         }
-        return request instanceof Command ? FENCE : READ;
+        return request instanceof Command || request instanceof Request.CheckSession ? FENCE : READ;
     }
 
     /** Returns the bytes of its window that {@code request} occupies until it is answered. Accepts an invalid one too. */

@@ -58,6 +58,16 @@ class EpochEndTest {
         assertThat(replies).containsExactly(new Reply.Done(), new Reply.Done());
     }
 
+    @Test
+    void backlogOfReadsDelaysNoKeyedAppend() {
+        for (int index = 0; index < 100; index++) {
+            epoch.read(0, new Request.Read(0, 4096, 1 << 20, 0, 0), reply -> {});
+        }
+        assertThat(cluster.takeCalls()).hasSizeLessThan(100);
+        sendKeyedAppend("payment-1");
+        assertThat(cluster.takeCall().request()).isInstanceOf(Request.CheckSession.class);
+    }
+
     private void sendKeyedAppend(String idempotencyKey) {
         byte[] key = {1};
         epoch.sendKeyedAppend(

@@ -119,8 +119,7 @@ public final class AccessPolicy {
     }
 
     private static boolean isRead(Request request) {
-        return request instanceof Request.Query
-                || request instanceof Request.Read
+        return request instanceof Request.SessionRead
                 || request instanceof Request.LookUpKey
                 || request instanceof Request.Describe
                 || request instanceof Request.MessageRequest

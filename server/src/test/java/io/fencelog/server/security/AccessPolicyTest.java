@@ -50,7 +50,10 @@ class AccessPolicyTest {
                         new Command.Trim(1), new Command.Administer(new byte[1]), new Request.TransferLeader(1)))
                 .allMatch(request -> isAllowed(role, request) == administrator);
         assertThat(List.<Request>of(
-                        new Request.Read(0, 1, 1, 0, 0), new Request.Query(new byte[1]), new Request.Describe()))
+                        new Request.Read(0, 1, 1, 0, 0),
+                        new Request.Query(new byte[1]),
+                        new Request.Describe(),
+                        new Request.CheckSession(new SessionId("engine", 1))))
                 .allMatch(request -> isAllowed(role, request));
     }
 
