@@ -19,3 +19,10 @@ Each write takes another round trip and the followers' apply. A bare majority wi
 
 No hash covers the answer of a query, so `diverged-leader-returns-wrong-result --query` still fails. A majority would have to run each query at one index, which was not attempted.
 Messages still leave before the confirmation; [containing-divergence.md](containing-divergence.md) describes their repair.
+
+## Two tests that needed the wrong answer
+
+The full CI found both. `FlippedBitTest` required that a transfer of 5,000 from a balance of 100 is answered as posted. It now requires `INSUFFICIENT_FUNDS`.
+
+In default seed 57, `WrongResults` diverges the leader of three 0.4 s after a follower has installed a snapshot. That is a tie, and the test waited for answers before it
+replaced the node, which only the diverged leader's own results could have satisfied. In a tie it now replaces the node first, and then requires every answer.

@@ -63,8 +63,9 @@ final class WrongResults {
                     Payment.create(context, new LedgerOperation.Transfer(getAccount(source, 0), payee, amount), 0));
             context.events().runFor(context.drawDelay(60));
         }
-        simulation.pollUntil("payments-settle", engine::isSettled);
+        simulation.pollUntil("payments-settle", () -> engine.isSettled() || isTied());
         replaceOutvotedNode(leader);
+        simulation.pollUntil("payments-settle", engine::isSettled);
         resumeMessages();
         for (int destination = 0; destination < context.profile().shardCount(); destination++) {
             postMissingCredits(destination);
@@ -77,7 +78,12 @@ final class WrongResults {
         engine.submitPayment(payment);
         simulation.waitUntil(
                 "payment-commits",
-                () -> engine.isSettled() || cluster.getHistory(source).getEndOffset() > endOffset);
+                () -> engine.isSettled() || cluster.getHistory(source).getEndOffset() > endOffset || isTied());
+    }
+
+    /** A tied shard refuses payments until {@link #replaceOutvotedNode}, which fails unless the tie was unavoidable. */
+    private boolean isTied() {
+        return divergedReplica != null && divergedReplica.getHaltReason() == null && divergedReplica.isTied();
     }
 
     SimulatedNode divergeLeader() {
@@ -94,6 +100,7 @@ final class WrongResults {
     void replaceOutvotedNode(SimulatedNode node) {
         simulation.pollUntil(
                 "diverged-replica-halts", () -> DivergenceFault.isContained(cluster, node, divergedReplica));
+        divergedReplica = null;
         node.replaceDirectory(node.disk.getFiles().createEmptyDirectory());
         node.start();
         cluster.getHistory(source).setResultsChecked(true);

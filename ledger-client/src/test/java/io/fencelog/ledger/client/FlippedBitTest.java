@@ -42,7 +42,11 @@ class FlippedBitTest {
             int leaderId = cluster.awaitLeader(1);
 
             findBalances(cluster, leaderId).put(1, 100 ^ (1L << 40));
-            assertThat(ledger.transfer(1, 5, 5000).join()).isInstanceOf(LedgerOutcome.Posted.class);
+            // The client gets the majority's result, but the leader has sent the credit of its own.
+            assertThat(ledger.transfer(1, 5, 5000).join())
+                    .isInstanceOfSatisfying(
+                            LedgerOutcome.Refused.class,
+                            refused -> assertThat(refused.reason()).isEqualTo(LedgerStatus.INSUFFICIENT_FUNDS));
             Polling.waitUntil(
                     TIMEOUT,
                     () -> "a halted replica",
