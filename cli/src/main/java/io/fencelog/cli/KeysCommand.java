@@ -118,12 +118,12 @@ final class KeysCommand {
                     Map.of("shards", selected),
                     (abandonedCount == 0
                                     ? "Absent keys count as new on shards "
-                                    : "The missing keys count as absent on shards ")
+                                    : "The missing keys are restored or abandoned on shards ")
                             + selected
                             + (abandonedCount == 0
                                     ? ", except a UUIDv7 or ULID from before "
                                             + Objects.toString(newKeysSince, "the recovery")
-                                    : "")
+                                    : ". Unless the log held them all, absent keys get HISTORY_LOST until you set acceptedKeyLossMillis to the current time")
                             + ".");
         }
     }

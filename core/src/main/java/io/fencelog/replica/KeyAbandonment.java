@@ -1,6 +1,7 @@
 package io.fencelog.replica;
 
 import io.fencelog.api.ErrorCode;
+import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.KeyCursor;
 import io.fencelog.protocol.Reply;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Serves {@link Command.AbandonKeys} for one term. Once every possible holder has denied having the missing keys, it restores
- * those that stored entries show, and only then fills the gaps with empty runs.
+ * those that stored entries show, logs the loss of any others, and only then fills the gaps with empty runs.
  */
 final class KeyAbandonment {
     /** Below the timeout of a forwarded call. The work continues, and a repetition gets its result. */
@@ -38,13 +39,42 @@ final class KeyAbandonment {
 
     private final class Job {
         final Command.AbandonKeys command;
-        final HistoryScan scan = new HistoryScan(
-                replica, context, 0, applied -> LoggedKeys.visitVerdicts(applied, repairs::restoreVerdict));
+        final HistoryScan scan = new HistoryScan(replica, context, 0, this::restoreVerdicts);
+        final long lastIndex = replica.getAppliedIndex();
+        final long keyCount = state.getKeys().getCount();
+        long visitedIndex;
+
+        /** A lower bound of the keys that the consecutive entries through {@link #visitedIndex} have settled. */
+        long visitedKeyCount;
+
         boolean isStepRunning;
+        boolean isLossLogged;
         boolean isLogged;
 
         Job(Command.AbandonKeys command) {
             this.command = command;
+        }
+
+        /** Returns the ordinal from which the finished scan has seen every key. */
+        long getFirstRestoredOrdinal() {
+            return visitedIndex == lastIndex ? keyCount - visitedKeyCount : keyCount;
+        }
+
+        private void restoreVerdicts(AppliedEntry applied) {
+            long index = applied.entry().index();
+            if (index > lastIndex) {
+                return;
+            }
+            visitedKeyCount = index == visitedIndex + 1 ? visitedKeyCount : 0;
+            visitedIndex = index;
+            LoggedKeys.visitVerdicts(applied, (id, verdict) -> {
+                repairs.restoreVerdict(id, verdict);
+                // A command for an expired key took no ordinal, unless it produced a record.
+                if (verdict.offset() >= applied.firstOffset()
+                        || !id.isExpired(state.getKeys().getHorizonMillis())) {
+                    visitedKeyCount++;
+                }
+            });
         }
     }
 
@@ -111,6 +141,13 @@ final class KeyAbandonment {
                 replica.getKeyIndex()
                         .getTransfer()
                         .abandonGaps(endOrdinal, isComplete -> current.isStepRunning = false);
+            } else if (!current.isLossLogged && gaps.get(0).fromOrdinal() < current.getFirstRestoredOrdinal()) {
+                long lossMillis =
+                        Math.max(state.getTimestampMillis(), context.time().getWallMillis());
+                proposals.add(new Command.RecordKeyLoss(Command.RecordKeyLoss.ALL_REQUESTS, lossMillis), reply -> {
+                    current.isStepRunning = false;
+                    current.isLossLogged = reply instanceof Reply.Done;
+                });
             } else {
                 // The entry confirms the leader, and gives every later loss a higher index than the command's
                 // readIndex.

@@ -46,11 +46,18 @@ final class KeyLossFilter {
         } else if (command instanceof Command.Resolve resolve && !isReplay) {
             lossMillis = findResolveLossMillis(resolve, losses);
         }
+        // An abandoned key may be that of a correction too.
+        lossMillis = command instanceof Command.StoreLostKey ? 0 : Math.max(lossMillis, getAbandonmentMillis());
         return lossMillis == 0
                         || lossMillis <= context.host().getMetadata().getSetting(Setting.ACCEPTED_KEY_LOSS_MILLIS)
                         || isCreatedAfter(id, lossMillis)
                 ? OptionalLong.empty()
                 : OptionalLong.of(lossMillis);
+    }
+
+    /** Returns the time at which a {@link KeyAbandonment} last gave up keys that no entry holds, or 0. */
+    long getAbandonmentMillis() {
+        return state.getOrphans().getKeyLosses().getOrDefault(Command.RecordKeyLoss.ALL_REQUESTS, 0L);
     }
 
     /** Returns the shards to which {@code append} may send a message. */
@@ -73,7 +80,7 @@ final class KeyLossFilter {
                 ? 0
                 : predictDestinations(append).stream()
                         .mapToLong(shard -> losses.getOrDefault(shard, 0L))
-                        .reduce(losses.getOrDefault(Command.RecordKeyLoss.ALL_REQUESTS, 0L), Math::max);
+                        .reduce(0, Math::max);
     }
 
     /** A Resolve names no destination. Unlike a message, its never cannot be disputed when an unreachable one returns. */

@@ -100,7 +100,7 @@ final class KeyRequests {
                         stopFailure != null
                                 ? stopFailure
                                 : Objects.requireNonNullElseGet(
-                                        findReply(search, lookup, null, false),
+                                        findLookupReply(search, lookup),
                                         () -> Objects.requireNonNullElseGet(
                                                 findRecordKeyRefusal(request.key()), Reply.Done::new))));
     }
@@ -149,6 +149,11 @@ final class KeyRequests {
         } else {
             callback.accept(KeyLookup.Missing.UNKNOWN);
         }
+    }
+
+    private @Nullable Reply findLookupReply(KeySearch search, KeyLookup lookup) {
+        Reply refusal = search.findSpellingRefusal(lookup);
+        return refusal == null ? findReply(search, lookup, null, false) : refusal;
     }
 
     /** Returns null if the key is absent, and may be settled. */
@@ -262,6 +267,12 @@ final class KeyRequests {
 
         /** A caller can forge the checksum of a key from before format 4, so an append is compared with the retained record. */
         private void addMissingDigest(KeyLookup lookup) {
+            // Precedes the read, because format 3 logged every spelling in lower case.
+            Reply.Failure spellingRefusal = search.findSpellingRefusal(lookup);
+            if (spellingRefusal != null) {
+                complete(spellingRefusal);
+                return;
+            }
             if (stopFailure != null
                     || !(command instanceof Command.Append)
                     || !(lookup instanceof KeyLookup.Settled settled)
@@ -312,6 +323,17 @@ final class KeyRequests {
 
         /** Stores the refusal, so that no delayed copy commits once an operator has accepted the loss. */
         private void refuseKey(long lossMillis) {
+            if (isReplay && lossMillis == losses.getAbandonmentMillis()) {
+                // The operator may still need this key for a lost request.
+                finish(new Reply.Failure(
+                        ErrorCode.HISTORY_LOST,
+                        "requestId=%s may be an abandoned key whose request has taken effect; replay only requests that the shard has lost, after `fencelog config set %s %d`"
+                                .formatted(
+                                        search.id().toRequestId(replica.getShard()),
+                                        Setting.ACCEPTED_KEY_LOSS_MILLIS.getKey(),
+                                        lossMillis)));
+                return;
+            }
             Reply refusal = new Reply.Failure(
                     ErrorCode.HISTORY_LOST,
                     "requestId=%s may have taken effect before the shard lost its key, so it cannot commit; other absent keys count as new after `fencelog config set %s %d`"

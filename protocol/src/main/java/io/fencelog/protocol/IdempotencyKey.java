@@ -13,7 +13,11 @@ public record IdempotencyKey(byte[] recordKey, String text) {
     /** Returns a UUID or a ULID in lower case, and any other key as it is. This is part of a request's identity, so it never changes. */
     static String normalizeCase(String text) {
         String lowerCase = text.toLowerCase(Locale.ROOT);
-        return lowerCase.equals(text) || UUID_OR_ULID.matcher(text).matches() ? lowerCase : text;
+        return lowerCase.equals(text) || isUuidOrUlid(text) ? lowerCase : text;
+    }
+
+    static boolean isUuidOrUlid(String text) {
+        return UUID_OR_ULID.matcher(text).matches();
     }
 
     /** Throws {@link IllegalArgumentException} if either key is invalid. */
@@ -23,7 +27,7 @@ public record IdempotencyKey(byte[] recordKey, String text) {
 
     /** Returns the distinct IDs under which replicated format 2 may hold this key: as spelled, in lower case and in upper case. */
     public List<KeyId> listSpellingIds() {
-        Stream<String> spellings = UUID_OR_ULID.matcher(text).matches()
+        Stream<String> spellings = isUuidOrUlid(text)
                 ? Stream.of(text, text.toLowerCase(Locale.ROOT), text.toUpperCase(Locale.ROOT))
                 : Stream.of(text);
         return spellings

@@ -32,6 +32,16 @@ class KeyRestorationScenarioTest extends KeyScenario {
     }
 
     @Test
+    void completeRestorationRefusesNoNewKey() {
+        commitKeys(5, this::createKeyed);
+        loseRuns(ALL_NODE_IDS);
+
+        callWithRetries(createAbandonment(5), SHARD);
+
+        commitKeys(1, this::createKeyed);
+    }
+
+    @Test
     void retentionKeepsTheRecordsOfMissingKeys() {
         List<KeyedPayment> payments = commitKeys(300, this::createKeyed);
         loseRuns(ALL_NODE_IDS);

@@ -1,25 +1,40 @@
 package io.fencelog.storage.keys;
 
 import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.LittleEndian;
+import io.fencelog.protocol.PaddedSpelling;
 import io.fencelog.protocol.RecordBatch;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** The hashes by which a repeated idempotency key's payload is compared. The length of a stored hash identifies its function. */
 public final class PayloadHash {
     public static final int DIGEST_BYTES = 16;
     public static final int CHECKSUM_BYTES = 6;
+    private static final int SPELLING_INDEX = DIGEST_BYTES - Character.BYTES;
 
     private PayloadHash() {}
 
-    /** Returns 128 bits of the SHA-256 digest of the current record's payload. */
+    /** Returns 128 bits of the SHA-256 digest of the current record's payload. A {@link PaddedSpelling} replaces the last 16. */
     public static byte[] computeDigest(RecordBatch batch) {
         MessageDigest digest = KeyId.getThreadDigest();
         digest.update(batch.getArray(), batch.getPayloadIndex(), batch.getPayloadLength());
-        return Arrays.copyOf(digest.digest(), DIGEST_BYTES);
+        byte[] hash = Arrays.copyOf(digest.digest(), DIGEST_BYTES);
+        PaddedSpelling spelling = findSpelling(batch);
+        if (spelling != null) {
+            LittleEndian.wrap(hash).putChar(SPELLING_INDEX, (char) spelling.upperCaseMask());
+        }
+        return hash;
+    }
+
+    /** Returns whether {@code storedHash} shows that its record's key had another letter case than {@code spelling}. */
+    public static boolean hasOtherSpelling(byte[] storedHash, PaddedSpelling spelling) {
+        return storedHash.length == DIGEST_BYTES
+                && spelling.conflictsWith(LittleEndian.wrap(storedHash).getChar(SPELLING_INDEX));
     }
 
     /** Returns the hash of replicated formats 2 and 3: 48 bits of two CRCs. It is linear, so a caller can choose a collision. */
@@ -36,7 +51,14 @@ public final class PayloadHash {
 
     /** Compares the current record's payload by the function that produced {@code storedHash}, and by no other. */
     public static boolean matchesPayload(byte[] storedHash, RecordBatch batch) {
-        return Arrays.equals(
-                storedHash, storedHash.length == DIGEST_BYTES ? computeDigest(batch) : computeChecksum(batch));
+        if (storedHash.length != DIGEST_BYTES) {
+            return Arrays.equals(storedHash, computeChecksum(batch));
+        }
+        int length = findSpelling(batch) == null ? DIGEST_BYTES : SPELLING_INDEX;
+        return Arrays.equals(storedHash, 0, length, computeDigest(batch), 0, length);
+    }
+
+    private static @Nullable PaddedSpelling findSpelling(RecordBatch batch) {
+        return PaddedSpelling.parseKey(KeyedBatch.findIdempotencyKey(batch));
     }
 }

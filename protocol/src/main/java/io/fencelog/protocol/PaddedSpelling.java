@@ -1,0 +1,30 @@
+package io.fencelog.protocol;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The letter case of a ULID whose time is 0. It may equally be a zero-padded counter, whose other spellings are other requests.
+ * Each mask has one bit for each of the 16 digits after the time.
+ */
+public record PaddedSpelling(int letterMask, int upperCaseMask) {
+    private static final String ZERO_TIME = "0000000000";
+
+    /** Returns null for any other key. */
+    public static @Nullable PaddedSpelling parseKey(@Nullable String text) {
+        if (text == null || !text.startsWith(ZERO_TIME) || !IdempotencyKey.isUuidOrUlid(text)) {
+            return null;
+        }
+        int letterMask = 0;
+        int upperCaseMask = 0;
+        for (int index = ZERO_TIME.length(); index < text.length(); index++) {
+            letterMask = (letterMask << 1) | (Character.isLetter(text.charAt(index)) ? 1 : 0);
+            upperCaseMask = (upperCaseMask << 1) | (Character.isUpperCase(text.charAt(index)) ? 1 : 0);
+        }
+        return letterMask == 0 ? null : new PaddedSpelling(letterMask, upperCaseMask);
+    }
+
+    /** Returns whether {@code storedMask} is the {@code upperCaseMask} of another spelling of this key. */
+    public boolean conflictsWith(int storedMask) {
+        return storedMask != upperCaseMask && (storedMask & ~letterMask) == 0;
+    }
+}
