@@ -9,6 +9,8 @@ A UUID that 0.4.0 stored in mixed case was found only in that spelling. The inde
 the text. The leader now reads them once and logs each such verdict under the lower case. Until it has finished, absent UUIDs and ULIDs get `UNAVAILABLE`, and trims wait.
 
 What remains: a mixed-case key whose record is deleted, or that only a Resolve settled, left no text behind. It is found only as spelled.
+A prototype hashed every spelling of 1,000 UUIDs: 15,140 on average and 524,288 at most, which took 2.7 ms per key on a busy machine, before any lookup. Every new UUIDv4 would cost that for good.
+Refusing absent UUIDs instead would stop every upgraded shard that has trimmed a key, and the bug would return with the end of that refusal.
 
 The cost: on a shard with keys from 0.4.0, new UUIDs and ULIDs wait once for a read of its log. That time was not measured for a large log. An unreconciled shard refuses all new keys.
 
