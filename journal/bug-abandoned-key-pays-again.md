@@ -13,6 +13,7 @@ delayed command abandoned keys that were lost after it was sent, so `AbandonKeys
 A key whose entry was trimmed still counted as new. A second model found that this includes a cancellation that no trim follows, since compaction deletes the entries before the first retained record.
 The scan now counts the keys of the consecutive entries at the end of the log. If a gap starts below them, the leader logs `RecordKeyLoss` first, and absent keys get `HISTORY_LOST`.
 That refuses new keys without a time too, until an operator sets `acceptedKeyLossMillis`. A complete restoration refuses nothing.
+The script showed that clients got `FORBIDDEN` for that setting, because its type was listed as internal instead of as one of format 4. `IncompleteCopyCommandsTest` now sets it.
 
 What remains: after that setting, an abandoned key counts as new. No node has its ID, so its retry cannot be told from a new key. The intact pages of a damaged run are kept in its file, but are not read.
 

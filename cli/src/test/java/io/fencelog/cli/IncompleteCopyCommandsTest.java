@@ -51,6 +51,8 @@ class IncompleteCopyCommandsTest {
 
             assertThat(runCommand(cluster, "keys reconcile --yes --shard 0 --abandon-before 1"))
                     .isZero();
+            assertThat(runCommand(cluster, "config set acceptedKeyLossMillis 1"))
+                    .isZero();
             assertThat(runCommand(cluster, "keys lookup --account 1 --idempotency-key wage"))
                     .isZero();
         }

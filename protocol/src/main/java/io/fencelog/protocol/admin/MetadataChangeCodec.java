@@ -60,11 +60,7 @@ final class MetadataChangeCodec {
     }
 
     static boolean isUnconditional(byte[] bytes) {
-        return bytes.length > 0
-                && (bytes[0] == START_GENERATION
-                        || bytes[0] == REINSTATE
-                        || bytes[0] == OPEN_SHARD
-                        || bytes[0] == SET_FORMAT_4_SETTING);
+        return bytes.length > 0 && (bytes[0] == START_GENERATION || bytes[0] == REINSTATE || bytes[0] == OPEN_SHARD);
     }
 
     static MetadataChange decode(byte[] bytes) {
@@ -80,7 +76,7 @@ final class MetadataChangeCodec {
     }
 
     static int getMinFormatVersion(byte[] bytes) {
-        if (bytes[0] == OPEN_SHARD) {
+        if (bytes[0] == OPEN_SHARD || bytes[0] == SET_FORMAT_4_SETTING) {
             return ReplicatedFormat.V4;
         }
         return bytes[0] > SET_SETTING ? ReplicatedFormat.V2 : ReplicatedFormat.V1;
