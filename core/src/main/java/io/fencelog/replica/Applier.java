@@ -158,9 +158,9 @@ final class Applier {
         return applied.getIndex();
     }
 
-    /** Returns the hash of all results through {@link #getAppliedIndex}, without recalling a lent state. */
+    /** Returns the hash of all results and messages through {@link #getAppliedIndex}, without recalling a lent state. */
     long getResultsHash() {
-        return task == null ? applied.state.getTerms().getLastResultsHash() : resultsHashBeforeTask;
+        return task == null ? applied.state.getOutputHash() : resultsHashBeforeTask;
     }
 
     /** Sets what receives the index of each applied entry, and the hash of all results through it. */

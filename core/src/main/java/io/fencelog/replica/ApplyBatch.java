@@ -27,7 +27,7 @@ final class ApplyBatch {
     List<EntrySlice> entries = List.of();
     final List<AppliedEntry> results = new ArrayList<>();
 
-    /** The hash of all of the shard's results after each entry. */
+    /** The hash of all of the shard's results and messages after each entry. */
     final LongArrayList resultsHashes = new LongArrayList();
 
     /** The size of the applied entries or of their messages, with {@link #MIN_OPERATION_BYTES} as a floor. */
@@ -65,7 +65,7 @@ final class ApplyBatch {
                     oversizedResultBytes += excessBytes >= MIN_OVERSIZED_RESULT_BYTES ? excessBytes : 0;
                 }
                 results.add(result);
-                resultsHashes.addLong(state.getTerms().getLastResultsHash());
+                resultsHashes.addLong(state.getOutputHash());
                 replyEndIndexes.addInt(replies.size());
             } while (results.size() < entries.size()
                     && excessResultBytes < MAX_EXCESS_RESULT_BYTES

@@ -361,6 +361,15 @@ public final class Replica {
         sendListener = listener;
     }
 
+    /** Tells {@code callback} whether a majority has computed this leader's results and messages so far, within a timeout. */
+    public void confirmResults(Consumer<Boolean> callback) {
+        if (isServing()) {
+            unconfirmedReplies.addBarrier(reply -> callback.accept(reply instanceof Reply.Done));
+        } else {
+            callback.accept(false);
+        }
+    }
+
     /** Returns the message commands that join this leader's next entry. Requires {@link #canExchangeMessages}. */
     public MessageCommands openMessageCommands() {
         return Objects.requireNonNull(service).proposals.getMessageCommands();

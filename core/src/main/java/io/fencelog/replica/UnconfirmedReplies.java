@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Holds a leader's replies until a majority of the voters has computed the same results, so that a diverged leader returns none.
- * A hash covers all earlier results, so a report at any later index confirms a reply too.
+ * A hash covers all earlier results and messages, so a report at any later index confirms a reply too.
  */
 final class UnconfirmedReplies {
     /** Exceeds the time in which a hash check halts a diverged leader. */
@@ -71,17 +71,16 @@ final class UnconfirmedReplies {
                 || (!replies.isEmpty() && !context.admission().canHoldReply())) {
             callback.accept(createFailure());
         } else {
-            HeldReply held = new HeldReply(
-                    applier.getAppliedIndex(),
-                    applier.getResultsHash(),
-                    context.getNowMillis(),
-                    OBJECT_BYTES + countBytes(reply),
-                    reply,
-                    callback);
-            replies.add(held);
-            hashesByIndex.put(held.index(), held.resultsHash());
-            context.admission().addHeldReplyBytes(held.bytes());
-            replica.requestFlush();
+            holdReply(reply, callback);
+        }
+    }
+
+    /** Passes {@link Reply.Done} to {@code callback} once the results and messages so far are confirmed, or else a failure. */
+    void addBarrier(Consumer<Reply> callback) {
+        if (needsConfirmation()) {
+            holdReply(new Reply.Done(), callback);
+        } else {
+            callback.accept(new Reply.Done());
         }
     }
 
@@ -160,6 +159,20 @@ final class UnconfirmedReplies {
 
     int getCount() {
         return replies.size();
+    }
+
+    private void holdReply(Reply reply, Consumer<Reply> callback) {
+        HeldReply held = new HeldReply(
+                applier.getAppliedIndex(),
+                applier.getResultsHash(),
+                context.getNowMillis(),
+                OBJECT_BYTES + countBytes(reply),
+                reply,
+                callback);
+        replies.add(held);
+        hashesByIndex.put(held.index(), held.resultsHash());
+        context.admission().addHeldReplyBytes(held.bytes());
+        replica.requestFlush();
     }
 
     private boolean needsConfirmation() {
@@ -251,6 +264,6 @@ final class UnconfirmedReplies {
                     .mapToLong(applied -> OBJECT_BYTES + applied.entry().data().length + applied.results().length)
                     .sum();
         }
-        return ((Reply.Value) reply).bytes().length;
+        return reply instanceof Reply.Value value ? value.bytes().length : 0;
     }
 }

@@ -241,6 +241,7 @@ class DisplacedCreditScenarioTest extends MessageScenario {
                             simulation.context,
                             new LedgerOperation.Transfer(getAccount(SHARD), getAccount(1), amount),
                             0));
+            results.releaseUnconfirmedMessages(leader);
         }
         events.runFor(2500);
         silence.heal();

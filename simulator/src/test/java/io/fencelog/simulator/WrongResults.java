@@ -17,9 +17,13 @@ import io.fencelog.protocol.Setting;
 import io.fencelog.replica.Replica;
 import io.fencelog.replica.messages.OutboundPair;
 import io.fencelog.simulator.LedgerModel.OwedCredit;
+import java.lang.reflect.Method;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
+import org.assertj.core.util.introspection.FieldSupport;
 import org.jspecify.annotations.Nullable;
+import org.junit.platform.commons.support.ReflectionSupport;
 
 /**
  * Lets a leader post wrong transfers and refuse correct ones until it is outvoted, and then follows the manual. Requires that no
@@ -62,6 +66,7 @@ final class WrongResults {
                     engine,
                     Payment.create(context, new LedgerOperation.Transfer(getAccount(source, 0), payee, amount), 0));
             context.events().runFor(context.drawDelay(60));
+            releaseUnconfirmedMessages(leader);
         }
         simulation.pollUntil("payments-settle", () -> engine.isSettled() || isTied());
         replaceOutvotedNode(leader);
@@ -84,6 +89,28 @@ final class WrongResults {
     /** A tied shard refuses payments until {@link #replaceOutvotedNode}, which fails unless the tie was unavoidable. */
     private boolean isTied() {
         return divergedReplica != null && divergedReplica.getHaltReason() == null && divergedReplica.isTied();
+    }
+
+    /** Makes {@code leader} deliver without a majority's confirmation, as earlier releases did, so that the pairs need a repair. */
+    void releaseUnconfirmedMessages(SimulatedNode leader) {
+        leader.findReplica(source)
+                .ifPresent(replica -> leader.getProcess().submit(node -> {
+                    FieldSupport fields = FieldSupport.extraction();
+                    Object ledShard = fields.fieldValue("delivery.ledShards", Map.class, node)
+                            .get(source);
+                    if (ledShard == null) {
+                        return;
+                    }
+                    Object sender = fields.fieldValue("sender", Object.class, ledShard);
+                    Method release = ReflectionSupport.findMethod(
+                                    sender.getClass(), "onMessagesConfirmed", int.class, long.class)
+                            .orElseThrow();
+                    replica.getState()
+                            .getMessages()
+                            .describePairs()
+                            .forEach(pair -> ReflectionSupport.invokeMethod(
+                                    release, sender, pair.otherShard(), pair.sentCount()));
+                }));
     }
 
     SimulatedNode divergeLeader() {

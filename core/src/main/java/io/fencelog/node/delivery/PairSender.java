@@ -38,6 +38,10 @@ final class PairSender {
 
     private long receivedCount;
     private long transmittedCount;
+
+    /** The sent count whose confirmation was last requested, or 0 after a failed request. */
+    private long requestedCount;
+
     private long inFlightBytes;
     private long deadlineMillis;
     private long destinationGeneration;
@@ -62,7 +66,7 @@ final class PairSender {
 
     /** Adds as many messages to the route's next frame as the window allows. */
     void transmit() {
-        while (!probing && transmittedCount < pair.getSentCount() && hasWindow() && !awaitsComparison()) {
+        while (!probing && transmittedCount < getConfirmedCount() && hasWindow() && !awaitsComparison()) {
             MessageQueue messages = findMessages(getNextNumber());
             if (messages == null) {
                 return;
@@ -75,11 +79,27 @@ final class PairSender {
         }
     }
 
+    /** Releases the messages sent so far to {@link #transmit}, once a majority of the source's voters has computed them too. */
+    void requestConfirmation() {
+        long sentCount = pair.getSentCount();
+        if (sentCount <= Math.max(requestedCount, getConfirmedCount())) {
+            return;
+        }
+        requestedCount = sentCount;
+        source.replica.confirmResults(isConfirmed -> {
+            if (isConfirmed) {
+                source.onMessagesConfirmed(route.destinationShard, sentCount);
+            } else if (requestedCount == sentCount) {
+                requestedCount = 0;
+            }
+        });
+    }
+
     void transmitBatch(MessageQueue messages) {
         long firstNumber = getNextNumber();
         long maxBytes = Math.min(MAX_BATCH_BYTES, source.windowBytes);
-        recordTransmission(
-                pair.addDelivery(route.openCommands(), messages, firstNumber, maxBytes, getLostGeneration()));
+        recordTransmission(pair.addDelivery(
+                route.openCommands(), messages, firstNumber, getConfirmedCount(), maxBytes, getLostGeneration()));
         inFlightBytes += messages.getRecordBytes(firstNumber, transmittedCount);
     }
 
@@ -231,6 +251,11 @@ final class PairSender {
     private void recordMismatch() {
         mismatchSinceMillis = Math.min(mismatchSinceMillis, source.host.getNowMillis());
         startProbing();
+    }
+
+    /** Returns the last pair number that may be transmitted. Dropped messages are recovered from the records, and need no wait. */
+    private long getConfirmedCount() {
+        return Math.max(source.getConfirmedCount(route.destinationShard), pair.getDroppedCount());
     }
 
     private long getLostGeneration() {

@@ -111,6 +111,7 @@ final class Route {
         trimBlockedShards = new ArrayList<>();
         List<Integer> probedShards = new ArrayList<>();
         for (PairSender sender : activeSenders) {
+            sender.requestConfirmation();
             sender.checkTimeout(nowMillis, roundTripMillis);
             sender.active = !sender.isIdle();
             if (sender.active && sender.blocksTrimOfFullDisk()) {

@@ -30,6 +30,9 @@ final class ShardSender {
     /** By destination; null while all its messages are acknowledged. */
     private final @Nullable PairSender[] senders;
 
+    /** By destination, how many of its messages a majority has computed. */
+    private final long[] confirmedCounts;
+
     private long acknowledgementMillis;
     private boolean closed;
 
@@ -39,6 +42,7 @@ final class ShardSender {
         this.delivery = delivery;
         outbox = replica.getState().getMessages().getOutbox();
         senders = new PairSender[host.getMetadata().shardCount()];
+        confirmedCounts = new long[senders.length];
         windowBytes = ShardReceiver.getWindowBytes(senders.length);
         backfill = new Backfill(this);
         // Shards that were elected together would otherwise acknowledge in the same tick.
@@ -54,12 +58,25 @@ final class ShardSender {
         });
         replica.setSendListener(destination -> {
             PairSender sender = getSender(destination);
-            sender.route.addReady(sender);
+            sender.route.addActive(sender);
+            sender.requestConfirmation();
         });
     }
 
     int getShard() {
         return replica.getShard();
+    }
+
+    long getConfirmedCount(int destination) {
+        return confirmedCounts[destination];
+    }
+
+    void onMessagesConfirmed(int destination, long count) {
+        PairSender sender = senders[destination];
+        if (!closed && sender != null) {
+            confirmedCounts[destination] = Math.max(confirmedCounts[destination], count);
+            sender.route.addReady(sender);
+        }
     }
 
     void onReceipt(MessageReceipt receipt) {

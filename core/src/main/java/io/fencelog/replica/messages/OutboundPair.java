@@ -147,8 +147,20 @@ public final class OutboundPair {
      */
     public long addDelivery(
             MessageCommands output, MessageQueue messages, long firstNumber, long maxBytes, long lostGeneration) {
+        return addDelivery(output, messages, firstNumber, Long.MAX_VALUE, maxBytes, lostGeneration);
+    }
+
+    /** Adds the delivery of one batch that ends at {@code maxNumber} at the latest, and returns its last pair number. */
+    public long addDelivery(
+            MessageCommands output,
+            MessageQueue messages,
+            long firstNumber,
+            long maxNumber,
+            long maxBytes,
+            long lostGeneration) {
         MessageStream stream = addStreamStart(output, firstNumber);
-        long lastNumber = messages.findBatchEnd(firstNumber, getStreamEnd(stream.generation()), maxBytes);
+        long lastNumber =
+                messages.findBatchEnd(firstNumber, Math.min(maxNumber, getStreamEnd(stream.generation())), maxBytes);
         long lastHash = stream.generation() < lostGeneration ? RunningHash.UNKNOWN : messages.getHash(lastNumber);
         output.addDelivery(stream.getEpoch(), messages, firstNumber, lastNumber, lastHash);
         return lastNumber;

@@ -246,7 +246,7 @@ public final class Outbox {
         return (long) pairs.size() * PAIR_HEAP_BYTES + 2 * backlogBytes;
     }
 
-    long getContentHash() {
+    public long getContentHash() {
         return contentHash;
     }
 

@@ -379,6 +379,11 @@ public final class ShardState {
         terms.addEntry(index, term, resultsHash);
     }
 
+    /** Returns a hash of all results and sent messages. */
+    public long getOutputHash() {
+        return Hashing.combine(terms.getLastResultsHash(), messages.getOutbox().getContentHash());
+    }
+
     public CommittedTerms getTerms() {
         return terms;
     }

@@ -1,14 +1,11 @@
 package io.fencelog.ledger.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fencelog.api.table.LongTable;
 import io.fencelog.client.FencelogClient;
 import io.fencelog.client.admin.ClusterAdmin;
-import io.fencelog.ledger.LedgerOperation.Credit;
 import io.fencelog.ledger.LedgerStatus;
-import io.fencelog.ledger.MissingCredits;
 import io.fencelog.node.Node;
 import io.fencelog.testkit.EmbeddedCluster;
 import io.fencelog.testkit.Polling;
@@ -26,7 +23,7 @@ class FlippedBitTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
     @Test
-    void onlyTheLeaderHaltsAndTheDisplacedCreditIsPosted() throws IOException {
+    void onlyTheLeaderHaltsAndItsWrongCreditIsNotPaid() throws IOException {
         try (EmbeddedCluster cluster = EmbeddedCluster.builder()
                         .shards(2)
                         .stateMachine("ledger")
@@ -42,7 +39,6 @@ class FlippedBitTest {
             int leaderId = cluster.awaitLeader(1);
 
             findBalances(cluster, leaderId).put(1, 100 ^ (1L << 40));
-            // The client gets the majority's result, but the leader has sent the credit of its own.
             assertThat(ledger.transfer(1, 5, 5000).join())
                     .isInstanceOfSatisfying(
                             LedgerOutcome.Refused.class,
@@ -52,24 +48,13 @@ class FlippedBitTest {
                     () -> "a halted replica",
                     () -> !findHaltedNodeIds(cluster).isEmpty());
 
-            assertThatThrownBy(() -> ledger.transferAndCredit(1, 4, 30).join())
-                    .hasCauseInstanceOf(CreditPendingException.class);
-            admin.resumeMessages(1, 0).join();
-            Polling.waitUntil(
-                    TIMEOUT,
-                    () -> "the dispute",
-                    () -> client.describeMessages(0).join().get(1).skippedCount() == 1);
-            AuditReport report = LedgerAudit.run(client).join();
-            assertThat(report.missingCredits()).containsExactly(new MissingCredits(1, 0, 1, 1, true));
-            assertThat(report.unpaidCredits()).containsExactly(new AuditReport.UnpaidCredit(1, 1, 4, 30));
-            assertThat(LedgerAudit.postMissingCredit(client, new Credit(1, 1, 4, 30))
-                            .join())
-                    .isEqualTo(LedgerStatus.OK);
+            ledger.transferAndCredit(1, 4, 30).join();
             ledger.transferAndCredit(1, 4, 2).join();
             assertThat(ledger.getBalance(4).join()).isEqualTo(32);
-            assertThat(LedgerAudit.run(client).join().violations())
-                    .containsExactly(
-                            "the clearing accounts of shards 0 and 1 sum to -5000, but their unpaid transfers to 0");
+            assertThat(ledger.getBalance(5).join()).isZero();
+            AuditReport report = LedgerAudit.run(client).join();
+            assertThat(report.missingCredits()).isEmpty();
+            assertThat(report.violations()).isEmpty();
             assertThat(findHaltedNodeIds(cluster)).containsExactly(leaderId);
         }
     }
