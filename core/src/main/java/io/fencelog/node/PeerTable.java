@@ -176,8 +176,8 @@ final class PeerTable implements Peers {
         }
         if (message instanceof RaftMessage.Row row) {
             bundles.addRow(nodeId, row);
-        } else if (message instanceof RaftMessage.LogChunk) {
-            network.send(nodeId, TrafficClass.BULK, message);
+        } else if (message instanceof RaftMessage.LogChunk chunk) {
+            network.send(nodeId, RaftMessage.LogFetch.getAnswerClass(chunk.nonce()), message);
         } else {
             network.send(nodeId, replication ? TrafficClass.REPLICATION : TrafficClass.CONTROL, message);
         }
@@ -189,13 +189,13 @@ final class PeerTable implements Peers {
     }
 
     @Override
-    public boolean isBulkCongested(int nodeId) {
-        return network.isCongested(nodeId, TrafficClass.BULK);
+    public boolean isConnectionCongested(int nodeId, TrafficClass trafficClass) {
+        return network.isCongested(nodeId, trafficClass);
     }
 
     @Override
-    public boolean isBulkReceiving(int nodeId) {
-        return network.isReceiving(nodeId, TrafficClass.BULK);
+    public boolean isConnectionReceiving(int nodeId, TrafficClass trafficClass) {
+        return network.isReceiving(nodeId, trafficClass);
     }
 
     @Override

@@ -69,7 +69,7 @@ final class StartupDonor {
                 && log.getEntry(fetch.lastIndex()).term() == fetch.lastTerm();
         network.send(
                 senderId,
-                TrafficClass.BULK,
+                RaftMessage.LogFetch.getAnswerClass(fetch.nonce()),
                 new RaftMessage.LogChunk(
                         fetch.shard(),
                         Math.max(log.term(), findLastTerm(fetch.shard())),

@@ -2,15 +2,21 @@ package io.fencelog.raft;
 
 import io.fencelog.protocol.EntrySlice;
 import io.fencelog.protocol.RaftMessage;
+import io.fencelog.protocol.TrafficClass;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Copies entries into a recovering replica's log, from the peers whose answers to its probes are ahead of that log. */
 final class LogCopier {
+    private static final Logger LOG = LoggerFactory.getLogger(LogCopier.class);
+
     /** A chunk is overdue once its donor answers a probe that was sent this long after the fetch, plus {@link #queuedMillis}. */
     private static final long CHUNK_TIMEOUT_MILLIS = 1000;
 
@@ -33,6 +39,9 @@ final class LogCopier {
     private final ShardContext context;
     private final RaftLog log;
     private final PeerProbes probes;
+
+    /** The connection for the chunks of each donor whose fetch has timed out. */
+    private final Map<Integer, TrafficClass> answerClassesByDonor = new TreeMap<>();
 
     /** Its nonce tells its answers from those of any earlier fetch, also of an earlier boot. */
     private RaftMessage.@Nullable LogFetch pending;
@@ -95,11 +104,12 @@ final class LogCopier {
             return;
         }
         long answerAgeMillis = probes.getAnswerAgeMillis(donorId);
-        if (context.getPeers().isBulkReceiving(donorId)) {
+        if (context.getPeers().isConnectionReceiving(donorId, getAnswerClass())) {
             queuedMillis += context.getNowMillis() - checkMillis;
         }
         checkMillis = context.getNowMillis();
         if (getWaitedMillis() - queuedMillis - answerAgeMillis >= CHUNK_TIMEOUT_MILLIS) {
+            switchAnswerClass();
             abandonDonor();
         } else if (answerAgeMillis >= DONOR_TIMEOUT_MILLIS
                 || expectedIndex < log.getCommitIndex()
@@ -107,6 +117,28 @@ final class LogCopier {
                 || isDonorSuperseded(fetch)) {
             pending = null;
         }
+    }
+
+    private TrafficClass getAnswerClass() {
+        return answerClassesByDonor.getOrDefault(donorId, TrafficClass.BULK);
+    }
+
+    /**
+     * A donor that answers probes never counts as a fault, so its chunks must be able to use the connection of those
+     * answers. That one comes last, because a chunk delays its heartbeats.
+     */
+    private void switchAnswerClass() {
+        TrafficClass nextClass = switch (getAnswerClass()) {
+            case BULK -> TrafficClass.REPLICATION;
+            case REPLICATION -> TrafficClass.CONTROL;
+            case CONTROL -> TrafficClass.BULK;
+        };
+        answerClassesByDonor.put(donorId, nextClass);
+        LOG.info(
+                "shard={}: a log fetch from node {} timed out; the next uses the {} connection",
+                context.shard(),
+                donorId,
+                nextClass);
     }
 
     /** Starts to fetch from the best donor, unless a fetch is pending or no peer is ahead. */
@@ -202,7 +234,9 @@ final class LogCopier {
             expectedIndex = copiedIndex;
             restartTimeout(0);
         } else if (copiedIndex < fetch.lastIndex()) {
-            int chunkCount = Math.min(MAX_CHUNK_COUNT, CHUNK_COUNT_FACTOR * fetch.chunkCount());
+            int chunkCount = getAnswerClass() == TrafficClass.CONTROL
+                    ? 1
+                    : Math.min(MAX_CHUNK_COUNT, CHUNK_COUNT_FACTOR * fetch.chunkCount());
             fetchAfter(copiedIndex, fetch.lastIndex(), fetch.lastTerm(), chunkCount);
         } else {
             pending = null;
@@ -255,7 +289,7 @@ final class LogCopier {
     }
 
     private void fetchAfter(long previousIndex, long lastIndex, long lastTerm, int chunkCount) {
-        long nonce = context.node().random().nextLong();
+        long nonce = RaftMessage.LogFetch.createNonce(context.node().random().nextLong(), getAnswerClass());
         pending = new RaftMessage.LogFetch(
                 context.shard(), context.getTerm(), nonce, previousIndex, lastIndex, lastTerm, chunkCount);
         expectedIndex = previousIndex;

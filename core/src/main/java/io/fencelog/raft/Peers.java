@@ -1,6 +1,7 @@
 package io.fencelog.raft;
 
 import io.fencelog.protocol.RaftMessage;
+import io.fencelog.protocol.TrafficClass;
 
 /** The other nodes, as the replicas of one node see them. */
 public interface Peers {
@@ -9,11 +10,11 @@ public interface Peers {
     /** Returns whether replication to {@code nodeId} should wait for its connection to drain. */
     boolean isCongested(int nodeId);
 
-    /** Like {@link #isCongested}, for the connection that carries each {@link RaftMessage.LogChunk}. */
-    boolean isBulkCongested(int nodeId);
+    /** Like {@link #isCongested}, for the connection that carries a {@link RaftMessage.LogChunk}. */
+    boolean isConnectionCongested(int nodeId, TrafficClass trafficClass);
 
     /** Returns whether part of a message has arrived on that connection, so that later ones wait for bandwidth. */
-    boolean isBulkReceiving(int nodeId);
+    boolean isConnectionReceiving(int nodeId, TrafficClass trafficClass);
 
     /** Returns the time since the last message of any shard from {@code nodeId}. */
     long getSilenceMillis(int nodeId);

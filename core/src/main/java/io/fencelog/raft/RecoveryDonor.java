@@ -5,6 +5,7 @@ import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.Membership;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.RaftMessage;
+import io.fencelog.protocol.TrafficClass;
 import java.util.List;
 import org.agrona.collections.IntHashSet;
 
@@ -61,6 +62,8 @@ final class RecoveryDonor {
     private void sendCachedEntries(Answer answer) {
         RaftLog log = context.log();
         long previousIndex = answer.fetch().previousIndex();
+        TrafficClass answerClass =
+                RaftMessage.LogFetch.getAnswerClass(answer.fetch().nonce());
         boolean continued = true;
         for (int count = 1; continued; count++) {
             // Entries that were appended since the probe would otherwise cost another round trip.
@@ -69,7 +72,7 @@ final class RecoveryDonor {
             continued = count < answer.fetch().chunkCount()
                     && previousIndex + entries.size() < answer.fetch().lastIndex()
                     && !context.state().isAwaitingFsync()
-                    && !context.getPeers().isBulkCongested(answer.peerId());
+                    && !context.getPeers().isConnectionCongested(answer.peerId(), answerClass);
             sendChunk(answer, previousIndex, log.getDigest(previousIndex), false, continued, entries);
             previousIndex += entries.size();
         }

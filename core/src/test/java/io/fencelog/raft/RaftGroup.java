@@ -3,6 +3,7 @@ package io.fencelog.raft;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.Membership;
 import io.fencelog.protocol.RaftMessage;
+import io.fencelog.protocol.TrafficClass;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -209,7 +210,7 @@ final class RaftGroup {
         public void onRecovered(boolean rejoined) {}
 
         @Override
-        public boolean isBulkCongested(int peerId) {
+        public boolean isConnectionCongested(int peerId, TrafficClass trafficClass) {
             return false;
         }
 
@@ -219,7 +220,7 @@ final class RaftGroup {
         }
 
         @Override
-        public boolean isBulkReceiving(int nodeId) {
+        public boolean isConnectionReceiving(int nodeId, TrafficClass trafficClass) {
             return false;
         }
 

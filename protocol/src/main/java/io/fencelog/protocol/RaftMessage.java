@@ -114,11 +114,27 @@ public sealed interface RaftMessage extends PeerMessage {
     /**
      * Requests the entries after {@code previousIndex} of the log that ends at {@code lastIndex} and {@code lastTerm}, in
      * up to {@code chunkCount} consecutive answers.
+     *
+     * @param nonce identifies the answers, and selects their connection; see {@link #createNonce}
      */
     record LogFetch(int shard, long term, long nonce, long previousIndex, long lastIndex, long lastTerm, int chunkCount)
             implements RaftMessage {
         /** The {@code previousIndex} of a probe for a late chunk. Its empty answer follows the chunk on their connection, and so reveals a loss. */
         public static final long PROBE = -1;
+
+        private static final long TRAFFIC_CLASS_MASK = 3;
+        private static final List<TrafficClass> ANSWER_CLASSES =
+                List.of(TrafficClass.BULK, TrafficClass.REPLICATION, TrafficClass.CONTROL);
+
+        /** Returns {@code randomBits} with the traffic class of the answers in its lowest two bits. */
+        public static long createNonce(long randomBits, TrafficClass answerClass) {
+            return (randomBits & ~TRAFFIC_CLASS_MASK) | ANSWER_CLASSES.indexOf(answerClass);
+        }
+
+        /** Returns the traffic class of each {@link LogChunk} with {@code nonce}. */
+        public static TrafficClass getAnswerClass(long nonce) {
+            return ANSWER_CLASSES.get((int) (nonce & TRAFFIC_CLASS_MASK) % ANSWER_CLASSES.size());
+        }
     }
 
     /**

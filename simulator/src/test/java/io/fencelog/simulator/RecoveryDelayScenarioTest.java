@@ -3,6 +3,7 @@ package io.fencelog.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.protocol.RaftMessage;
+import io.fencelog.protocol.TrafficClass;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -44,6 +45,33 @@ class RecoveryDelayScenarioTest extends Scenario {
 
         assertThat(getReplica(3).isRecovering()).isFalse();
         assertThat(getLog(3).getLastIndex()).isGreaterThan(getLog(2).getLastIndex());
+    }
+
+    @Test
+    void tailIsCopiedWithoutTheBulkConnection() {
+        checkTailIsCopied(List.of(TrafficClass.BULK));
+    }
+
+    @Test
+    void tailIsCopiedWithOnlyTheControlConnection() {
+        checkTailIsCopied(List.of(TrafficClass.BULK, TrafficClass.REPLICATION));
+    }
+
+    private void checkTailIsCopied(List<TrafficClass> droppedClasses) {
+        ActiveFault loss = network.dropPackets(packet -> packet.message() instanceof RaftMessage.AppendEntries);
+        var unused = sendAppend(1, 1);
+        events.runFor(50);
+        long tailIndex = getLog(1).getDurableIndex();
+        long tailTerm = getLog(1).getLastTerm();
+        assertThat(tailIndex).isGreaterThan(getLog(2).getLastIndex());
+        crashNodes(ALL_NODE_IDS);
+        loss.heal();
+        network.dropPackets(packet -> packet.senderId() == 1 && droppedClasses.contains(packet.trafficClass()));
+
+        startNodes(ALL_NODE_IDS);
+
+        simulation.checkWritesResume();
+        assertThat(getLog(2).getDigest(tailIndex).term()).isEqualTo(tailTerm);
     }
 
     @Test
