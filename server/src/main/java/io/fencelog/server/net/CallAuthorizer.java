@@ -108,8 +108,7 @@ public final class CallAuthorizer {
     private Reply.@Nullable Failure findRefusal(Caller caller, int shard, Request request) {
         if (lacksRevocations.getAsBoolean()) {
             return new Reply.Failure(
-                    ErrorCode.UNAVAILABLE,
-                    "this node started on an empty directory, and no peer has told it the revoked certificates yet");
+                    ErrorCode.UNAVAILABLE, "this node has yet to learn the revoked certificates from its peers");
         }
         String denial = AccessPolicy.findDenial(caller, request);
         if (denial != null) {

@@ -237,9 +237,10 @@ final class PeerConnection extends Connection {
 
     private void deliverMessage(PeerLink source, PeerMessage message) {
         boolean enablesCalls =
-                message instanceof Message.Topology && transport.getSockets().lacksRevocations();
+                message instanceof Message.Topology && transport.getSockets().awaitsFirstRevocations();
         if (enablesCalls || transport.getAdmission().isMember(source.getPeerId())) {
             revocations.applyReceivedEntries();
+            transport.getSockets().trackExchange(revocations);
             if (source.getTrafficClass() == TrafficClass.CONTROL) {
                 revocations.fetchMissingEntries();
             }

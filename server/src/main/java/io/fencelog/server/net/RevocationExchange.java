@@ -23,6 +23,10 @@ final class RevocationExchange {
 
     private boolean peerHasMore;
     private long peerDigest;
+
+    /** A lower bound of the size of the peer's set. */
+    private long peerCount;
+
     private boolean fetchPending;
 
     RevocationExchange(RevocationSet revocations, Connection connection) {
@@ -50,6 +54,8 @@ final class RevocationExchange {
         message.lines().lines().forEach(receivedEntries::add);
         peerHasMore = message.unsentCount() > 0;
         peerDigest = message.digest();
+        peerCount = Math.max(
+                peerCount, message.unsentCount() + message.lines().lines().count());
         if (fetchPending) {
             fetchPending = false;
             applyReceivedEntries();
@@ -75,6 +81,11 @@ final class RevocationExchange {
             fetchPending = true;
             connection.write(new PeerMessage.RevocationFetch());
         }
+    }
+
+    boolean hasPeerMoreEntries() {
+        return revocations.getVersion().getCount() < peerCount
+                && connection.getChannel().isOpen();
     }
 
     /** Returns whether this node refuses every certificate that the peer refused when it sent its last message. */

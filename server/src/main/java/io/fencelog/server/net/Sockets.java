@@ -26,8 +26,10 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,7 @@ public final class Sockets {
     /** The largest power of two that Netty pools with a small heap. A larger buffer is allocated for every read. */
     private static final int MIN_READ_BYTES = 16 << 10;
 
+    private final Set<RevocationExchange> unfinishedExchanges = new HashSet<>();
     private final NodeLoop loop;
     private final String clusterId;
     private final int nodeId;
@@ -71,8 +74,21 @@ public final class Sockets {
         identitySource = source;
     }
 
-    /** Returns whether this node uses TLS, began on an empty directory, and has not yet heard from a node that knows the cluster. */
+    /** Returns whether this node must execute no call, because it may accept a certificate that its peers refuse. Event loop only. */
     public boolean lacksRevocations() {
+        unfinishedExchanges.removeIf(exchange -> !exchange.hasPeerMoreEntries());
+        return !unfinishedExchanges.isEmpty() || awaitsFirstRevocations();
+    }
+
+    /** Makes {@link #lacksRevocations} true while the member of {@code exchange} is connected and has more entries. */
+    void trackExchange(RevocationExchange exchange) {
+        if (exchange.hasPeerMoreEntries()) {
+            unfinishedExchanges.add(exchange);
+        }
+    }
+
+    /** Returns whether this node uses TLS, began on an empty directory, and has not yet heard from a node that knows the cluster. */
+    boolean awaitsFirstRevocations() {
         NodeIdentity identity = identitySource.get();
         return tls != null && identity.startedEmpty() && identity.cluster().instanceId() == 0;
     }

@@ -21,7 +21,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -75,6 +77,23 @@ class RevocationExchangeTest {
 
         assertThat(takeNext(receiver.peerMessages)).isEqualTo(POLL);
         assertThat(takeNext(receiver.peerMessages)).isEqualTo(PeerConnection.PROBE);
+    }
+
+    @Test
+    void nodeWithDataExecutesNoCallUntilItHasFetchedTheSet() throws Exception {
+        NodeIdentity identity = new NodeIdentity(ClusterIdentity.UNKNOWN, 1, 1, false);
+        receiver.runOnLoop(() -> receiver.peers.setAdmission(
+                new PeerAdmission(1, identity, createMetadata(0, sender), TimeSource.SYSTEM)));
+        BlockingQueue<Boolean> refusals = new LinkedBlockingQueue<>();
+        receiverTls.getRevocations().setGrowthListener(() -> {
+            if (receiverTls.getRevocations().getVersion().getCount() > ENTRY_COUNT - 256) {
+                refusals.add(receiver.peers.getSockets().lacksRevocations());
+            }
+        });
+
+        sender.sendToPeer(1, POLL);
+
+        assertThat(List.of(takeNext(refusals), takeNext(refusals))).containsExactly(true, false);
     }
 
     @Test
