@@ -29,9 +29,13 @@ final class StoredShardSet {
     /** Includes the shards whose replica was replaced by an empty one. */
     void removeDeletedShards(ReplicaSet replicas) {
         for (int shard = findNextShard(0); shard >= 0; shard = findNextShard(shard + 1)) {
-            Replica replica = replicas.find(shard);
-            setMember(shard, replica != null && !replica.isLogEmpty());
+            setMember(shard, hasLog(replicas, shard));
         }
+    }
+
+    static boolean hasLog(ReplicaSet replicas, int shard) {
+        Replica replica = replicas.find(shard);
+        return replica != null && !replica.isLogEmpty();
     }
 
     void setMember(int shard, boolean member) {

@@ -91,9 +91,10 @@ public final class Admission {
         return heldReplyBytes > maxBytes / 2;
     }
 
-    /** Limits the replies that no pause prevents: those to retries, and to reads in progress. */
-    boolean canHoldReply() {
-        return heldReplyBytes < maxBytes + 8L * Limits.MAX_PAYLOAD_BYTES;
+    /** Limits the replies that no pause prevents: those to retries, and to reads in progress. Those to new writes have a reserve. */
+    boolean canHoldReply(Reply reply) {
+        long reserveBytes = reply instanceof Reply.Applied ? maxBytes : 0;
+        return heldReplyBytes < maxBytes + 8L * Limits.MAX_PAYLOAD_BYTES + reserveBytes;
     }
 
     void recordConfirmationDelay(long delayMillis) {

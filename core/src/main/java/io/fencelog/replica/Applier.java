@@ -43,7 +43,8 @@ final class Applier {
     private long resultsHashBeforeTask;
     private LongLongConsumer hashListener = (index, hash) -> {};
     private boolean hasRecoveredKeys;
-    private boolean hasReplayMismatch;
+    private IndexRange replayedIndexes = IndexRange.EMPTY;
+    private IndexRange mismatchedIndexes = IndexRange.EMPTY;
     private @Nullable String failure;
 
     /** While set, a worker owns {@link #batch} and the state. The reader and the index stay with the event loop. */
@@ -235,16 +236,25 @@ final class Applier {
         }
     }
 
-    boolean hasReplayMismatch() {
-        return hasReplayMismatch;
+    IndexRange getReplayedIndexes() {
+        return replayedIndexes;
+    }
+
+    IndexRange getMismatchedIndexes() {
+        return mismatchedIndexes;
     }
 
     private void replayEntry(AppliedEntry stored) {
         if (failure == null) {
             batch.entries = List.of(EntrySlice.of(stored.entry()));
             batch.applyTo(applied.state, false, () -> true);
-            hasReplayMismatch |= !batch.results.isEmpty()
-                    && !Arrays.equals(batch.results.get(0).results(), stored.results());
+            if (!batch.results.isEmpty()) {
+                long index = stored.entry().index();
+                replayedIndexes = replayedIndexes.extendTo(index);
+                if (!Arrays.equals(batch.results.get(0).results(), stored.results())) {
+                    mismatchedIndexes = mismatchedIndexes.extendTo(index);
+                }
+            }
             indexResults();
             batch.clear();
         }

@@ -11,6 +11,7 @@ import io.fencelog.raft.RaftLog;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -77,11 +78,12 @@ final class ReadQueue {
         }
     }
 
-    /** Returns whether polls became due, whose round the next flush sends. */
-    boolean serveConfirmed() {
+    /** Serves reads until {@code isPaused}. Returns whether polls became due, whose round the next flush sends. */
+    boolean serveConfirmed(BooleanSupplier isPaused) {
         boolean hadBacklog = hasBacklog();
         flushResultBytes = 0;
         while (!pendingReads.isEmpty()
+                && !isPaused.getAsBoolean()
                 && flushResultBytes < MAX_RESULT_BYTES_PER_FLUSH
                 && pendingReads.element().round() <= leader.getConfirmedReadRound()
                 && pendingReads.element().readIndex() <= applied.getIndex()) {

@@ -287,7 +287,7 @@ public final class Replica {
 
         boolean due = haltReason == null && tryStartService();
         if (service != null) {
-            due |= !unconfirmedReplies.isSaturated() && service.reads.serveConfirmed();
+            due |= !unconfirmedReplies.isSaturated() && service.reads.serveConfirmed(unconfirmedReplies::isSaturated);
             service.deliveryWaits.serveDelivered();
         }
         if (haltReason == null) {
@@ -545,7 +545,17 @@ public final class Replica {
 
     /** Returns whether the replay at start-up computed other results than the segments hold. */
     public boolean hasReplayMismatch() {
-        return applier.hasReplayMismatch();
+        return !getMismatchedIndexes().isEmpty();
+    }
+
+    /** Returns the entries whose stored results this boot has compared with their replay. */
+    public IndexRange getReplayedIndexes() {
+        return applier.getReplayedIndexes();
+    }
+
+    /** Returns the first and the last of {@link #getReplayedIndexes} whose results differed. */
+    public IndexRange getMismatchedIndexes() {
+        return applier.getMismatchedIndexes();
     }
 
     /** See {@link StateVerifier#isTied}. A tied leader refuses every request. */

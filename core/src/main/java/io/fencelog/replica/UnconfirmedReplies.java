@@ -41,6 +41,9 @@ final class UnconfirmedReplies {
     private final Map<Integer, Voter> votersById = new HashMap<>();
     private OptionalLong confirmedHash = OptionalLong.empty();
 
+    /** A majority has computed this replica's results through this index. */
+    private long confirmedIndex;
+
     private record HeldReply(
             long index, long resultsHash, long startMillis, long bytes, Reply reply, Consumer<Reply> callback) {}
 
@@ -61,14 +64,18 @@ final class UnconfirmedReplies {
 
     /** Passes {@code reply} to {@code callback} once the results so far are confirmed, or else a failure with an unknown outcome. */
     void addReply(Reply reply, Consumer<Reply> callback) {
+        if (isConfirmed(applier.getResultsHash())) {
+            confirmedIndex = applier.getAppliedIndex();
+        }
         boolean hasStoredResults = reply instanceof Reply.Verdicts || reply instanceof Reply.Entries;
         if (hasStoredResults && replica.hasDisputedResults()) {
             callback.accept(createFailure());
         } else if (!(hasStoredResults || reply instanceof Reply.Applied || reply instanceof Reply.Value)
-                || !needsConfirmation()) {
+                || !needsConfirmation()
+                || isConfirmedPage(reply)) {
             callback.accept(reply);
         } else if (replica.getHaltReason() != null
-                || (!replies.isEmpty() && !context.admission().canHoldReply())) {
+                || (!replies.isEmpty() && !context.admission().canHoldReply(reply))) {
             callback.accept(createFailure());
         } else {
             holdReply(reply, callback);
@@ -123,6 +130,7 @@ final class UnconfirmedReplies {
             } else if (hasMajorityAt(first.index())) {
                 context.admission().recordConfirmationDelay(getBacklogDelayMillis());
                 confirmedHash = OptionalLong.of(first.resultsHash());
+                confirmedIndex = first.index();
                 completeFirst(first.reply());
             } else if (context.getNowMillis() - first.startMillis() >= timeoutMillis) {
                 completeFirst(createFailure());
@@ -137,6 +145,7 @@ final class UnconfirmedReplies {
     /** Fails the held replies and forgets the reports, because the state has halted or is being replaced. */
     void failAll() {
         votersById.clear();
+        confirmedIndex = 0;
         while (!replies.isEmpty()) {
             completeFirst(createFailure());
         }
@@ -179,6 +188,12 @@ final class UnconfirmedReplies {
         return replica.getShard() != ClusterMetadata.METADATA_SHARD
                 && replica.getMembership().getMajority() > 1
                 && !isConfirmed(applier.getResultsHash());
+    }
+
+    private boolean isConfirmedPage(Reply reply) {
+        return reply instanceof Reply.Entries page
+                && !page.entries().isEmpty()
+                && page.entries().get(page.entries().size() - 1).entry().index() <= confirmedIndex;
     }
 
     private boolean isConfirmed(long resultsHash) {

@@ -15,7 +15,7 @@ public enum NodeValue {
     DISK_PROBE(30),
     OUTVOTED_SHARDS(42),
     UNCONFIRMED_COPIES(43),
-    REPLAY_MISMATCHES(71),
+    REPLAY_MISMATCHES(73),
     TIED_SHARDS(72);
 
     private final int key;

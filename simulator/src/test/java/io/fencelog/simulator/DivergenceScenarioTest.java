@@ -417,6 +417,24 @@ class DivergenceScenarioTest extends Scenario {
     }
 
     @Test
+    void replayWithTheCorrectMachineClearsTheMismatchOfAWrongOne() {
+        commitOddTransfer();
+        events.runFor(3000);
+        crashNodes(ALL_NODE_IDS);
+        cluster.getNode(3).invertsTransfers = true;
+        cluster.getNode(3).start();
+        events.runFor(1000);
+        assertThat(getReplica(3).hasReplayMismatch()).isTrue();
+        crashNodes(List.of(3));
+        cluster.getNode(3).invertsTransfers = false;
+        startNodes(ALL_NODE_IDS);
+        writeAndCompareHashes();
+
+        assertThat(findHaltedNodeIds()).isEmpty();
+        assertThat(getReplica(3).hasDisputedResults()).isFalse();
+    }
+
+    @Test
     void undecidedReplayMismatchOutlivesASnapshotAndARestart() {
         storeWrongResultAndStartBareMajority();
         getReplica(3).saveSnapshot();

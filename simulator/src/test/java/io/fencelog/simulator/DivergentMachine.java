@@ -32,10 +32,16 @@ final class DivergentMachine implements InvocationHandler {
     }
 
     static StateMachine wrap(StateMachine delegate, Runnable applyListener) {
+        return wrap(delegate, applyListener, false);
+    }
+
+    static StateMachine wrap(StateMachine delegate, Runnable applyListener, boolean invertsTransfers) {
+        DivergentMachine handler = new DivergentMachine(delegate, applyListener);
+        handler.invertsTransfers = invertsTransfers;
         return (StateMachine) Proxy.newProxyInstance(
                 StateMachine.class.getClassLoader(),
                 delegate.getClass().getInterfaces(),
-                new DivergentMachine(delegate, applyListener));
+                handler);
     }
 
     /** Adds {@code hashError} to every later state hash of {@code replica}. No snapshot holds it, so a restart removes it. */

@@ -81,7 +81,7 @@ final class NodeProcess {
                 admission,
                 machine.clock,
                 context.random().split(),
-                () -> DivergentMachine.wrap(new LedgerStateMachine(), this::chargeStep),
+                () -> DivergentMachine.wrap(new LedgerStateMachine(), this::chargeStep, machine.invertsTransfers),
                 context.coverage(),
                 new CallLimits.Reads(8192, 4 << 20),
                 metadata -> {

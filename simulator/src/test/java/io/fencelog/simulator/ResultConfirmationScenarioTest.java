@@ -13,6 +13,7 @@ import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A leader answers only with results that a majority has computed. */
@@ -84,6 +85,42 @@ class ResultConfirmationScenarioTest extends Scenario {
         loss.heal();
         assertThat(awaitReply(delayed)).isInstanceOf(Reply.Applied.class);
         assertThat(awaitReply(page)).isInstanceOf(Reply.Entries.class);
+    }
+
+    @Test
+    void pageOfConfirmedRecordsWaitsForNoLaterResult() {
+        long offset = getEndOffset();
+        assertThat(awaitReply(sendAppend(1, 1))).isInstanceOf(Reply.Applied.class);
+        ActiveFault loss = dropReportsAfterNode(2);
+        CompletableFuture<Reply> append = sendAppend(1, 2);
+        events.runFor(100);
+        CompletableFuture<Reply> confirmedPage = sendCall(1, new Request.Read(offset, 1, 1024, 0, 0));
+        CompletableFuture<Reply> unconfirmedPage = sendCall(1, new Request.Read(offset, 2, 1024, 0, 0));
+        events.runFor(100);
+
+        assertThat(confirmedPage).isCompletedWithValueMatching(Reply.Entries.class::isInstance);
+        assertThat(unconfirmedPage).isNotDone();
+        loss.heal();
+        assertThat(awaitReply(append)).isInstanceOf(Reply.Applied.class);
+    }
+
+    @Test
+    void pollsBeyondTheLimitOfHeldRepliesWaitInsteadOfFailing() {
+        startCluster(Profile.createForBacklogs(1));
+        Request poll = new Request.Read(getEndOffset(), 1, 1024, 1000, 0);
+        List<CompletableFuture<Reply>> pages =
+                Stream.generate(() -> sendCall(1, poll)).limit(100).toList();
+        events.runFor(50);
+        Payment deposit = Payment.createDeposit(simulation.context, SHARD, 900_000);
+        Request append = new Command.Append(RecordBatch.encode(SESSION, 1, List.of(deposit)));
+
+        assertThat(awaitReply(sendCall(1, append))).isInstanceOf(Reply.Applied.class);
+        for (CompletableFuture<Reply> page : pages) {
+            assertThat(awaitReply(page))
+                    .isInstanceOfSatisfying(
+                            Reply.Entries.class,
+                            entries -> assertThat(entries.entries()).hasSize(1));
+        }
     }
 
     private ActiveFault dropReportsAfterNode(int nodeId) {

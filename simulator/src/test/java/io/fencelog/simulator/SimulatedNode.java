@@ -26,6 +26,9 @@ final class SimulatedNode {
     private @Nullable NodeProcess process;
     private boolean decommissioned;
 
+    /** Applies {@link DivergentMachine#invertOddTransfers} to each new state machine, and so to its replay. */
+    boolean invertsTransfers;
+
     /** How a process ends. */
     enum CrashMode {
         /** The operating system closes its connections and keeps its unsynced writes in the page cache. */
