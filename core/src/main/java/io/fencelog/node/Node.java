@@ -444,7 +444,7 @@ public final class Node {
         metadataReads.tick();
         enrollment.tick(metadataSync);
         snapshots.tick();
-        replicas.evictLogs(tuning.logCacheBytes());
+        replicas.evictLogs(tuning.logCacheBytes(), replicaContext.admission().takeOversizedResults());
 
         positions.tick(nowMillis, this::isDiskVerified);
         commitMarks.tick(nowMillis, health.isStopping());

@@ -107,8 +107,8 @@ final class ReplicaSet {
     }
 
     /** Evicts the same fraction from every log, so that all shards keep about the same span of time in memory. */
-    void evictLogs(long maxBytes) {
-        if (++unmeasuredTickCount * MEASURED_LOGS_PER_TICK < all.size()) {
+    void evictLogs(long maxBytes, boolean hasOversizedResults) {
+        if (!hasOversizedResults && ++unmeasuredTickCount * MEASURED_LOGS_PER_TICK < all.size()) {
             return;
         }
         unmeasuredTickCount = 0;

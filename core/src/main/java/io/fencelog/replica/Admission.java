@@ -51,6 +51,11 @@ public final class Admission {
                 Math.max((double) uncommittedBytes / maxBytes, (double) storage.getBacklogBytes() / maxBacklogBytes));
     }
 
+    /** Returns whether any shard has cached oversized results since the last call. */
+    public boolean takeOversizedResults() {
+        return results.takeNewResults();
+    }
+
     /** Returns why new records are refused now, or null. An overload refuses no other command, so Resolve keeps working. */
     Reply.@Nullable Failure findRefusal(Membership membership) {
         Reply.Failure refusal = findDiskRefusal(membership, ReserveLevel.APPENDS);

@@ -2,6 +2,7 @@ package io.fencelog.replica;
 
 import io.fencelog.api.internal.MachineFailures;
 import io.fencelog.protocol.AppliedEntry;
+import io.fencelog.protocol.EntryCompression;
 import io.fencelog.protocol.EntrySlice;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.Reply;
@@ -33,7 +34,7 @@ final class ApplyBatch {
     /** The size of the applied entries or of their messages, with {@link #MIN_OPERATION_BYTES} as a floor. */
     long replayBytes;
 
-    /** The size of the results that exceed their entries by {@link #MIN_OVERSIZED_RESULT_BYTES}. */
+    /** The size of the results that exceed their entries by {@link #MIN_OVERSIZED_RESULT_BYTES}: each, or together if each is twice its entry. */
     long oversizedResultBytes;
 
     /** Whether the last applied records were smaller than their results. It outlasts {@link #clear}. */
@@ -51,6 +52,7 @@ final class ApplyBatch {
     /** Applies at least one entry, and further ones until {@code isOver}. */
     void applyTo(ShardState state, boolean needsReplies, BooleanSupplier isOver) {
         long excessResultBytes = 0;
+        long amplifiedBytes = 0;
         try {
             do {
                 LogEntry entry = entries.get(results.size()).toEntry();
@@ -62,7 +64,11 @@ final class ApplyBatch {
                     int excessBytes = result.results().length - entry.data().length;
                     hasLargeResults = excessBytes > 0;
                     excessResultBytes += excessBytes;
-                    oversizedResultBytes += excessBytes >= MIN_OVERSIZED_RESULT_BYTES ? excessBytes : 0;
+                    if (excessBytes >= MIN_OVERSIZED_RESULT_BYTES
+                            || result.results().length > 2L * EntryCompression.getOriginalLength(entry)) {
+                        amplifiedBytes += excessBytes;
+                        oversizedResultBytes = amplifiedBytes >= MIN_OVERSIZED_RESULT_BYTES ? amplifiedBytes : 0;
+                    }
                 }
                 results.add(result);
                 resultsHashes.addLong(state.getOutputHash());

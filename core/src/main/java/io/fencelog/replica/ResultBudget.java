@@ -20,6 +20,11 @@ final class ResultBudget {
     /** An upper bound of the part of storage's backlog that is oversized results. */
     private long backlogBytes;
 
+    /** The last result of {@link #hasRoom}. Without it, all batches that were queued before the backlog filled would run. */
+    private volatile boolean hasBacklogRoom = true;
+
+    private boolean hasNewResults;
+
     ResultBudget(Storage storage, Tuning tuning) {
         this.storage = storage;
         maxBytes = Math.max(MIN_LIMIT_BYTES, tuning.maxUncommittedBytes() / 2);
@@ -30,16 +35,31 @@ final class ResultBudget {
         if (backlogBytes > 0) {
             backlogBytes = Math.min(backlogBytes, storage.getBacklogBytes());
         }
-        return backlogBytes < maxBytes || !storage.tryClaimSpace(ReserveLevel.APPENDS, 0);
+        boolean hasRoom = backlogBytes < maxBytes || !storage.tryClaimSpace(ReserveLevel.APPENDS, 0);
+        if (hasBacklogRoom != hasRoom) {
+            hasBacklogRoom = hasRoom;
+        }
+        return hasRoom;
     }
 
     void addBacklogBytes(long byteCount) {
-        backlogBytes += byteCount;
+        if (byteCount > 0) {
+            backlogBytes += byteCount;
+            hasNewResults = true;
+            hasBacklogRoom = backlogBytes < maxBytes;
+        }
+    }
+
+    /** Returns whether oversized results were added since the last call. */
+    boolean takeNewResults() {
+        boolean hadNewResults = hasNewResults;
+        hasNewResults = false;
+        return hadNewResults;
     }
 
     /** Returns whether a worker may start a queued batch. Thread-safe. */
     boolean hasRoomForWorker() {
-        return workerBytes.longValue() < maxBytes;
+        return hasBacklogRoom && workerBytes.longValue() < maxBytes;
     }
 
     /** Thread-safe. */

@@ -39,9 +39,7 @@ final class DivergentMachine implements InvocationHandler {
         DivergentMachine handler = new DivergentMachine(delegate, applyListener);
         handler.invertsTransfers = invertsTransfers;
         return (StateMachine) Proxy.newProxyInstance(
-                StateMachine.class.getClassLoader(),
-                delegate.getClass().getInterfaces(),
-                handler);
+                StateMachine.class.getClassLoader(), delegate.getClass().getInterfaces(), handler);
     }
 
     /** Adds {@code hashError} to every later state hash of {@code replica}. No snapshot holds it, so a restart removes it. */

@@ -30,6 +30,8 @@ public final class MessageDelivery {
     private static final long MAX_FRAME_WAIT_NANOS = 250_000;
     private static final long MAX_ENTRY_WAIT_NANOS = 1_000_000;
 
+    final HistoryReadQueue historyReads = new HistoryReadQueue();
+
     private final DeliveryHost host;
     private final List<Route> routes = new ArrayList<>();
     private final Int2ObjectHashMap<LedShard> ledShards = new Int2ObjectHashMap<>();
@@ -143,6 +145,7 @@ public final class MessageDelivery {
      * @param writing whether a WAL write is in progress, whose completion will start another loop iteration
      */
     public boolean flush(boolean writing) {
+        historyReads.startReads();
         if (routesToFlush.isEmpty() && waitingReplicas.isEmpty()) {
             return false;
         }

@@ -17,7 +17,6 @@ final class ShardSender {
 
     private static final long LARGE_BACKLOG_BYTES = 256 << 10;
     private static final long LARGE_BACKLOG_INTERVAL_MILLIS = 20;
-    private static final int MAX_READ_BYTES = 256 << 10;
 
     final DeliveryHost host;
     final Replica replica;
@@ -98,7 +97,7 @@ final class ShardSender {
 
     /** Reads this shard's history. {@code callback} does not run once the term has ended. */
     void readEntries(long fromOffset, int maxRecords, Consumer<Reply> callback) {
-        replica.getRecordReader().read(fromOffset, maxRecords, MAX_READ_BYTES, reply -> {
+        delivery.historyReads.readEntries(this, fromOffset, maxRecords, reply -> {
             if (!closed) {
                 callback.accept(reply);
             }
@@ -107,6 +106,7 @@ final class ShardSender {
 
     void close() {
         closed = true;
+        delivery.historyReads.cancelReads(this);
         replica.setSendListener(null);
         replica.setStoppedPairs(destination -> false);
         for (PairSender sender : senders) {

@@ -159,8 +159,9 @@ public final class OutboundPair {
             long maxBytes,
             long lostGeneration) {
         MessageStream stream = addStreamStart(output, firstNumber);
+        long cutNumber = Math.min(maxNumber, firstNumber + RecordBatch.CUT_RECORD_COUNT - 1);
         long lastNumber =
-                messages.findBatchEnd(firstNumber, Math.min(maxNumber, getStreamEnd(stream.generation())), maxBytes);
+                messages.findBatchEnd(firstNumber, Math.min(cutNumber, getStreamEnd(stream.generation())), maxBytes);
         long lastHash = stream.generation() < lostGeneration ? RunningHash.UNKNOWN : messages.getHash(lastNumber);
         output.addDelivery(stream.getEpoch(), messages, firstNumber, lastNumber, lastHash);
         return lastNumber;
