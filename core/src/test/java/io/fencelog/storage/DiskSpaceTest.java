@@ -10,6 +10,7 @@ import io.fencelog.storage.disk.MemoryDisk;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -138,6 +139,31 @@ class DiskSpaceTest {
         node.runUntil(() -> !node.storage.isFull());
         node.applyEntries(lastIndex + 1, lastIndex + 100);
         node.assertHistory(lastIndex + 1, lastIndex + 100);
+    }
+
+    @Test
+    void rewriteNeedsFreeSpaceOnlyForRetainedEntries() throws IOException {
+        node.stop();
+        node.options = StorageFixture.createOptions(1 << 20);
+        node.applyEntries(node.start().appliedIndex() + 1, 100);
+        node.payloadBytes = OptionalInt.of(2000);
+        node.applyEntries(101, 150);
+        node.saveSnapshot(150);
+        node.getStore().setTrimOffset(TestEntries.getEndOffset(100));
+        node.runMillis(31_000);
+        node.disk.setCapacityBytes(node.disk.getUsedBytes() + (32 << 10));
+        node.runMillis(10_000);
+        node.disk.setCapacityBytes(node.disk.getUsedBytes() + (32 << 10));
+
+        node.disk.setHook((operation, name) -> assertThat(name).as("a copy that cannot fit").doesNotStartWith("open"));
+        node.getStore().setTrimOffset(TestEntries.getEndOffset(110));
+        node.runMillis(10_000);
+        node.disk.setHook((operation, name) -> {});
+        node.getStore().setTrimOffset(TestEntries.getEndOffset(148));
+        node.runMillis(10_000);
+
+        assertThat(node.listFiles("segment")).singleElement().asString().contains("_149_150_");
+        node.assertHistory(149, 150);
     }
 
     @Test

@@ -65,7 +65,7 @@ record BlockTable(IndexRows rows, int firstBlock) {
         return block == getBlockCount() ? 1 : 1 - (double) getBytesFrom(block) / getBytesFrom(0);
     }
 
-    private long getBytesFrom(int block) {
+    long getBytesFrom(int block) {
         int lastBlock = getBlockCount() - 1;
         return getPosition(lastBlock) + getLength(lastBlock) - getPosition(block);
     }
