@@ -1,5 +1,7 @@
 package io.fencelog.backup;
 
+import io.fencelog.protocol.Chunk;
+import io.fencelog.protocol.ChunkRequest;
 import io.fencelog.storage.file.FileHeader;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +15,7 @@ record BackupContext(
         BackupDirectory directory,
         BackupOptions options,
         BackupProgress progress,
+        FetchWindow fetchWindow,
         AtomicReference<@Nullable Throwable> failure) {
     /** Verifies bytes from a leader. */
     @FunctionalInterface
@@ -39,10 +42,20 @@ record BackupContext(
 
     /** Like {@link BackupSource#repeatStep}, but ends early when any step of the backup has failed. */
     CompletableFuture<Void> repeatStep(Supplier<CompletableFuture<Boolean>> step) {
-        return source.repeatStep(() -> {
-                    Throwable firstFailure = failure.get();
-                    return firstFailure == null ? step.get() : CompletableFuture.failedFuture(firstFailure);
-                })
-                .whenComplete((unused, stepFailure) -> failure.compareAndSet(null, stepFailure));
+        return recordFailure(source.repeatStep(() -> runUnlessFailed(step)));
+    }
+
+    /** Waits for a slot of {@code fetchWindow}, and sends nothing if the backup has failed by then. */
+    CompletableFuture<Chunk> fetchChunk(int shard, ChunkRequest request) {
+        return fetchWindow.submitFetch(() -> recordFailure(runUnlessFailed(() -> source.fetchChunk(shard, request))));
+    }
+
+    private <T> CompletableFuture<T> runUnlessFailed(Supplier<CompletableFuture<T>> step) {
+        Throwable firstFailure = failure.get();
+        return firstFailure == null ? step.get() : CompletableFuture.failedFuture(firstFailure);
+    }
+
+    private <T> CompletableFuture<T> recordFailure(CompletableFuture<T> result) {
+        return result.whenComplete((unused, stepFailure) -> failure.compareAndSet(null, stepFailure));
     }
 }

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Adds one backup of a running cluster to a directory. Complete files survive a failure, and the next job continues after them. */
 public final class BackupJob {
-    /** Each has one chunk in flight, which bounds the memory. */
+    /** Each has at most one chunk in flight, which bounds the memory. */
     public static final int CONCURRENT_SHARDS = 8;
 
     /** A leader deletes a temporary checkpoint that was not saved for 15 s. */
@@ -64,7 +64,13 @@ public final class BackupJob {
         previous = numbers.isEmpty()
                 ? null
                 : directory.readBackup(Collections.max(numbers)).getManifest();
-        context = new BackupContext(source, directory, options, new BackupProgress(), new AtomicReference<>());
+        context = new BackupContext(
+                source,
+                directory,
+                options,
+                new BackupProgress(),
+                new FetchWindow(source.time()),
+                new AtomicReference<>());
     }
 
     public BackupProgress getProgress() {

@@ -42,8 +42,7 @@ final class KeyCopier {
         KeyCursor cursor = transfer == null ? findMissingRange() : transfer.next();
         return cursor.fromOrdinal() >= cursor.endOrdinal()
                 ? CompletableFuture.completedFuture(false)
-                : context.source()
-                        .fetchChunk(files.shard, new FetchKeys(files.generation, cursor))
+                : context.fetchChunk(files.shard, new FetchKeys(files.generation, cursor))
                         .thenAccept(chunk -> storeChunk(chunk.bytes()))
                         .thenApply(unused -> true);
     }

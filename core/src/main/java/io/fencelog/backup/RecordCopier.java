@@ -90,8 +90,7 @@ final class RecordCopier {
             long fromIndex = lastExtent.lastIndex() + (comparisonDue ? 0 : 1);
             return fromIndex > target.readIndex()
                     ? CompletableFuture.completedFuture(false)
-                    : context.source()
-                            .fetchChunk(
+                    : context.fetchChunk(
                                     files.shard,
                                     new FetchHistory(
                                             files.generation, fromIndex, target.readIndex(), target.trimOffset()))

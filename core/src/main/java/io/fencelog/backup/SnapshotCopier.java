@@ -38,8 +38,7 @@ final class SnapshotCopier {
                     ErrorCode.UNAVAILABLE,
                     "the copy of the snapshot of shard=%d was interrupted %d times".formatted(files.shard, MAX_LEASES));
         }
-        return context.source()
-                .fetchChunk(files.shard, new FetchSnapshot(files.generation, minIndex, 0, 0))
+        return context.fetchChunk(files.shard, new FetchSnapshot(files.generation, minIndex, 0, 0))
                 .thenApply(chunk -> chunk.isEmpty()
                         || (files.snapshots.ceilingKey(chunk.index()) == null
                                 && storePages(
@@ -50,8 +49,7 @@ final class SnapshotCopier {
 
     private CompletableFuture<Boolean> fetchNextChunk(Transfer current) {
         transfer = null;
-        return context.source()
-                .fetchChunk(files.shard, current.next())
+        return context.fetchChunk(files.shard, current.next())
                 .thenApply(chunk -> chunk.isEmpty() || storePages(current.writer(), current.pages(), chunk));
     }
 

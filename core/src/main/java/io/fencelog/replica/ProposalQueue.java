@@ -86,12 +86,17 @@ final class ProposalQueue {
     /** Returns {@code DISK_FULL} if the {@link ReserveLevel} of {@code command} has no space, or null. */
     Reply.@Nullable Failure findDiskRefusal(Command command) {
         return context.admission()
-                .findDiskRefusal(log.getMembership(), ReserveLevel.of(command, this::releasesRecords));
+                .findDiskRefusal(log.getMembership(), ReserveLevel.of(command, this::isReleaseOrRenewal));
     }
 
-    private boolean releasesRecords(Command.SetCheckpoint change) {
-        return change.isDeletion()
-                || change.offset() > state.describe().checkpoints().getOrDefault(change.consumer(), Long.MAX_VALUE);
+    private boolean isReleaseOrRenewal(Command.SetCheckpoint change) {
+        if (change.isDeletion()) {
+            return true;
+        }
+        Long savedOffset = state.describe().checkpoints().get(change.consumer());
+        return savedOffset != null
+                && (change.offset() > savedOffset
+                        || (change.offset() == savedOffset && CheckpointQuota.isTemporary(change.consumer())));
     }
 
     /** Queues {@code command}, or completes it at once with {@link #findDiskRefusal}. */

@@ -28,13 +28,17 @@ public enum ReserveLevel {
         this.reservePercent = reservePercent;
     }
 
-    /** {@code releasesRecords} tests whether a change deletes or raises a checkpoint, for which a trim may wait. */
-    public static ReserveLevel of(Command command, Predicate<Command.SetCheckpoint> releasesRecords) {
+    /**
+     * {@code isReleaseOrRenewal} tests whether a change deletes or raises a checkpoint, for which a trim may wait, or renews a
+     * temporary one, which would otherwise expire.
+     */
+    public static ReserveLevel of(Command command, Predicate<Command.SetCheckpoint> isReleaseOrRenewal) {
         return switch (command.getType()) {
             case APPEND -> APPENDS;
             case RESOLVE, STORE_LOST_KEY, STORE_KEY -> FENCES;
             case GRANT_EPOCH, OPEN, CLOSE -> TRIM_PREREQUISITES;
-            case SET_CHECKPOINT -> releasesRecords.test((Command.SetCheckpoint) command) ? ALWAYS : TRIM_PREREQUISITES;
+            case SET_CHECKPOINT ->
+                isReleaseOrRenewal.test((Command.SetCheckpoint) command) ? ALWAYS : TRIM_PREREQUISITES;
             // Only administrators and nodes send these.
             case TRIM,
                     EXPIRE_KEYS,

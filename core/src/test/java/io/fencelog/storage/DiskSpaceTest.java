@@ -155,7 +155,8 @@ class DiskSpaceTest {
         node.runMillis(10_000);
         node.disk.setCapacityBytes(node.disk.getUsedBytes() + (32 << 10));
 
-        node.disk.setHook((operation, name) -> assertThat(name).as("a copy that cannot fit").doesNotStartWith("open"));
+        node.disk.setHook((operation, name) ->
+                assertThat(name).as("a copy that cannot fit").doesNotStartWith("open"));
         node.getStore().setTrimOffset(TestEntries.getEndOffset(110));
         node.runMillis(10_000);
         node.disk.setHook((operation, name) -> {});

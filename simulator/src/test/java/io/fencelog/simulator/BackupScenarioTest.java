@@ -19,6 +19,7 @@ import io.fencelog.node.GenerationPlanner;
 import io.fencelog.protocol.BackupLayouts;
 import io.fencelog.protocol.BackupRequest;
 import io.fencelog.protocol.Chunk;
+import io.fencelog.protocol.ChunkRequest;
 import io.fencelog.protocol.ChunkRequest.FetchHistory;
 import io.fencelog.protocol.ChunkRequest.FetchSnapshot;
 import io.fencelog.protocol.Command;
@@ -258,6 +259,46 @@ class BackupScenarioTest extends MessageScenario {
         assertThat(process.awaitBackup().getManifest().cuts().get(SHARD).archivedRecordCount())
                 .isEqualTo(getEndOffset());
         assertThat(getSourceState().describe().checkpoints()).isEmpty();
+    }
+
+    @Test
+    void slowBackupRenewsItsCheckpointOnFullDisks() throws IOException {
+        BackupProcess process = startSlowBackup(false);
+        List<ActiveFault> limits = ALL_NODE_IDS.stream()
+                .map(nodeId -> cluster.getNode(nodeId).disk.limitFreeBytes(0))
+                .toList();
+
+        events.runFor(20_000);
+        trimBefore(getEndOffset());
+
+        assertThat(getSourceState().getTrimOffset()).isZero();
+        limits.forEach(ActiveFault::heal);
+        assertThat(process.awaitBackup().getManifest().cuts().get(SHARD).archivedRecordCount())
+                .isEqualTo(getEndOffset());
+    }
+
+    @Test
+    void limitsChunksInFlightWhileFetchesAreSlow() throws IOException {
+        startCluster(Profile.createFixed(8));
+        long fetchMillis = 3000;
+        List<Long> startTimes = new ArrayList<>();
+        List<Long> inFlightCounts = new ArrayList<>();
+        BackupProcess process = startBackup(false, Generation.UNSPECIFIED);
+        process.setCallDelays((shard, request) -> {
+            if (!(request instanceof ChunkRequest) || startTimes.size() == 8) {
+                return 0;
+            }
+            startTimes.add(events.getNowMillis());
+            inFlightCounts.add(startTimes.stream()
+                    .filter(startMillis -> startMillis + fetchMillis > events.getNowMillis())
+                    .count());
+            return fetchMillis;
+        });
+
+        events.runFor(3 * fetchMillis);
+        process.awaitBackup();
+
+        assertThat(inFlightCounts.subList(4, 8)).allMatch(count -> count <= 2);
     }
 
     @Test

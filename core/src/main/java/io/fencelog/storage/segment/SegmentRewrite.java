@@ -116,7 +116,10 @@ final class SegmentRewrite {
         if (nextMeasuredIndex == 0) {
             // The header and the indexes of the source bound those of the copy.
             measuredBytes = history.createView()
-                    .readSegment(sealed, reader -> sealed.fileBytes() - reader.readBlockTable().getBytesFrom(0));
+                    .readSegment(
+                            sealed,
+                            reader ->
+                                    sealed.fileBytes() - reader.readBlockTable().getBytesFrom(0));
         }
         nextMeasuredIndex = readRetainedBlocks(
                 sealed, nextMeasuredIndex, block -> measuredBytes += block.getBodyBytes() + Blocks.OVERHEAD_BYTES);
