@@ -167,3 +167,21 @@ These observations are of the earlier runs.
 - `sessions-restart` stalled for 8.1 s. A node replayed 98 MB and had a tail of 86 MB, against 6 and 20 MB at peak, because snapshots fall behind an overload. `bench` took 13.6 of the first 37 processor seconds.
 - In `old-disk`, the returning node was elected for 28 shards after 1.9 s, and served nearly all at once 1.8 s later. The last first commit took another 2.8 s. Neither wait is traced.
 - With seed 9102, five nodes took 13.9 processor seconds to load only 6 MB of log each, after 7 s of downtime. The later run took 15.8, so a profile of that load is the next step. Page faults in memory that the host had reclaimed are a guess. Two lagging voters then fetched snapshots.
+
+## Bounding the replay
+
+[bounded-replay.patch](../experiments/bounded-replay.patch) counts unapplied entries toward the replay limit. Above that limit, it saves snapshots without spacing, and shrinks the budget of appends.
+Each figure is one run of `2d5c0b66` on 8 cores, **while builds and tests loaded the other 24** (load average 39 to 125). The variants did not alternate.
+
+| Variant | `sessions-restart`: longest stall, s | Its last load; last election, s | Its loader threads in the first 6 s, processor seconds | `random --seed 9102`: longest stall, s |
+| --- | --- | --- | --- | --- |
+| As before | 13.3, 13.3 | 6.2, 5.2; 7.6, 7.9 | 9.7, 4.9 | not run |
+| C1 alone | 12.3, 12.0 | 6.8, 5.4; 8.2, 7.3 | 6.8, 7.3 | 8.3 |
+| The patch | 10.8 | 4.7; 6.0 | 3.4 | 12.1 |
+| The patch and C1 alone | 7.6 | 3.0; 4.8 | 2.1 | not run |
+
+The checker reported only these stalls. With the patch and C1 alone, `peak` kept up at 24,974 transfers/s, with a p50 of 43 ms and a p99 of 127 ms; there is no baseline under the same load.
+On an idle machine, `4e70c746` had stalled for 4.8, 5.4 and 5.4 s with that seed, and for at least 6.9, 6.1 and 5.6 s in `sessions-restart`.
+
+**Neither change was kept.** No run met the limit, and these runs cannot show what either costs at peak. The combination is the one to repeat on an idle machine.
+In its run, about 2.8 s passed between the last election and the end of the stall, and `bench` took 2.0 to 4.4 of the 8 cores during the restart. Deferring catch-up and rebalancing was not tried.
