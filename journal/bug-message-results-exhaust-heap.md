@@ -18,5 +18,3 @@ Without it, one run of the default size and one with 400 records failed, and one
 `RECORD_COUNT=400` with `--control` the second.
 
 A sender's loaded chunk, of up to 256 KiB, is still limited per pair and not per node. Those chunks held 1 MiB in the first dump.
-
-**Open:** the cut of entries in `ProposalQueue` and `DeliverySizeScenarioTest` are not merged, so the first cause remains. The passing runs included that cut.

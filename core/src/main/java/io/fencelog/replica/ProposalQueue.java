@@ -162,7 +162,14 @@ final class ProposalQueue {
         CommandCursor messages = new CommandCursor(messageBytes);
         for (int messageIndex = 0; !queued.isEmpty() || messageIndex < messageBytes.length; ) {
             int startIndex = messageIndex;
-            while (messageIndex - startIndex < getPartBytes() && messages.next()) {
+            int messageCount = 0;
+            while (messageIndex - startIndex < getPartBytes()
+                    && messageCount < RecordBatch.CUT_RECORD_COUNT
+                    && messages.next()) {
+                if (messages.getType() == CommandCursor.BATCH_TYPE) {
+                    messageCount +=
+                            batch.wrap(messageBytes, messages.getBodyIndex()).getRecordCount();
+                }
                 messageIndex = messages.getBodyIndex() + messages.getBodyLength();
             }
             proposeEntry(ByteBuffer.wrap(messageBytes, startIndex, messageIndex - startIndex));
