@@ -27,4 +27,22 @@ The ranges overlap for every measure. This workload uses sessions, so it does no
 
 The median p99 of `production` is 14% higher. No run attributes that to one fix.
 
+## Restarts on 8 cores
+
+Replies and messages now wait until [a majority has computed them](bug-diverged-leader-answers.md). These runs precede and follow that fix and several others; they did not alternate.
+Three clusters ran side by side on the same kind of machine, each on its own 8 cores, with `benchmarks/targets.py ROW`. A cell has each run's longest stall in seconds. Those of failed runs are lower bounds, except for the seed.
+
+| row | 708093a7 | fa92c3eb and its successor |
+| --- | --- | --- |
+| `chaos:old-disk` | 4.0, 3.6, 3.5 | 4.0, 3.5, 3.4 |
+| `chaos:wiped-disk` | 3.1, 3.7, 3.7 | 4.8, 4.0, 4.4 |
+| `chaos:trimmed-verdicts` | 4.4, **5.3**, 3.9 | **5.3**, 4.5, 4.6 |
+| `sessions-restart` | **6.9, 6.1, 5.6** | **8.1, 5.8, 6.6** |
+| `keys-restart` | not run | **10.9, 5.7, 6.9** |
+| `chaos random --seed 9102` | 4.8, **5.4, 5.4** | not run |
+| `chaos:paused-leader` | 0.6, 0.8, 0.8 | **no result**: one run timed out after 150 s, and two failed just before that, without a violation |
+
+The backlog after a restart also drains more slowly: `old-disk` averaged 10,400 to 11,500 commits a second, against 18,900 to 25,000.
+None of this is traced. One suspect is `Admission.getMemoryUsage`, which shrinks the budget of appends by the wait for followers, also while those are only cold or behind a slow link.
+
 Each `bug-` file names its fix's cost in availability and formats.
