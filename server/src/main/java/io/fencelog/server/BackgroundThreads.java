@@ -22,12 +22,17 @@ import java.util.stream.Stream;
 
 /** The threads of one node that may block. A task that throws has lost work, which is fatal. Thread-safe. */
 final class BackgroundThreads implements AutoCloseable {
+    private static final int CLOSE_TIMEOUT_SECONDS = 5;
+
     /** A prime, so that the shards which a node leads spread over all readers. A thread starts with its first task. */
     private static final int KEY_READER_COUNT = 7;
 
     private final int nodeId;
     private final Consumer<Throwable> fatalErrorHandler;
     private final Queue<ExecutorService> executors = new ConcurrentLinkedQueue<>();
+
+    /** Their tasks write to the data directory, which the caller of {@link #close} may then delete. */
+    private final Queue<ExecutorService> awaitedExecutors = new ConcurrentLinkedQueue<>();
 
     BackgroundThreads(int nodeId, Consumer<Throwable> fatalErrorHandler) {
         this.nodeId = nodeId;
@@ -90,6 +95,7 @@ final class BackgroundThreads implements AutoCloseable {
         ScheduledExecutorService executor =
                 new ScheduledThreadPoolExecutor(1, createThreadFactory(name), new ThreadPoolExecutor.DiscardPolicy());
         executors.add(executor);
+        awaitedExecutors.add(executor);
         executor.scheduleWithFixedDelay(() -> runGuarded(task), delayMillis, delayMillis, TimeUnit.MILLISECONDS);
         return otherTask -> executor.execute(() -> runGuarded(otherTask));
     }
@@ -106,6 +112,13 @@ final class BackgroundThreads implements AutoCloseable {
     @Override
     public void close() {
         executors.forEach(ExecutorService::shutdown);
+        try {
+            for (ExecutorService executor : awaitedExecutors) {
+                executor.awaitTermination(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     private void runGuarded(Runnable task) {

@@ -1,6 +1,7 @@
 package io.fencelog.simulator;
 
 import io.fencelog.protocol.AppliedEntry;
+import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.raft.DiskTrust;
 import io.fencelog.raft.Raft;
@@ -37,6 +38,9 @@ final class ReplicaChecker {
 
     /** What has been checked of one replica. */
     private static final class Progress {
+        /** The committed entries that no replica had applied at the last check. One iteration may apply and evict them. */
+        final List<LogEntry> unrecordedEntries = new ArrayList<>();
+
         final Replica replica;
         final RetentionChecker retention;
         long appliedIndex;
@@ -217,6 +221,11 @@ final class ReplicaChecker {
         if (replica.getAppliedIndex() != progress.appliedIndex) {
             checkAppliedEntries(nodeId, progress, committed);
         }
+        progress.unrecordedEntries.clear();
+        long firstUnrecordedIndex = Math.max(committed.getLastIndex(), log.getBaseIndex()) + 1;
+        for (long entryIndex = firstUnrecordedIndex; entryIndex <= log.getCommitIndex(); entryIndex++) {
+            progress.unrecordedEntries.add(log.getEntry(entryIndex));
+        }
         // The base of an installed snapshot is known to be on disk only once a later entry is.
         if (log.getDurableIndex() > log.getBaseIndex()) {
             progress.durableIndex = Math.min(log.getDurableIndex(), log.getCommitIndex());
@@ -228,6 +237,11 @@ final class ReplicaChecker {
     private static void checkAppliedEntries(int nodeId, Progress progress, CommittedLog committed) {
         Replica replica = progress.replica;
         RaftLog log = replica.getRaft().getLog();
+        for (LogEntry entry : progress.unrecordedEntries) {
+            if (entry.index() == committed.getLastIndex() + 1 && entry.index() <= log.getBaseIndex()) {
+                committed.recordCommittedEntry(nodeId, entry, log.getMembership());
+            }
+        }
         for (long index = Math.max(progress.appliedIndex, log.getBaseIndex()) + 1;
                 index <= replica.getAppliedIndex();
                 index++) {
