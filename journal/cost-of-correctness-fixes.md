@@ -27,6 +27,16 @@ The ranges overlap for every measure. This workload uses sessions, so it does no
 
 The median p99 of `production` is 14% higher. No run attributes that to one fix.
 
+## Confirmed results at peak
+
+1e01aa45 and c116dceb ran the peak workload in the same way, for 42 s and without a violation.
+
+| measure | 1e01aa45 | c116dceb |
+| --- | --- | --- |
+| commit p50, ms | 0.99, 1.02, 0.98 | 1.48, 1.32, 1.46 |
+| commit p99, ms | 2.08, 2.23, 2.10 | 3.16, 2.84, 3.04 |
+| credit p99, ms | 4.3, 4.5, 4.2 | 6.5, 5.9, 6.3 |
+
 ## Restarts on 8 cores
 
 Replies and messages now wait until [a majority has computed them](bug-diverged-leader-answers.md). These runs precede and follow that fix and several others; they did not alternate.
