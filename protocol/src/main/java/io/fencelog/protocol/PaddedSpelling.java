@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
  * Each mask has one bit for each of the 16 digits after the time.
  */
 public record PaddedSpelling(int letterMask, int upperCaseMask) {
+    /** Stands for any spelling. It is also the mask of 16 upper-case letters, which therefore conflicts with none. */
+    public static final int UNKNOWN_MASK = 0xFFFF;
+
     private static final String ZERO_TIME = "0000000000";
 
     /** Returns null for any other key. */
@@ -25,6 +28,6 @@ public record PaddedSpelling(int letterMask, int upperCaseMask) {
 
     /** Returns whether {@code storedMask} is the {@code upperCaseMask} of another spelling of this key. */
     public boolean conflictsWith(int storedMask) {
-        return storedMask != upperCaseMask && (storedMask & ~letterMask) == 0;
+        return storedMask != UNKNOWN_MASK && storedMask != upperCaseMask && (storedMask & ~letterMask) == 0;
     }
 }

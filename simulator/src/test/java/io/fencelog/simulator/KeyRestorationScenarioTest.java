@@ -8,7 +8,9 @@ import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.Setting;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** An operator abandons keys whose runs are gone. */
@@ -29,6 +31,24 @@ class KeyRestorationScenarioTest extends KeyScenario {
                     .isEqualTo(RecordVerdict.Status.PAYLOAD_MISMATCH);
             assertThat(settle(cancelled.createAppend())).isEqualTo(RecordVerdict.Status.NEVER);
         }
+    }
+
+    @Test
+    void paddedKeyThatFormat3LoggedInLowerCaseKeepsItsVerdict() {
+        startCluster(Profile.createFixed(1), Release.FORMAT_3);
+        List<KeyedPayment> logged = Stream.of("0".repeat(24) + "ab", "0".repeat(10) + "abcdefghjkmnpqrs")
+                .map(key -> new KeyedPayment(createPayment(SHARD), key))
+                .toList();
+        logged.forEach(payment -> settle(payment.createAppend()));
+        new Upgrade(simulation).finishUpgrade();
+        loseRuns(ALL_NODE_IDS);
+
+        callWithRetries(createAbandonment(2), SHARD);
+
+        assertDuplicates(logged.stream()
+                .map(payment -> new KeyedPayment(
+                        payment.payment(), payment.idempotencyKey().toUpperCase(Locale.ROOT)))
+                .toList());
     }
 
     @Test

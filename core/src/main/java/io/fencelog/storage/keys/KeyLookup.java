@@ -31,7 +31,7 @@ public sealed interface KeyLookup {
         /** Returns the verdict of the current record of {@code records}. */
         public static Settled ofRecord(AppliedRecordCursor records) {
             return new Settled(
-                    records.getOffset(), PayloadHash.computeDigest(records.getBatch()), records.copyResult());
+                    records.getOffset(), PayloadHash.computeStoredDigest(records.getBatch()), records.copyResult());
         }
 
         public boolean isFence() {

@@ -7,6 +7,7 @@ import io.fencelog.protocol.PaddedSpelling;
 import io.fencelog.protocol.RecordBatch;
 import java.security.MessageDigest;
 import java.util.Arrays;
+import java.util.function.ToIntFunction;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -21,12 +22,23 @@ public final class PayloadHash {
 
     /** Returns 128 bits of the SHA-256 digest of the current record's payload. A {@link PaddedSpelling} replaces the last 16. */
     public static byte[] computeDigest(RecordBatch batch) {
+        return computeDigest(batch, PaddedSpelling::upperCaseMask);
+    }
+
+    /** Like {@link #computeDigest}, for a record of any format. Format 3 logged every spelling in lower case, so that proves none. */
+    public static byte[] computeStoredDigest(RecordBatch batch) {
+        return computeDigest(
+                batch,
+                spelling -> spelling.upperCaseMask() == 0 ? PaddedSpelling.UNKNOWN_MASK : spelling.upperCaseMask());
+    }
+
+    private static byte[] computeDigest(RecordBatch batch, ToIntFunction<PaddedSpelling> maskFunction) {
         MessageDigest digest = KeyId.getThreadDigest();
         digest.update(batch.getArray(), batch.getPayloadIndex(), batch.getPayloadLength());
         byte[] hash = Arrays.copyOf(digest.digest(), DIGEST_BYTES);
         PaddedSpelling spelling = findSpelling(batch);
         if (spelling != null) {
-            LittleEndian.wrap(hash).putChar(SPELLING_INDEX, (char) spelling.upperCaseMask());
+            LittleEndian.wrap(hash).putChar(SPELLING_INDEX, (char) maskFunction.applyAsInt(spelling));
         }
         return hash;
     }
