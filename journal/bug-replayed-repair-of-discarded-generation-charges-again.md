@@ -1,5 +1,12 @@
-# Open: the replay of a `repair:` debit charges again after a restore has undone its orphan
+# The replay of a `repair:` debit charged again after a restore had undone its orphan
 
-A model found this in an independent test of related fixes. `OrphanFilter.findCorrectionRefusal` checks only `shard:` keys. [An unfinished patch](../experiments/refusals-after-a-recovery.patch) addresses it.
+A model found this in an independent test of related fixes. The operator replayed every answered request: the transfer committed, and so did its missing debit.
 
-Expected failure: `replayed-repair-of-discarded-generation-charges-again`.
+**Cause.** `OrphanFilter.findCorrectionRefusal` checked only keys that are a credit's request ID.
+
+**Fix.** The replay of an absent key gets `INVALID_REQUEST` if it starts with `repair:` and an earlier generation of the shard, or with `repair:` and the request ID of a credit that is no orphan.
+The review found the second form, which the manual prescribes for a lost orphan.
+
+**Cost.** A correction that is still due must be sent under the current prefix.
+
+**Tests.** `replayOfACorrectionOfAnEarlierGenerationIsRefused` and `replayOfARepairOfAnUndoneOrphanIsRefused` in `OrphanScenarioTest`, and `replayed-repair-of-discarded-generation-charges-again`.

@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -98,33 +97,19 @@ final class KeysCommand {
                     "a lost payment is applied again when its key is repeated; add --yes once the lost payments and cancellations are replayed");
         }
         try (FencelogTransport transport = cluster.connectTransport()) {
-            List<Integer> selected =
-                    abandonedCount == 0 ? shards.getShards(transport) : List.of(shards.getShard(transport));
-            for (int shard : selected) {
-                ClusterAdmin admin = new ClusterAdmin(transport);
-                long generation = transport.describe(shard).join().generation();
-                if (abandonedCount == 0) {
-                    admin.openShard(
-                                    shard,
-                                    generation,
-                                    newKeysSince == null ? 0 : Math.max(1, newKeysSince.toEpochMilli()),
-                                    lostNodeIds == null ? Set.of() : lostNodeIds)
-                            .join();
-                } else {
-                    admin.reconcileKeys(shard, generation, abandonedCount).join();
-                }
+            if (abandonedCount == 0) {
+                new ShardOpening(transport, shards.getShards(transport))
+                        .openShards(newKeysSince, lostNodeIds == null ? Set.of() : lostNodeIds, output);
+                return;
             }
+            int shard = shards.getShard(transport);
+            new ClusterAdmin(transport)
+                    .reconcileKeys(shard, transport.describe(shard).join().generation(), abandonedCount)
+                    .join();
             output.printResult(
-                    Map.of("shards", selected),
-                    (abandonedCount == 0
-                                    ? "Absent keys count as new on shards "
-                                    : "The missing keys are restored or abandoned on shards ")
-                            + selected
-                            + (abandonedCount == 0
-                                    ? ", except a UUIDv7 or ULID from before "
-                                            + Objects.toString(newKeysSince, "the recovery")
-                                    : ". Unless the log held them all, absent keys get HISTORY_LOST until you set acceptedKeyLossMillis to the current time")
-                            + ".");
+                    Map.of("shards", List.of(shard)),
+                    "The missing keys are restored or abandoned on shards " + List.of(shard)
+                            + ". Unless the log held them all, absent keys get HISTORY_LOST until you set acceptedKeyLossMillis to the current time.");
         }
     }
 

@@ -1,5 +1,6 @@
 package io.fencelog.replica;
 
+import io.fencelog.api.RequestId;
 import io.fencelog.api.internal.MachineFailures;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Generation;
@@ -39,13 +40,7 @@ final class KeyLossFilter {
 
     /** Returns the time of the latest unaccepted loss that may include {@code id}, which {@code command} would settle. */
     OptionalLong findLossMillis(KeyId id, Command command, boolean isReplay) {
-        Map<Integer, Long> losses = state.getOrphans().getKeyLosses();
-        long lossMillis = 0;
-        if (command instanceof Command.Append append && !losses.isEmpty()) {
-            lossMillis = findAppendLossMillis(append, losses);
-        } else if (command instanceof Command.Resolve resolve && !isReplay) {
-            lossMillis = findResolveLossMillis(resolve, losses);
-        }
+        long lossMillis = findOrphanLossMillis(command, isReplay);
         // An abandoned key may be that of a correction too.
         lossMillis = command instanceof Command.StoreLostKey ? 0 : Math.max(lossMillis, getAbandonmentMillis());
         return lossMillis == 0
@@ -53,6 +48,15 @@ final class KeyLossFilter {
                         || isCreatedAfter(id, lossMillis)
                 ? OptionalLong.empty()
                 : OptionalLong.of(lossMillis);
+    }
+
+    /** Returns whether {@code command}, which is no replay, may repeat an unidentified orphan of the latest recovery. */
+    boolean mayRepeatLatestOrphan(Command command) {
+        return !precedesLatestRecovery(findOrphanLossMillis(command, false));
+    }
+
+    boolean precedesLatestRecovery(long lossMillis) {
+        return lossMillis < Generation.getStartMillis(state.getLostGeneration());
     }
 
     /** Returns the time at which a {@link KeyAbandonment} last gave up keys that no entry holds, or 0. */
@@ -73,13 +77,27 @@ final class KeyLossFilter {
         return destinations;
     }
 
-    private long findAppendLossMillis(Command.Append append, Map<Integer, Long> losses) {
+    private long findOrphanLossMillis(Command command, boolean isReplay) {
+        Map<Integer, Long> losses = state.getOrphans().getKeyLosses();
+        if (command instanceof Command.Append append && !losses.isEmpty()) {
+            return findAppendLossMillis(append, losses, isReplay);
+        }
+        return command instanceof Command.Resolve resolve && !isReplay ? findResolveLossMillis(resolve, losses) : 0;
+    }
+
+    private long findAppendLossMillis(Command.Append append, Map<Integer, Long> losses, boolean isReplay) {
         RecordBatch batch = new RecordBatch().wrap(append.batch(), 0);
         batch.next();
-        return isCorrection(KeyedBatch.decodeKey(batch).text())
+        String idempotencyKey = KeyedBatch.decodeKey(batch).text();
+        // A session's request is no orphan of the recovery that began its epoch's generation, or of an earlier one.
+        RequestId sessionRequestId = isReplay ? OrphanFilter.parseSessionRequestId(idempotencyKey) : null;
+        long epochStartMillis =
+                sessionRequestId == null ? 0 : Generation.getStartMillis(Generation.ofRequest(sessionRequestId));
+        return isCorrection(idempotencyKey)
                 ? 0
                 : predictDestinations(append).stream()
                         .mapToLong(shard -> losses.getOrDefault(shard, 0L))
+                        .filter(lossMillis -> lossMillis > epochStartMillis || !precedesLatestRecovery(lossMillis))
                         .reduce(0, Math::max);
     }
 

@@ -300,8 +300,16 @@ final class KeyRequests {
             }
             Reply reply = findReply(search, lookup, command, isReplay);
             reply = reply == null ? findRefusal() : reply;
-            OptionalLong lossMillis =
-                    reply == null ? losses.findLossMillis(search.id(), command, isReplay) : OptionalLong.empty();
+            // `--new-keys-since` ends the refusal of a key by its time, but that of a possible orphan must be
+            // permanent.
+            boolean needsStoredRefusal = !isReplay
+                    && lookup == KeyLookup.Missing.ABSENT
+                    && reply instanceof Reply.Failure failure
+                    && failure.code() == ErrorCode.HISTORY_LOST
+                    && losses.mayRepeatLatestOrphan(command);
+            OptionalLong lossMillis = reply == null || needsStoredRefusal
+                    ? losses.findLossMillis(search.id(), command, isReplay)
+                    : OptionalLong.empty();
             if (lossMillis.isPresent()) {
                 refuseKey(lossMillis.getAsLong());
             } else if (reply == null) {
@@ -323,13 +331,17 @@ final class KeyRequests {
 
         /** Stores the refusal, so that no delayed copy commits once an operator has accepted the loss. */
         private void refuseKey(long lossMillis) {
-            if (isReplay && lossMillis == losses.getAbandonmentMillis()) {
+            boolean isAbandonment = lossMillis == losses.getAbandonmentMillis();
+            if (isReplay && (isAbandonment || losses.precedesLatestRecovery(lossMillis))) {
                 // The operator may still need this key for a lost request.
                 finish(new Reply.Failure(
                         ErrorCode.HISTORY_LOST,
-                        "requestId=%s may be an abandoned key whose request has taken effect; replay only requests that the shard has lost, after `fencelog config set %s %d`"
+                        "requestId=%s may be %s, after `fencelog config set %s %d`"
                                 .formatted(
                                         search.id().toRequestId(replica.getShard()),
+                                        isAbandonment
+                                                ? "an abandoned key whose request has taken effect; replay only requests that the shard has lost"
+                                                : "a skipped orphan of an earlier recovery; replay only requests that were first sent since that recovery",
                                         Setting.ACCEPTED_KEY_LOSS_MILLIS.getKey(),
                                         lossMillis)));
                 return;

@@ -117,7 +117,7 @@ final class LeaderService {
         } else if (request instanceof Command.ReconcileKeys reconciliation) {
             reconcileKeys(reconciliation, reconciliation.generation(), Set.of(), callback);
         } else if (request instanceof Command.OpenShard opening) {
-            reconcileKeys(opening, opening.generation(), opening.parseLostNodeIds(), callback);
+            openShard(opening, callback);
         } else if (request instanceof Command.AbandonKeys abandonment) {
             keyAbandonment.abandonKeys(abandonment, callback);
         } else if (request instanceof Command.Trim && spellingScan.blocksTrims()) {
@@ -166,6 +166,15 @@ final class LeaderService {
         keyAbandonment.failAll(failure);
         proposals.failAll(failure);
         reads.failAll(failure);
+    }
+
+    private void openShard(Command.OpenShard opening, Consumer<Reply> callback) {
+        reconcileKeys(opening, opening.generation(), opening.parseLostNodeIds(), reply -> {
+            Reply refusal = reply instanceof Reply.Done
+                    ? state.getKeys().findIgnoredTime(replica.getShard(), opening.newKeysSinceMillis())
+                    : null;
+            callback.accept(refusal == null ? reply : refusal);
+        });
     }
 
     private void reconcileKeys(Command command, long generation, Set<Integer> lostNodeIds, Consumer<Reply> callback) {

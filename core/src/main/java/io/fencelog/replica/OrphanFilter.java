@@ -5,6 +5,7 @@ import io.fencelog.api.MessageStream;
 import io.fencelog.api.RequestId;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.CommandType;
+import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.MessageRange;
@@ -18,12 +19,18 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Stores the idempotency key of an append as lost, before its lookup, if the append could repeat an orphan with another request ID. */
 final class OrphanFilter {
+    private static final String REPAIR_PREFIX = "repair:";
+
     /** Those of an operator's corrections, which are no request IDs of sessions: a message's request ID, and any other. */
-    private static final List<String> CORRECTION_KEY_PREFIXES = List.of(MessageStream.CLIENT_ID + ":", "repair:");
+    private static final List<String> CORRECTION_KEY_PREFIXES = List.of(MessageStream.CLIENT_ID + ":", REPAIR_PREFIX);
+
+    private static final Pattern REPAIR_GENERATION = Pattern.compile(REPAIR_PREFIX + "([0-9]{1,10}):");
 
     private final ShardState state;
     private final KeyRequests keys;
@@ -51,9 +58,7 @@ final class OrphanFilter {
         RecordBatch batch = new RecordBatch().wrap(append.batch(), 0);
         batch.next();
         String idempotencyKey = KeyedBatch.decodeKey(batch).text();
-        RequestId sessionRequestId = CORRECTION_KEY_PREFIXES.stream().anyMatch(idempotencyKey::startsWith)
-                ? null
-                : parseRequestId(idempotencyKey);
+        RequestId sessionRequestId = parseSessionRequestId(idempotencyKey);
         if (state.getRecoveryStage() == RecoveryStage.ORPHANS) {
             // The search may end during the lookup of the key, and this filter has not seen its results.
             keys.append(append, refusal, false, callback);
@@ -75,12 +80,24 @@ final class OrphanFilter {
         }
     }
 
-    /** Returns a refusal if the absent key of {@code replay} is the request ID of a message of {@code shard} that is no orphan. */
+    /**
+     * Returns a refusal if the absent key of {@code replay} is that of a correction which a recovery may have made needless: one of an
+     * earlier generation, or one that names a message of {@code shard} that is no orphan.
+     */
     static Reply.@Nullable Failure findCorrectionRefusal(ShardState state, int shard, Command.Append replay) {
         RecordBatch batch = new RecordBatch().wrap(replay.batch(), 0);
         batch.next();
         String key = KeyedBatch.decodeKey(batch).text();
-        RequestId id = key.startsWith(MessageStream.CLIENT_ID + ":") ? parseRequestId(key) : null;
+        Matcher repair = REPAIR_GENERATION.matcher(key);
+        long repairGeneration = repair.lookingAt() ? Long.parseLong(repair.group(1)) : 0;
+        if (repairGeneration >= Generation.MIN && repairGeneration < state.getLostGeneration()) {
+            return new Reply.Failure(
+                    ErrorCode.INVALID_REQUEST,
+                    "idempotencyKey=%s corrects an orphan that a later recovery may have undone; replay the original request, and only if the correction is still due, send it under the prefix `repair:%d:`"
+                            .formatted(key, state.getLostGeneration()));
+        }
+        String messageId = key.startsWith(REPAIR_PREFIX) ? key.substring(REPAIR_PREFIX.length()) : key;
+        RequestId id = messageId.startsWith(MessageStream.CLIENT_ID + ":") ? parseRequestId(messageId) : null;
         MessageStream stream = id == null ? null : MessageStream.of(id).orElse(null);
         if (id == null || stream == null || stream.sourceShard() != shard) {
             return null;
@@ -134,6 +151,12 @@ final class OrphanFilter {
     }
 
     /** A session's request is replayed with its request ID as the idempotency key. */
+    static @Nullable RequestId parseSessionRequestId(String idempotencyKey) {
+        return CORRECTION_KEY_PREFIXES.stream().anyMatch(idempotencyKey::startsWith)
+                ? null
+                : parseRequestId(idempotencyKey);
+    }
+
     private static @Nullable RequestId parseRequestId(String idempotencyKey) {
         try {
             return idempotencyKey.chars().filter(character -> character == ':').count() == 3

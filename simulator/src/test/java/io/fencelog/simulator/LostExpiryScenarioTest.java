@@ -60,6 +60,24 @@ class LostExpiryScenarioTest extends LostKeyScenario {
     }
 
     @Test
+    void openShardRefusesALaterTimeForNewKeys() {
+        stopSurvivor();
+        loseHistory();
+        operator.reconcileKeys();
+        long generation = getState().getLostGeneration();
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(checker.awaitReply(SHARD, new Command.OpenShard(generation, 1, "")))
+                    .isInstanceOf(Reply.Done.class);
+        }
+
+        assertThat(checker.awaitReply(SHARD, new Command.OpenShard(generation, Long.MAX_VALUE, "")))
+                .isInstanceOfSatisfying(
+                        Reply.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.INVALID_REQUEST));
+        commitPayment();
+    }
+
+    @Test
     void keyThatExpiredUnderALostRetentionCannotCommit() {
         KeyedPayment expired = createPayment();
         stopSurvivor();

@@ -442,6 +442,74 @@ class OrphanScenarioTest {
         awaitBalance(DESTINATION, 323);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void retryOfASkippedOrphanWithATimeInItsKeyIsRefusedPermanently(boolean isResolve) {
+        Set<Integer> lostNodeIds = Set.copyOf(getPlacement(SOURCE).subList(0, 2));
+        KeyedPayment orphan = skipOrphanWithOrderedKey();
+        assertLost(isResolve ? orphan.createResolve() : orphan.createAppend());
+
+        acceptKeyLoss();
+        callShard(SOURCE, Command.OpenShard.createCommand(getSourceGeneration(), 1, lostNodeIds));
+
+        assertLost(orphan.createAppend());
+    }
+
+    @Test
+    void keyLossOfAnEarlierRecoveryLeavesAReplayUnsettled() {
+        skipOrphanWithOrderedKey();
+        recoverSourceAgain();
+        Request replay = new Request.Replay(createAppend(createTransfer(300), "unpaid"));
+        assertLost(replay);
+
+        acceptKeyLoss();
+
+        callShard(SOURCE, replay);
+        awaitBalance(DESTINATION, 320);
+    }
+
+    @Test
+    void keyLossOfAnEarlierRecoveryRefusesOnlyTheReplaysOfEarlierSessions() {
+        skipOrphanWithOrderedKey();
+        long laterEpoch = Generation.getBase(getSourceGeneration()) + 1;
+        recoverSourceAgain();
+
+        assertLost(new Request.Replay(createAppend(createTransfer(1), "engine:1:1:1")));
+        callShard(SOURCE, new Request.Replay(createAppend(createTransfer(300), "engine:1:" + laterEpoch + ":1")));
+        awaitBalance(DESTINATION, 320);
+    }
+
+    @Test
+    void replayOfARepairOfAnUndoneOrphanIsRefused() {
+        stopSurvivor(SOURCE);
+        recoverFromSurvivors(SOURCE);
+        awaitReplays(SOURCE);
+
+        assertThat(checker.awaitReply(
+                        SOURCE,
+                        new Request.Replay(createAppend(createTransfer(20), "repair:shard:0:900000000000000001:1"))))
+                .isInstanceOfSatisfying(
+                        Reply.Failure.class,
+                        failure -> assertThat(failure.message()).contains("is no orphan"));
+    }
+
+    @Test
+    void replayOfACorrectionOfAnEarlierGenerationIsRefused() {
+        skipOrphanWithOrderedKey();
+        acceptKeyLoss();
+        Request replay =
+                new Request.Replay(createAppend(createTransfer(1), "repair:" + getSourceGeneration() + ":rent"));
+        recoverSourceAgain();
+
+        assertThat(checker.awaitReply(SOURCE, replay))
+                .isInstanceOfSatisfying(
+                        Reply.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.INVALID_REQUEST));
+        callShard(
+                SOURCE,
+                new Request.Replay(createAppend(createTransfer(1), "repair:" + getSourceGeneration() + ":rent")));
+    }
+
     @Test
     void retryOfATrimmedOrphanIsRefusedAfterItsDestinationReturns() {
         stopSurvivor(SOURCE);
@@ -555,12 +623,32 @@ class OrphanScenarioTest {
                                 .isPresent()));
     }
 
-    private void assertNextRecoveryAcceptsReplays() {
+    private void recoverSourceAgain() {
         simulation.healAll();
         operator.awaitConvergence();
         stopSurvivor(SOURCE);
         recoverFromSurvivors(SOURCE);
         awaitReplays(SOURCE);
+    }
+
+    /** Returns the orphan once its source is open. */
+    private KeyedPayment skipOrphanWithOrderedKey() {
+        stopSurvivor(SOURCE);
+        KeyedPayment orphan = KeyedPayment.createOrdered(simulation.context, createTransfer(20));
+        callShard(SOURCE, orphan.createAppend());
+        awaitBalance(DESTINATION, 20);
+        simulation.context.events().runFor(2000);
+        callShard(
+                DESTINATION, new Command.Trim(getLeader(DESTINATION).getState().getEndOffset()));
+        recoverFromSurvivors(SOURCE);
+        assertSearchWaits(new OrphanStatus(0, 1, List.of(), List.of()));
+        assertSkipAllowsOnlyReplays();
+        openSource();
+        return orphan;
+    }
+
+    private void assertNextRecoveryAcceptsReplays() {
+        recoverSourceAgain();
         callShard(SOURCE, new Request.Replay(createAppend(createTransfer(300), "unpaid")));
         awaitBalance(DESTINATION, 320);
     }

@@ -123,6 +123,17 @@ public final class KeyState {
                         .formatted(Instant.ofEpochMilli(id.timeMillis()), Instant.ofEpochMilli(minTimeMillis)));
     }
 
+    /** Returns a refusal if the applied {@link Command.OpenShard} with {@code timeMillis} has left an earlier time in effect, or null. */
+    public Reply.@Nullable Failure findIgnoredTime(int shard, long timeMillis) {
+        if (newKeysSinceMillis == 0 || timeMillis <= newKeysSinceMillis) {
+            return null;
+        }
+        return new Reply.Failure(
+                ErrorCode.INVALID_REQUEST,
+                "shard=%d is open, and already counts absent keys since %s as new; that time cannot be raised to %s, so replay the lost requests in between"
+                        .formatted(shard, Instant.ofEpochMilli(newKeysSinceMillis), Instant.ofEpochMilli(timeMillis)));
+    }
+
     /** Within a generation the time only decreases, so a delayed command changes nothing. */
     void acceptKeysSince(long timeMillis) {
         if (timeMillis != 0 && (newKeysSinceMillis == 0 || timeMillis < newKeysSinceMillis)) {
