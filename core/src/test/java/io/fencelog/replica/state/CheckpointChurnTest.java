@@ -57,7 +57,8 @@ class CheckpointChurnTest {
 
     @Test
     void churnRefusesNoConditionOfARegisteredConsumer() {
-        assertThat(retention.isStale(new SetCheckpoint("raised", END_OFFSET, FIRST_SAVE_INDEX))).isFalse();
+        assertThat(retention.isStale(new SetCheckpoint("raised", END_OFFSET, FIRST_SAVE_INDEX)))
+                .isFalse();
     }
 
     @Test
