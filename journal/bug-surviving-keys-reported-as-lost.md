@@ -11,6 +11,11 @@ as lost history and supplied nothing. After `--abandon-before`, each surviving k
 
 The cost: one more message per comparison, and a later reset. With such a file, a shard that lacks keys opens only after they are abandoned.
 
-What remains: a node donates no keys if it has trimmed some of its lost entries, or returns after the abandonment. Those keys are then [abandoned](bug-abandoned-key-pays-again.md).
+A node that had trimmed some of its lost entries could not subtract their keys, and donated none. A model predicted that from the code, and reproduced it in the simulator;
+on processes, a trim of 8 MB left the entries stored. Such a node now asks the leader with `CountKeys` for the key count at the last index with equal terms.
+`returningNodeSuppliesSurvivingKeysAfterItTrimmedItsLostEntries` fails without that.
 
-All five cases of `SharedPrefixScenarioTest` fail without the fixes. On processes: `tools/reproductions/run surviving-keys-reported-as-lost-pay-again`, whose script also takes `--after-trim`.
+What remains: a node donates no keys if it returns after the abandonment. If it has trimmed lost entries, it also donates none if its index has abandoned keys, or if the leader no longer stores its own entries after that index.
+Those keys are then [abandoned](bug-abandoned-key-pays-again.md).
+
+The other five cases of `SharedPrefixScenarioTest` fail without the fixes. On processes: `tools/reproductions/run surviving-keys-reported-as-lost-pay-again`, whose script also takes `--after-trim`.

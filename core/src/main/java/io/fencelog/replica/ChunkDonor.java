@@ -265,6 +265,8 @@ final class ChunkDonor {
             readSharedKeys(fetch, read);
         } else if (read.request instanceof ChunkRequest.FetchTerms && read.receiverId != BACKUP_RECEIVER_ID) {
             read.finish(replica.getCatchUp().getPrefixDonor().describeTerms(read.receiverId));
+        } else if (read.request instanceof ChunkRequest.CountKeys request && read.receiverId != BACKUP_RECEIVER_ID) {
+            replica.getCatchUp().getPrefixDonor().countKeys(request, read::finish);
         } else {
             read.finish(Chunk.UNAVAILABLE);
         }

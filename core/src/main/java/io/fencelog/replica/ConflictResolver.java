@@ -178,7 +178,7 @@ final class ConflictResolver {
             resumeMillis = context.getNowMillis() + PendingDigest.RESEND_MILLIS;
         } else if (!search.isFinished()) {
             fetchDigest(answered.peerId(), search, search.getNextIndex());
-        } else if (!search.isPrefixShared() || prefixDonor.tryFinishDonation(search.getFirstConflictIndex())) {
+        } else if (prefixDonor.tryFinishDonation(search)) {
             saveAndReset(answered, search);
         } else {
             resumeMillis = context.getNowMillis() + RETRY_MILLIS;

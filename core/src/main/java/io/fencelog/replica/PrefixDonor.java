@@ -11,6 +11,8 @@ import io.fencelog.protocol.TrafficClass;
 import io.fencelog.replica.state.TermComparison;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +25,7 @@ final class PrefixDonor {
     private @Nullable Conflict conflict;
     private long nonce;
     private @Nullable Chunk answer;
-    private @Nullable KeyCounter counter;
+    private @Nullable SharedPrefix prefix;
 
     private record Conflict(int peerId, long peerTerm, long appliedIndex) {}
 
@@ -53,6 +55,17 @@ final class PrefixDonor {
                         : TermComparison.encodeTerms(replica.getState().getTerms()));
     }
 
+    /** Answers a {@link ChunkRequest.CountKeys}. */
+    void countKeys(ChunkRequest.CountKeys request, Consumer<Chunk> callback) {
+        long term = replica.getTerm();
+        if (replica.isServing() && Generation.of(term) == request.generation()) {
+            new KeyCounter(keyCount -> callback.accept(Chunk.of(term, keyCount, null, new byte[0])))
+                    .readEntries(request.endIndex());
+        } else {
+            callback.accept(Chunk.UNAVAILABLE);
+        }
+    }
+
     /** Each call renews the answer. */
     void fetchTerms(int peerId, long peerTerm) {
         Conflict current = new Conflict(peerId, peerTerm, replica.getAppliedIndex());
@@ -60,24 +73,21 @@ final class PrefixDonor {
             conflict = current;
             nonce = context.raft().random().nextLong();
             answer = null;
-            counter = null;
+            prefix = null;
         }
-        context.network()
-                .send(
-                        peerId,
-                        TrafficClass.BULK,
-                        new CatchUpMessage.ChunkFetch(
-                                replica.getShard(),
-                                nonce,
-                                context.tuning().chunkBytes(),
-                                new ChunkRequest.FetchTerms(Generation.of(peerTerm))));
+        sendRequest(new ChunkRequest.FetchTerms(getConflictGeneration()));
     }
 
     void onReply(CatchUpMessage.ChunkReply reply) {
-        if (reply.request() instanceof ChunkRequest.FetchTerms
-                && reply.nonce() == nonce
-                && reply.chunk().term() != Chunk.UNAVAILABLE.term()) {
+        if (reply.nonce() != nonce || reply.chunk().term() == Chunk.UNAVAILABLE.term()) {
+            return;
+        }
+        if (reply.request() instanceof ChunkRequest.FetchTerms) {
             answer = reply.chunk();
+        } else if (reply.request() instanceof ChunkRequest.CountKeys request
+                && prefix != null
+                && prefix.endIndex == request.endIndex()) {
+            prefix.setKeyCount(reply.chunk().index());
         }
     }
 
@@ -92,39 +102,79 @@ final class PrefixDonor {
                 : TermComparison.findMatchIndex(replica.getState().getTerms(), answer.bytes());
     }
 
-    /** Returns whether the leader needs no key that this replica settled before {@code firstLostIndex}. If not, offers those keys. */
-    boolean tryFinishDonation(long firstLostIndex) {
+    /** Returns whether the leader needs no key that this replica settled before its lost entries. If not, offers those keys. */
+    boolean tryFinishDonation(LogComparison search) {
         if (Objects.requireNonNull(answer).index() == 0 || replica.hasDisputedResults()) {
             return true;
         }
-        if (counter == null || counter.firstLostIndex != firstLostIndex) {
-            counter = new KeyCounter(firstLostIndex);
-            counter.readEntries(firstLostIndex);
+        long firstLostIndex = search.isPrefixShared() ? search.getFirstConflictIndex() : findTermMatchIndex() + 1;
+        if (prefix == null || prefix.endIndex != firstLostIndex) {
+            prefix = new SharedPrefix(firstLostIndex);
+            if (search.isPrefixShared()) {
+                new KeyCounter(prefix::setKeyCount).readEntries(firstLostIndex);
+            } else if (firstLostIndex == 1
+                    || firstLostIndex > search.getFirstConflictIndex()
+                    // A trimmed lost entry may have abandoned them; see KeyCounter.subtractKeys.
+                    || replica.getKeyIndex().hasAbandonedKeys()) {
+                prefix.setKeyCount(0);
+            }
         }
-        return counter.isFinished && counter.keyCount <= 0;
+        if (!prefix.isCounted && !search.isPrefixShared()) {
+            // This replica has trimmed some of its lost entries, so only the leader can count.
+            sendRequest(new ChunkRequest.CountKeys(getConflictGeneration(), firstLostIndex));
+        }
+        return prefix.isCounted && prefix.keyCount == 0;
     }
 
     /** Returns how many of this replica's first keys are known to be those of {@code generation}. */
     long getSharedKeyCount(long generation) {
-        return counter != null
-                        && counter.isFinished
-                        && Generation.of(Objects.requireNonNull(conflict).peerTerm()) == generation
-                ? Math.max(0, counter.keyCount)
-                : 0;
+        return prefix != null && getConflictGeneration() == generation ? prefix.keyCount : 0;
     }
 
-    /** Subtracts the keys of the lost entries from the state's count. Expired ones make the result a lower bound. */
+    private long getConflictGeneration() {
+        return Generation.of(Objects.requireNonNull(conflict).peerTerm());
+    }
+
+    private void sendRequest(ChunkRequest request) {
+        context.network()
+                .send(
+                        Objects.requireNonNull(conflict).peerId(),
+                        TrafficClass.BULK,
+                        new CatchUpMessage.ChunkFetch(
+                                replica.getShard(), nonce, context.tuning().chunkBytes(), request));
+    }
+
+    /** The entries before {@code endIndex}, which both logs have. */
+    private static final class SharedPrefix {
+        final long endIndex;
+        long keyCount;
+        boolean isCounted;
+
+        SharedPrefix(long endIndex) {
+            this.endIndex = endIndex;
+        }
+
+        void setKeyCount(long count) {
+            keyCount = count;
+            isCounted = true;
+        }
+    }
+
+    /** Subtracts the keys of the last entries from the state's count. Expired ones make the result a lower bound. */
     private final class KeyCounter {
-        final long firstLostIndex;
+        final LongConsumer callback;
         final long lastIndex = replica.getAppliedIndex();
         long keyCount = replica.getState().getKeys().getCount();
-        boolean isFinished;
 
-        KeyCounter(long firstLostIndex) {
-            this.firstLostIndex = firstLostIndex;
+        KeyCounter(LongConsumer callback) {
+            this.callback = callback;
         }
 
         void readEntries(long fromIndex) {
+            if (keyCount <= 0 || fromIndex > lastIndex) {
+                callback.accept(Math.max(0, keyCount));
+                return;
+            }
             replica.getStore()
                     .exportHistory(fromIndex, lastIndex, 0, context.tuning().chunkBytes(), exported -> {
                         List<AppliedEntry> entries =
@@ -136,8 +186,7 @@ final class PrefixDonor {
                             // An entry that is not stored may have settled any number of keys.
                             keyCount = 0;
                         }
-                        isFinished = keyCount <= 0 || nextIndex > lastIndex;
-                        if (!isFinished && replica.getHaltReason() == null) {
+                        if (replica.getHaltReason() == null) {
                             readEntries(nextIndex);
                         }
                     });

@@ -20,7 +20,8 @@ public final class BackupLayouts {
             ChunkRequest.FetchLostKeys.class,
             ChunkRequest.FetchResults.class,
             ChunkRequest.CompareKeys.class,
-            ChunkRequest.FetchTerms.class);
+            ChunkRequest.FetchTerms.class,
+            ChunkRequest.CountKeys.class);
 
     private static final List<CommandLayout> LAYOUTS =
             TYPES.stream().map(CommandLayout::new).toList();

@@ -30,6 +30,9 @@ public sealed interface ChunkRequest extends BackupRequest.OfGeneration {
      */
     record FetchTerms(long generation) implements ChunkRequest {}
 
+    /** Asks a leader how many keys its entries before {@code endIndex} have settled. The chunk's index is a lower bound of that. */
+    record CountKeys(long generation, long endIndex) implements ChunkRequest {}
+
     /**
      * Asks whether a peer's key index has another result for any of {@code rows}.
      *

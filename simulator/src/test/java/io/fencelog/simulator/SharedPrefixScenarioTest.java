@@ -48,6 +48,24 @@ class SharedPrefixScenarioTest extends LostKeyScenario {
     }
 
     @Test
+    void returningNodeSuppliesSurvivingKeysAfterItTrimmedItsLostEntries() {
+        List<KeyedPayment> surviving = commitPayments(KEY_COUNT);
+        recoverDuringCatchUp(2, this::trimAndCompact);
+        for (int index = 0; index < 3; index++) {
+            getLeader().propose(new Command.StoreLostKey(new KeyId(0, 1, index)));
+        }
+        simulation.context.events().runFor(1000);
+        loseSurvivorRuns();
+
+        simulation.cluster.getNode(1).start();
+        simulation.context.events().runFor(10_000);
+
+        assertThat(getLeader().getStatus().keys().missingCount()).isEqualTo(3);
+        assertThat(surviving.stream().map(payment -> awaitAnswer(payment.createLookup())))
+                .containsOnly(RecordVerdict.Status.DUPLICATE);
+    }
+
+    @Test
     void lostKeysDoNotFillTheOrdinalsOfLaterKeys() {
         commitPayments(KEY_COUNT);
         recoverDuringCatchUp(0);
@@ -99,8 +117,20 @@ class SharedPrefixScenarioTest extends LostKeyScenario {
         simulation.cluster.getNode(SURVIVOR_ID).start();
     }
 
-    /** Returns the lost payments. */
+    private void trimAndCompact() {
+        checker.awaitReply(SHARD, new Command.Trim(getState().getEndOffset()));
+        simulation.context.events().runFor(1000);
+        simulation.cluster.getNode(1).getReplicas().forEach(Replica::saveSnapshot);
+        // The WAL reuses the files that held the trimmed records.
+        commitPayments(200);
+    }
+
     private List<KeyedPayment> recoverDuringCatchUp(int countAfterSnapshot) {
+        return recoverDuringCatchUp(countAfterSnapshot, () -> {});
+    }
+
+    /** Returns the lost payments, which {@code lostAction} follows. */
+    private List<KeyedPayment> recoverDuringCatchUp(int countAfterSnapshot, Runnable lostAction) {
         SimulatedNode survivor = simulation.cluster.getNode(SURVIVOR_ID);
         stopSurvivor();
         for (int nodeId = 1; nodeId < SURVIVOR_ID; nodeId++) {
@@ -121,6 +151,7 @@ class SharedPrefixScenarioTest extends LostKeyScenario {
         simulation.context.events().runFor(countAfterSnapshot == 0 ? 20 : 3000);
         survivor.crash(SimulatedNode.CrashMode.KILL);
         List<KeyedPayment> lost = commitPayments(40);
+        lostAction.run();
         simulation.context.events().runFor(1000);
         outage.heal();
         loseHistory();
