@@ -1,5 +1,7 @@
-# Open: tens of thousands of connects on a transport delay its clients' keyed appends
+# Tens of thousands of connects on a transport delayed its clients' keyed appends
 
-A model found this in an independent test of related fixes. `CheckSession` waits in their queue.
+A model found this in an independent test of related fixes. Beside 100,000 connects, the median keyed append took 5.4 s.
 
-Expected failure: `connect-backlog-delays-keyed-appends`.
+A keyed append waits for a `CheckSession`, which queued behind the grants and opens of all other clients. It now has its own queue in `Route`, and the queues take turns. The cost is that queue per shard.
+
+Test: `EpochEndTest.backlogOfConnectsDelaysNoKeyedAppend`. Script: `connect-backlog-delays-keyed-appends`.

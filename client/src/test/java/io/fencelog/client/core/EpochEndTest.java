@@ -3,6 +3,7 @@ package io.fencelog.client.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.ErrorCode;
+import io.fencelog.protocol.Command;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.Reply;
@@ -64,6 +65,16 @@ class EpochEndTest {
             epoch.read(0, new Request.Read(0, 4096, 1 << 20, 0, 0), reply -> {});
         }
         assertThat(cluster.takeCalls()).hasSizeLessThan(100);
+        sendKeyedAppend("payment-1");
+        assertThat(cluster.takeCall().request()).isInstanceOf(Request.CheckSession.class);
+    }
+
+    @Test
+    void backlogOfConnectsDelaysNoKeyedAppend() {
+        for (int index = 0; index < 2000; index++) {
+            cluster.core.call(0, new Command.GrantEpoch("engine." + index, 0, "nonce"), reply -> {});
+        }
+        assertThat(cluster.takeCalls()).hasSizeLessThan(2000);
         sendKeyedAppend("payment-1");
         assertThat(cluster.takeCall().request()).isInstanceOf(Request.CheckSession.class);
     }
