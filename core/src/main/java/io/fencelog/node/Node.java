@@ -637,6 +637,11 @@ public final class Node {
         }
 
         @Override
+        public boolean usesTls() {
+            return environment.network().usesTls();
+        }
+
+        @Override
         public void saveUnappliedEntries(int shard, List<LogEntry> entries, Consumer<Boolean> callback) {
             environment.storage().getLostHistory().saveUnappliedEntries(shard, entries, callback);
         }

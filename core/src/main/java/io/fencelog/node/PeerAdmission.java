@@ -122,6 +122,10 @@ public final class PeerAdmission {
         return memberIds.contains(nodeId);
     }
 
+    public List<Integer> listOtherMembers() {
+        return memberIds.stream().filter(id -> id != configuredAddress.id()).toList();
+    }
+
     /** Returns why this process may be a copy and must serve no client, or null. */
     public @Nullable String getAddressProblem() {
         return addressProblem;

@@ -38,13 +38,20 @@ final class GrowthFilter {
         String identity = ClientIdCounts.getIdentity(clientId);
         int shardCount = host.getMetadata().shardCount();
         long quota = host.getClientIdQuota();
+        boolean isDotless = !clientId.contains(".");
+        // With TLS, only an admin can take a second ID without a dot, or one with another identity's name before it.
+        if (host.usesTls() && isDotless && counts.getDotlessCount() * shardCount < quota) {
+            return null;
+        }
+        boolean sharesQuota = host.usesTls() ? isDotless : ClientIdCounts.isUnnamed(clientId);
+        long sharedCount = host.usesTls() ? counts.getDotlessCount() : counts.getUnnamedCount();
         String cause;
         if (counts.getCount(identity) * shardCount >= quota) {
             cause = "identity=\"" + identity + "\" has reached its quota of about " + quota + " client IDs";
-        } else if (ClientIdCounts.isUnnamed(clientId) && counts.getUnnamedCount() * shardCount >= quota * 3 / 2) {
+        } else if (sharesQuota && sharedCount * shardCount >= quota * 3 / 2) {
             // Random IDs have many identities, and evade the quota of each.
             cause = "new client IDs need the form NAME.NUMBER, because there are about " + quota * 3 / 2
-                    + " without a dot or with a generated NAME";
+                    + (host.usesTls() ? " without a dot" : " without a dot or with a generated NAME");
         } else {
             return null;
         }

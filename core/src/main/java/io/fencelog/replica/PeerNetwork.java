@@ -18,4 +18,9 @@ public interface PeerNetwork {
     default boolean isReadingWal(int nodeId) {
         return false;
     }
+
+    /** Returns whether the nodes use TLS, and so authenticate every caller. */
+    default boolean usesTls() {
+        return false;
+    }
 }

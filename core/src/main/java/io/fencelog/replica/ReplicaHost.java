@@ -48,6 +48,9 @@ public interface ReplicaHost {
     /** Returns how many client IDs one identity may have in the cluster. */
     long getClientIdQuota();
 
+    /** See {@link PeerNetwork#usesTls}. */
+    boolean usesTls();
+
     /** See {@link io.fencelog.storage.LostHistory#saveEntries}. */
     void saveLostHistory(int shard, long fromIndex, long toIndex, Consumer<Boolean> callback);
 

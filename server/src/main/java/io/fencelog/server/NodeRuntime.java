@@ -107,7 +107,7 @@ final class NodeRuntime implements NodeService {
                         peerBufferBytes,
                         4 * tuning.quorumTimeoutMillis(),
                         PEER_IDLE_TIMEOUT_MILLIS + tuning.heartbeatMillis()));
-        authorizer = new CallAuthorizer(config, TimeSource.SYSTEM, auditLog, loop, sockets::lacksRevocations);
+        authorizer = new CallAuthorizer(config, TimeSource.SYSTEM, auditLog, loop, sockets::mayBeRevoked);
         clients = new ClientTransport(sockets, driver, authorizer, config, TimeSource.SYSTEM, options.replyFilter());
         inProcessCalls = new InProcessCalls(loop, driver, authorizer, config);
     }

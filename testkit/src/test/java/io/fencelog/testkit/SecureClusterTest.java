@@ -41,6 +41,7 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.DataInputStream;
+import io.fencelog.server.config.TuningKey;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.net.Socket;
@@ -51,6 +52,7 @@ import java.util.List;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Semaphore;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -92,6 +94,30 @@ class SecureClusterTest {
                 createBuilder("reader", CallerRole.READER, cluster.getServer(1).replace("127.0.0.1", "localhost"));
         assertThatThrownBy(builder.deadline(Duration.ofSeconds(3))::connectTransport)
                 .hasMessageContaining("No name matching localhost");
+    }
+
+    @Test
+    void identitiesThatResembleEachOtherShareNoQuota() throws IOException {
+        TlsFiles tls = authority.issueCertificate(new Caller("single", CallerRole.NODE), List.of("127.0.0.1"), VALIDITY);
+        try (EmbeddedCluster single = EmbeddedCluster.builder()
+                .nodes(1)
+                .shards(1)
+                .configure(config -> config.withTuning(TuningKey.MAX_STATE_BYTES, 256 << 10)
+                        .withNodes(List.of(config.nodes().get(0).withTls(tls))))
+                .start()) {
+            for (String identity : List.of("loader-20270109", "importer-20270109", "shop")) {
+                try (FencelogTransport transport = createBuilder(identity, CallerRole.CLIENT, single.getServers())
+                        .sessionsOnDemand(true)
+                        .connectTransport()) {
+                    assertThatThrownBy(() -> IntStream.range(0, 1000)
+                                    .forEach(index -> transport.connectClient(identity + "." + index).join()))
+                            .hasMessageContaining(identity + "\" has reached its quota");
+                }
+            }
+            for (String identity : List.of("billing-20270109", "shop-2")) {
+                createBuilder(identity, CallerRole.CLIENT, single.getServers()).clientId(identity).connect().close();
+            }
+        }
     }
 
     @Test

@@ -21,6 +21,7 @@ public final class ClientIdCounts {
 
     private long reservedBytesPerShard;
     private long unnamedCount;
+    private long dotlessCount;
 
     ClientIdCounts() {}
 
@@ -50,6 +51,10 @@ public final class ClientIdCounts {
         return unnamedCount;
     }
 
+    public long getDotlessCount() {
+        return dotlessCount;
+    }
+
     /** Returns the heap that one shard needs for a session of each of these client IDs. */
     public long getSessionBytesPerShard() {
         return sessionBytesPerShard;
@@ -63,6 +68,7 @@ public final class ClientIdCounts {
     void addClientId(String clientId, boolean reservesSessions) {
         reservedBytesPerShard += reservesSessions ? SESSION_ROW_BYTES + clientId.length() : 0;
         unnamedCount += isUnnamed(clientId) ? 1 : 0;
+        dotlessCount += clientId.contains(".") ? 0 : 1;
         sessionBytesPerShard += SESSION_ROW_BYTES + clientId.length();
         long row = countsByIdentity.findRow(key.setName(getIdentity(clientId)));
         if (row == RowTable.NONE) {

@@ -9,6 +9,7 @@ import java.security.NoSuchAlgorithmException;
 import java.security.cert.X509CRL;
 import java.security.cert.X509CRLEntry;
 import java.security.cert.X509Certificate;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -81,7 +82,16 @@ public final class RevocationSet {
     }
 
     boolean isRevoked(X509Certificate certificate) {
-        return members.contains(formatEntry(certificate.getSerialNumber(), certificate.getIssuerX500Principal()));
+        return members.contains(formatEntry(certificate));
+    }
+
+    public boolean containsAny(List<String> entries) {
+        return !Collections.disjoint(members, entries);
+    }
+
+    /** Returns the entry that revokes {@code certificate}. */
+    public static String formatEntry(X509Certificate certificate) {
+        return formatEntry(certificate.getSerialNumber(), certificate.getIssuerX500Principal());
     }
 
     private static long computeHash(String entry) {

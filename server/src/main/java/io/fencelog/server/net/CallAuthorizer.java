@@ -19,8 +19,8 @@ import io.fencelog.server.security.Caller;
 import io.fencelog.server.security.CallerRole;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the rights and the quota of each caller, and records administrative actions. */
@@ -30,7 +30,7 @@ public final class CallAuthorizer {
 
     private final AuditLog auditLog;
     private final NodeLoop loop;
-    private final BooleanSupplier lacksRevocations;
+    private final Predicate<Caller> mayBeRevoked;
 
     private final TimeSource time;
     private final HoldQuota holdQuota;
@@ -46,8 +46,8 @@ public final class CallAuthorizer {
     }
 
     public CallAuthorizer(
-            ClusterConfig config, TimeSource time, AuditLog auditLog, NodeLoop loop, BooleanSupplier lacksRevocations) {
-        this.lacksRevocations = lacksRevocations;
+            ClusterConfig config, TimeSource time, AuditLog auditLog, NodeLoop loop, Predicate<Caller> mayBeRevoked) {
+        this.mayBeRevoked = mayBeRevoked;
         this.auditLog = auditLog;
         this.loop = loop;
         this.time = time;
@@ -106,9 +106,10 @@ public final class CallAuthorizer {
     }
 
     private Reply.@Nullable Failure findRefusal(Caller caller, int shard, Request request) {
-        if (lacksRevocations.getAsBoolean()) {
+        // The connection's own check does not cover a call that was queued while the revocation arrived.
+        if (mayBeRevoked.test(caller)) {
             return new Reply.Failure(
-                    ErrorCode.UNAVAILABLE, "this node has yet to learn the revoked certificates from its peers");
+                    ErrorCode.UNAVAILABLE, "this node has yet to learn the revoked certificates from its peers, or the caller's is among them");
         }
         String denial = AccessPolicy.findDenial(caller, request);
         if (denial != null) {

@@ -123,6 +123,7 @@ final class PeerConnection extends Connection {
         inputAgeMillis += elapsedMillis;
         if (acknowledgementDue) {
             acknowledgementDue = false;
+            revocations.sendNewEntries();
             write(ACKNOWLEDGEMENT);
         }
         silentMillis = awaitingInput || !admitted ? silentMillis + elapsedMillis : 0;
@@ -215,6 +216,9 @@ final class PeerConnection extends Connection {
     public void onMessage(Message message) {
         messageReceived = true;
         if (!(message instanceof PeerMessage peerMessage)) {
+            if (admitted && transport.getAdmission().isMember(Objects.requireNonNull(link).getPeerId())) {
+                takeRevocations(link);
+            }
             return;
         }
         if (message instanceof PeerMessage.Revocations received) {
@@ -239,15 +243,19 @@ final class PeerConnection extends Connection {
         boolean enablesCalls =
                 message instanceof Message.Topology && transport.getSockets().awaitsFirstRevocations();
         if (enablesCalls || transport.getAdmission().isMember(source.getPeerId())) {
-            revocations.applyReceivedEntries();
-            transport.getSockets().trackExchange(revocations);
-            if (source.getTrafficClass() == TrafficClass.CONTROL) {
-                revocations.fetchMissingEntries();
-            }
+            takeRevocations(source);
         }
         // The node polls again for metadata that is dropped here.
         if (!enablesCalls || revocations.isComplete()) {
             transport.getInput().onPeerMessage(source.getPeerId(), message);
+        }
+    }
+
+    private void takeRevocations(PeerLink source) {
+        revocations.applyReceivedEntries();
+        transport.recordRevocations(source.getPeerId(), revocations);
+        if (source.getTrafficClass() == TrafficClass.CONTROL) {
+            revocations.fetchMissingEntries();
         }
     }
 

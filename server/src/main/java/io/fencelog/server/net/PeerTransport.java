@@ -61,6 +61,7 @@ public final class PeerTransport implements PeerNetwork {
         loop.scheduleGuarded(
                 () -> connections.forEach(connection -> connection.checkLiveness(CHECK_INTERVAL_MILLIS)),
                 CHECK_INTERVAL_MILLIS);
+        loop.scheduleGuarded(this::probeAwaitedPeers, CHECK_INTERVAL_MILLIS);
         loop.scheduleGuarded(this::closeIdleConnections, IDLE_CHECK_INTERVAL_MILLIS);
         return sockets.listen(
                 PORT_NAME, address, MessageChannel.MAX_FRAME_BYTES, () -> new PeerConnection(this, loop, null));
@@ -76,6 +77,7 @@ public final class PeerTransport implements PeerNetwork {
     public void setAdmission(PeerAdmission peerAdmission) {
         admission = peerAdmission;
         sockets.setIdentitySource(peerAdmission::getIdentity);
+        updateRevocationBarrier();
     }
 
     /** Starts to accept peers ahead of clients. */
@@ -97,6 +99,7 @@ public final class PeerTransport implements PeerNetwork {
             }
         }
         checkConnections();
+        updateRevocationBarrier();
     }
 
     @Override
@@ -122,6 +125,11 @@ public final class PeerTransport implements PeerNetwork {
         Long reportMillis = walReadReportMillisByNode.get(nodeId);
         return reportMillis != null
                 && TimeSource.SYSTEM.getMonotonicMillis() - reportMillis < WAL_READ_REPORT_TIMEOUT_MILLIS;
+    }
+
+    @Override
+    public boolean usesTls() {
+        return sockets.usesTls();
     }
 
     void recordWalReadReport(int nodeId) {
@@ -186,6 +194,28 @@ public final class PeerTransport implements PeerNetwork {
     /** Returns whether either side may have closed the connections with {@code nodeId} because they were unused. */
     boolean isIdleCloseExpected(int nodeId) {
         return getIdleMillis(getLinks(nodeId)) >= options.idleTimeoutMillis() - 2L * IDLE_CHECK_INTERVAL_MILLIS;
+    }
+
+    void recordRevocations(int peerId, RevocationExchange exchange) {
+        if (sockets.usesTls() && sockets.getRevocationBarrier().recordExchange(peerId, exchange)) {
+            updateRevocationBarrier();
+        }
+    }
+
+    /** A peer that shares no shard with this node sends nothing by itself. Its revocations precede the acknowledgement. */
+    private void probeAwaitedPeers() {
+        if (!isStarting) {
+            updateRevocationBarrier().forEach(peerId -> getLink(peerId, TrafficClass.CONTROL).send(PeerConnection.PROBE));
+        }
+    }
+
+    /** Returns the members whose revocations the barrier awaits. */
+    private List<Integer> updateRevocationBarrier() {
+        RevocationBarrier barrier = sockets.getRevocationBarrier();
+        if (!sockets.usesTls() || barrier.isOpen() || admission == null || sockets.awaitsFirstRevocations()) {
+            return List.of();
+        }
+        return barrier.findAwaitedPeers(admission.listOtherMembers());
     }
 
     private void checkConnections() {

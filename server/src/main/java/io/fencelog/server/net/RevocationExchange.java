@@ -23,10 +23,6 @@ final class RevocationExchange {
 
     private boolean peerHasMore;
     private long peerDigest;
-
-    /** A lower bound of the size of the peer's set. */
-    private long peerCount;
-
     private boolean fetchPending;
 
     RevocationExchange(RevocationSet revocations, Connection connection) {
@@ -54,8 +50,6 @@ final class RevocationExchange {
         message.lines().lines().forEach(receivedEntries::add);
         peerHasMore = message.unsentCount() > 0;
         peerDigest = message.digest();
-        peerCount = Math.max(
-                peerCount, message.unsentCount() + message.lines().lines().count());
         if (fetchPending) {
             fetchPending = false;
             applyReceivedEntries();
@@ -77,22 +71,20 @@ final class RevocationExchange {
     }
 
     void fetchMissingEntries() {
-        if (peerHasMore && !fetchPending && connection.getChannel().isOpen()) {
+        if (peerHasMore && !fetchPending && isConnected()) {
             fetchPending = true;
             connection.write(new PeerMessage.RevocationFetch());
         }
     }
 
-    boolean hasPeerMoreEntries() {
-        return revocations.getVersion().getCount() < peerCount
-                && connection.getChannel().isOpen();
+    boolean isConnected() {
+        return connection.getChannel().isOpen();
     }
 
     /** Returns whether this node refuses every certificate that the peer refused when it sent its last message. */
     boolean isComplete() {
         return !peerHasMore
-                && receivedEntries.isEmpty()
-                && connection.getChannel().isOpen();
+ && receivedEntries.isEmpty() && isConnected();
     }
 
     /** Sends the last entries of {@code newest}, but none of its first {@code skippedCount}. */

@@ -2,6 +2,7 @@ package io.fencelog.server.net;
 
 import io.fencelog.protocol.Message.Hello;
 import io.fencelog.protocol.NodeIdentity;
+import io.fencelog.protocol.TimeSource;
 import io.fencelog.protocol.TrafficClass;
 import io.fencelog.protocol.WireVersion;
 import io.fencelog.protocol.codec.MessageCodec;
@@ -9,6 +10,7 @@ import io.fencelog.protocol.transport.HostResolver;
 import io.fencelog.protocol.transport.MessageChannel;
 import io.fencelog.protocol.transport.RevocationSet;
 import io.fencelog.protocol.transport.TlsContexts;
+import io.fencelog.server.security.Caller;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -26,10 +28,8 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +44,7 @@ public final class Sockets {
     /** The largest power of two that Netty pools with a small heap. A larger buffer is allocated for every read. */
     private static final int MIN_READ_BYTES = 16 << 10;
 
-    private final Set<RevocationExchange> unfinishedExchanges = new HashSet<>();
+    private final RevocationBarrier revocationBarrier = new RevocationBarrier(TimeSource.SYSTEM);
     private final NodeLoop loop;
     private final String clusterId;
     private final int nodeId;
@@ -74,17 +74,20 @@ public final class Sockets {
         identitySource = source;
     }
 
-    /** Returns whether this node must execute no call, because it may accept a certificate that its peers refuse. Event loop only. */
-    public boolean lacksRevocations() {
-        unfinishedExchanges.removeIf(exchange -> !exchange.hasPeerMoreEntries());
-        return !unfinishedExchanges.isEmpty() || awaitsFirstRevocations();
+    RevocationBarrier getRevocationBarrier() {
+        return revocationBarrier;
     }
 
-    /** Makes {@link #lacksRevocations} true while the member of {@code exchange} is connected and has more entries. */
-    void trackExchange(RevocationExchange exchange) {
-        if (exchange.hasPeerMoreEntries()) {
-            unfinishedExchanges.add(exchange);
-        }
+    boolean usesTls() {
+        return tls != null;
+    }
+
+    /** Returns whether the certificate of {@code caller} is revoked, or may be on this node's peers. Event loop only. */
+    public boolean mayBeRevoked(Caller caller) {
+        return tls != null
+                && (revocationBarrier.blocksCalls()
+                        || awaitsFirstRevocations()
+                        || tls.getRevocations().containsAny(caller.revocationEntries()));
     }
 
     /** Returns whether this node uses TLS, began on an empty directory, and has not yet heard from a node that knows the cluster. */
@@ -140,6 +143,7 @@ public final class Sockets {
 
     /** Starts to accept on the bound ports. Until then, connections wait in the kernel's backlog. */
     public void startAccepting() {
+        revocationBarrier.startTimeout();
         listenersByPortName.keySet().forEach(this::startAccepting);
     }
 

@@ -1,8 +1,10 @@
 package io.fencelog.server.security;
 
 import io.fencelog.api.Limits;
+import io.fencelog.protocol.transport.RevocationSet;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -12,14 +14,23 @@ import javax.naming.directory.Attribute;
 import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 
-/** The identity (subject CN) and role (subject OU) behind a connection. */
-public record Caller(String identity, CallerRole role) {
+/**
+ * The identity (subject CN) and role (subject OU) behind a connection.
+ *
+ * @param revocationEntries the entries of a {@link RevocationSet} that revoke a certificate which it presented
+ */
+public record Caller(String identity, CallerRole role, List<String> revocationEntries) {
     /** Any caller of a listener without TLS, which is on loopback or was declared insecure. It has every right. */
     public static final Caller UNAUTHENTICATED = new Caller("unauthenticated", CallerRole.NODE);
 
     public Caller {
         Limits.checkName("identity", identity);
+    }
+
+    public Caller(String identity, CallerRole role) {
+        this(identity, role, List.of());
     }
 
     /**
@@ -33,7 +44,11 @@ public record Caller(String identity, CallerRole role) {
             return UNAUTHENTICATED;
         }
         try {
-            return parseSubject(tls.engine().getSession().getPeerPrincipal().getName());
+            SSLSession session = tls.engine().getSession();
+            Caller subject = parseSubject(session.getPeerPrincipal().getName());
+            return new Caller(subject.identity, subject.role, Stream.of(session.getPeerCertificates())
+                    .map(certificate -> RevocationSet.formatEntry((X509Certificate) certificate))
+                    .toList());
         } catch (SSLPeerUnverifiedException e) {
             throw new IllegalArgumentException("the connection has no verified certificate", e);
         }

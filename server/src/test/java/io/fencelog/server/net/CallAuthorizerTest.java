@@ -30,7 +30,7 @@ class CallAuthorizerTest {
             TimeSource.SYSTEM,
             new AuditLog(node.dataDirectory(), task -> {}),
             loop,
-            () -> false);
+            caller -> false);
 
     @AfterEach
     void stopLoop() {

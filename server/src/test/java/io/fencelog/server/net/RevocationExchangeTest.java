@@ -12,10 +12,13 @@ import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.TimeSource;
 import io.fencelog.protocol.transport.TlsContexts;
+import io.fencelog.server.config.Endpoints;
+import io.fencelog.server.config.NodeConfig;
 import io.fencelog.server.security.Caller;
 import io.fencelog.server.security.CallerRole;
 import io.fencelog.server.security.CertificateAuthority;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -38,8 +41,13 @@ class RevocationExchangeTest {
     private static final int ENTRY_COUNT = 20_000;
     private static final String HOST = TestNode.ANY_PORT.getAddress().getHostAddress();
     private static final PeerMessage POLL = new PeerMessage.TopologyPoll(1);
+    private static final Caller CALLER = new Caller("engine", CallerRole.CLIENT);
+
+    /** Node 2's address until a test configures the receiver. */
+    private final Socket unreachablePeer = new Socket();
 
     private TlsContexts receiverTls;
+    private TlsContexts senderTls;
     private TestNode receiver;
     private TestNode sender;
 
@@ -47,26 +55,26 @@ class RevocationExchangeTest {
     void startNodes(@TempDir Path directory) throws IOException {
         CertificateAuthority authority = CertificateAuthority.create(directory, "test-ca", Duration.ofDays(1));
         receiverTls = issueContexts(authority, "node-1");
-        TlsContexts senderTls = issueContexts(authority, "node-2");
-        senderTls
-                .getRevocations()
-                .addEntries(IntStream.range(0, ENTRY_COUNT)
-                        .mapToObj(serial -> serial + " issuer")
-                        .toList());
-        receiver = new TestNode(1, receiverTls);
+        senderTls = issueContexts(authority, "node-2");
+        senderTls.getRevocations().addEntries(createEntries("issuer"));
         sender = new TestNode(2, senderTls);
+        unreachablePeer.bind(TestNode.ANY_PORT);
+        NodeConfig peer = NodeConfig.of(2, new Endpoints(HOST, 1, 2, unreachablePeer.getLocalPort()), Path.of("unused-2"));
+        receiver = new TestNode(1, receiverTls, TestNode.TIMEOUT_SECONDS * 1000,
+                config -> config.withNodes(List.of(config.nodes().get(0), peer)));
         sender.runOnLoop(() -> sender.peers.updateMetadata(createMetadata(2, sender)));
     }
 
     @AfterEach
-    void stopNodes() {
+    void stopNodes() throws IOException {
+        unreachablePeer.close();
         sender.close();
         receiver.close();
     }
 
     @Test
     void largeSetDelaysNoMessage() throws Exception {
-        configureReceiver(sender);
+        configureReceiver(sender, true);
         receiverTls.getRevocations().setGrowthListener(() -> {
             if (countReceivedEntries() == ENTRY_COUNT) {
                 receiver.peerMessages.add(PeerConnection.PROBE);
@@ -81,24 +89,53 @@ class RevocationExchangeTest {
 
     @Test
     void nodeWithDataExecutesNoCallUntilItHasFetchedTheSet() throws Exception {
-        NodeIdentity identity = new NodeIdentity(ClusterIdentity.UNKNOWN, 1, 1, false);
-        receiver.runOnLoop(() -> receiver.peers.setAdmission(
-                new PeerAdmission(1, identity, createMetadata(0, sender), TimeSource.SYSTEM)));
         BlockingQueue<Boolean> refusals = new LinkedBlockingQueue<>();
         receiverTls.getRevocations().setGrowthListener(() -> {
             if (receiverTls.getRevocations().getVersion().getCount() > ENTRY_COUNT - 256) {
-                refusals.add(receiver.peers.getSockets().lacksRevocations());
+                refusals.add(isRefused(CALLER));
             }
         });
 
+        configureReceiver(sender, false);
         sender.sendToPeer(1, POLL);
 
-        assertThat(List.of(takeNext(refusals), takeNext(refusals))).containsExactly(true, false);
+        assertThat(takeNext(refusals)).isTrue();
+        awaitAcceptance();
+        assertThat(countReceivedEntries()).isEqualTo(ENTRY_COUNT);
+    }
+
+    @Test
+    void startingNodeAsksASilentPeerAndThenRefusesItsQueuedCalls() throws Exception {
+        receiver.runOnLoop(() -> {
+            receiver.peers.getSockets().getRevocationBarrier().startTimeout();
+            assertThat(isRefused(CALLER)).isTrue();
+        });
+
+        configureReceiver(sender, false);
+        awaitAcceptance();
+
+        assertThat(countReceivedEntries()).isEqualTo(ENTRY_COUNT);
+        assertThat(isRefused(new Caller("stolen", CallerRole.CLIENT, List.of("7 issuer")))).isTrue();
+    }
+
+    @Test
+    void servingNodeExecutesCallsWhileItFetchesASet() throws Exception {
+        configureReceiver(sender, false);
+        awaitAcceptance();
+        BlockingQueue<Boolean> refusals = new LinkedBlockingQueue<>();
+        receiverTls.getRevocations().setGrowthListener(() -> refusals.add(isRefused(CALLER)));
+
+        senderTls.getRevocations().addEntries(createEntries("second-issuer"));
+        sender.sendToPeer(1, POLL);
+
+        for (int index = 0; index < ENTRY_COUNT / 256; index++) {
+            assertThat(takeNext(refusals)).isFalse();
+        }
     }
 
     @Test
     void emptyNodeGetsMetadataOnlyAfterEveryRevocation() throws Exception {
-        configureReceiver(sender);
+        configureReceiver(sender, true);
         List<Boolean> earlyDeliveries = new CopyOnWriteArrayList<>();
         receiverTls.getRevocations().setGrowthListener(() -> earlyDeliveries.add(!receiver.peerMessages.isEmpty()));
 
@@ -113,7 +150,7 @@ class RevocationExchangeTest {
 
     @Test
     void emptyNodeTakesNothingDuringAnAddressCheck() throws Exception {
-        configureReceiver(receiver);
+        configureReceiver(receiver, true);
 
         sender.sendToPeer(1, new Message.Topology(createMetadata(2, sender)));
 
@@ -121,12 +158,26 @@ class RevocationExchangeTest {
         assertThat(countReceivedEntries()).isZero();
     }
 
+    private boolean isRefused(Caller caller) {
+        return receiver.peers.getSockets().mayBeRevoked(caller);
+    }
+
+    private void awaitAcceptance() throws Exception {
+        while (receiver.loop.submit(() -> isRefused(CALLER) || !receiver.peers.getSockets().getRevocationBarrier().isOpen()).get()) {
+            Thread.sleep(5);
+        }
+    }
+
+    private static List<String> createEntries(String issuer) {
+        return IntStream.range(0, ENTRY_COUNT).mapToObj(serial -> serial + " " + issuer).toList();
+    }
+
     private int countReceivedEntries() {
         return receiverTls.getRevocations().getEntries().size();
     }
 
-    private void configureReceiver(TestNode secondListener) {
-        NodeIdentity identity = new NodeIdentity(ClusterIdentity.UNKNOWN, 1, 1, true);
+    private void configureReceiver(TestNode secondListener, boolean startedEmpty) {
+        NodeIdentity identity = new NodeIdentity(ClusterIdentity.UNKNOWN, 1, 1, startedEmpty);
         receiver.runOnLoop(() -> receiver.peers.setAdmission(
                 new PeerAdmission(1, identity, createMetadata(0, secondListener), TimeSource.SYSTEM)));
     }

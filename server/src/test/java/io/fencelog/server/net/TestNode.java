@@ -75,7 +75,7 @@ final class TestNode implements NodeInput, AutoCloseable {
                                 new SteppingClock(0),
                                 new AuditLog(unusedNode.dataDirectory(), Runnable::run),
                                 loop,
-                                sockets::lacksRevocations),
+                                sockets::mayBeRevoked),
                         config,
                         new SteppingClock(TimeSlice.MAX_NANOS / TIME_CHECKS_PER_SLICE),
                         reply -> true)
