@@ -29,6 +29,7 @@ import io.fencelog.protocol.admin.MetadataResult;
 import io.fencelog.protocol.codec.MessageCodec;
 import io.fencelog.protocol.transport.TlsFiles;
 import io.fencelog.server.config.NodeConfig;
+import io.fencelog.server.config.TuningKey;
 import io.fencelog.server.recovery.OnlineBackup;
 import io.fencelog.server.security.AuditLog;
 import io.fencelog.server.security.Caller;
@@ -41,7 +42,6 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.DataInputStream;
-import io.fencelog.server.config.TuningKey;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.net.Socket;
@@ -51,8 +51,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Semaphore;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -98,7 +98,8 @@ class SecureClusterTest {
 
     @Test
     void identitiesThatResembleEachOtherShareNoQuota() throws IOException {
-        TlsFiles tls = authority.issueCertificate(new Caller("single", CallerRole.NODE), List.of("127.0.0.1"), VALIDITY);
+        TlsFiles tls =
+                authority.issueCertificate(new Caller("single", CallerRole.NODE), List.of("127.0.0.1"), VALIDITY);
         try (EmbeddedCluster single = EmbeddedCluster.builder()
                 .nodes(1)
                 .shards(1)
@@ -110,12 +111,17 @@ class SecureClusterTest {
                         .sessionsOnDemand(true)
                         .connectTransport()) {
                     assertThatThrownBy(() -> IntStream.range(0, 1000)
-                                    .forEach(index -> transport.connectClient(identity + "." + index).join()))
+                                    .forEach(index -> transport
+                                            .connectClient(identity + "." + index)
+                                            .join()))
                             .hasMessageContaining(identity + "\" has reached its quota");
                 }
             }
             for (String identity : List.of("billing-20270109", "shop-2")) {
-                createBuilder(identity, CallerRole.CLIENT, single.getServers()).clientId(identity).connect().close();
+                createBuilder(identity, CallerRole.CLIENT, single.getServers())
+                        .clientId(identity)
+                        .connect()
+                        .close();
             }
         }
     }

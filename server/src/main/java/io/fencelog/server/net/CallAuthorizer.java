@@ -109,7 +109,8 @@ public final class CallAuthorizer {
         // The connection's own check does not cover a call that was queued while the revocation arrived.
         if (mayBeRevoked.test(caller)) {
             return new Reply.Failure(
-                    ErrorCode.UNAVAILABLE, "this node has yet to learn the revoked certificates from its peers, or the caller's is among them");
+                    ErrorCode.UNAVAILABLE,
+                    "this node has yet to learn the revoked certificates from its peers, or the caller's is among them");
         }
         String denial = AccessPolicy.findDenial(caller, request);
         if (denial != null) {

@@ -216,7 +216,10 @@ final class PeerConnection extends Connection {
     public void onMessage(Message message) {
         messageReceived = true;
         if (!(message instanceof PeerMessage peerMessage)) {
-            if (admitted && transport.getAdmission().isMember(Objects.requireNonNull(link).getPeerId())) {
+            if (admitted
+                    && transport
+                            .getAdmission()
+                            .isMember(Objects.requireNonNull(link).getPeerId())) {
                 takeRevocations(link);
             }
             return;

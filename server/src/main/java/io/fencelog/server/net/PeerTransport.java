@@ -205,7 +205,8 @@ public final class PeerTransport implements PeerNetwork {
     /** A peer that shares no shard with this node sends nothing by itself. Its revocations precede the acknowledgement. */
     private void probeAwaitedPeers() {
         if (!isStarting) {
-            updateRevocationBarrier().forEach(peerId -> getLink(peerId, TrafficClass.CONTROL).send(PeerConnection.PROBE));
+            updateRevocationBarrier()
+                    .forEach(peerId -> getLink(peerId, TrafficClass.CONTROL).send(PeerConnection.PROBE));
         }
     }
 

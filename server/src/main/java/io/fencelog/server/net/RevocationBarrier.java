@@ -56,9 +56,7 @@ final class RevocationBarrier {
         isOpen |= awaitedIds.isEmpty() || knownSetCount > memberCount / 2;
         peerIdsByUnfinishedExchange
                 .entrySet()
-                .removeIf(entry -> isOpen
-                        || !entry.getKey().isConnected()
-                        || !awaitedIds.contains(entry.getValue()));
+                .removeIf(entry -> isOpen || !entry.getKey().isConnected() || !awaitedIds.contains(entry.getValue()));
         return isOpen ? List.of() : awaitedIds;
     }
 

@@ -83,8 +83,7 @@ final class RevocationExchange {
 
     /** Returns whether this node refuses every certificate that the peer refused when it sent its last message. */
     boolean isComplete() {
-        return !peerHasMore
- && receivedEntries.isEmpty() && isConnected();
+        return !peerHasMore && receivedEntries.isEmpty() && isConnected();
     }
 
     /** Sends the last entries of {@code newest}, but none of its first {@code skippedCount}. */

@@ -46,9 +46,12 @@ public record Caller(String identity, CallerRole role, List<String> revocationEn
         try {
             SSLSession session = tls.engine().getSession();
             Caller subject = parseSubject(session.getPeerPrincipal().getName());
-            return new Caller(subject.identity, subject.role, Stream.of(session.getPeerCertificates())
-                    .map(certificate -> RevocationSet.formatEntry((X509Certificate) certificate))
-                    .toList());
+            return new Caller(
+                    subject.identity,
+                    subject.role,
+                    Stream.of(session.getPeerCertificates())
+                            .map(certificate -> RevocationSet.formatEntry((X509Certificate) certificate))
+                            .toList());
         } catch (SSLPeerUnverifiedException e) {
             throw new IllegalArgumentException("the connection has no verified certificate", e);
         }

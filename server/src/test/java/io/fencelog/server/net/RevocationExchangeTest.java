@@ -59,8 +59,12 @@ class RevocationExchangeTest {
         senderTls.getRevocations().addEntries(createEntries("issuer"));
         sender = new TestNode(2, senderTls);
         unreachablePeer.bind(TestNode.ANY_PORT);
-        NodeConfig peer = NodeConfig.of(2, new Endpoints(HOST, 1, 2, unreachablePeer.getLocalPort()), Path.of("unused-2"));
-        receiver = new TestNode(1, receiverTls, TestNode.TIMEOUT_SECONDS * 1000,
+        NodeConfig peer =
+                NodeConfig.of(2, new Endpoints(HOST, 1, 2, unreachablePeer.getLocalPort()), Path.of("unused-2"));
+        receiver = new TestNode(
+                1,
+                receiverTls,
+                TestNode.TIMEOUT_SECONDS * 1000,
                 config -> config.withNodes(List.of(config.nodes().get(0), peer)));
         sender.runOnLoop(() -> sender.peers.updateMetadata(createMetadata(2, sender)));
     }
@@ -115,7 +119,8 @@ class RevocationExchangeTest {
         awaitAcceptance();
 
         assertThat(countReceivedEntries()).isEqualTo(ENTRY_COUNT);
-        assertThat(isRefused(new Caller("stolen", CallerRole.CLIENT, List.of("7 issuer")))).isTrue();
+        assertThat(isRefused(new Caller("stolen", CallerRole.CLIENT, List.of("7 issuer"))))
+                .isTrue();
     }
 
     @Test
@@ -163,13 +168,18 @@ class RevocationExchangeTest {
     }
 
     private void awaitAcceptance() throws Exception {
-        while (receiver.loop.submit(() -> isRefused(CALLER) || !receiver.peers.getSockets().getRevocationBarrier().isOpen()).get()) {
+        while (receiver.loop
+                .submit(() -> isRefused(CALLER)
+                        || !receiver.peers.getSockets().getRevocationBarrier().isOpen())
+                .get()) {
             Thread.sleep(5);
         }
     }
 
     private static List<String> createEntries(String issuer) {
-        return IntStream.range(0, ENTRY_COUNT).mapToObj(serial -> serial + " " + issuer).toList();
+        return IntStream.range(0, ENTRY_COUNT)
+                .mapToObj(serial -> serial + " " + issuer)
+                .toList();
     }
 
     private int countReceivedEntries() {
