@@ -14,6 +14,7 @@ final class ResultReporter {
     private final Map<Integer, Long> queriedIndexesByNode = new TreeMap<>();
 
     private long reportedIndex;
+    private long backlogStartMillis;
 
     ResultReporter(Replica replica, ReplicaContext context, Applier applier) {
         this.replica = replica;
@@ -24,6 +25,7 @@ final class ResultReporter {
     void onQuery(int senderId, RaftMessage.ResultQuery query) {
         if (!hasOpenQuery()) {
             reportedIndex = applier.getAppliedIndex();
+            backlogStartMillis = context.getNowMillis();
         }
         queriedIndexesByNode.merge(senderId, query.index(), Math::max);
     }
@@ -37,8 +39,9 @@ final class ResultReporter {
             return;
         }
         long appliedIndex = applier.getAppliedIndex();
-        RaftMessage report =
-                new RaftMessage.ResultReport(replica.getShard(), 0, appliedIndex, applier.getResultsHash());
+        int backlogMillis = (int) Math.min(Integer.MAX_VALUE, context.getNowMillis() - backlogStartMillis);
+        RaftMessage report = new RaftMessage.ResultReport(
+                replica.getShard(), 0, appliedIndex, applier.getResultsHash(), backlogMillis);
         queriedIndexesByNode.forEach((nodeId, queriedIndex) -> {
             if (appliedIndex > reportedIndex || appliedIndex >= queriedIndex) {
                 context.raft().peers().send(nodeId, report);

@@ -51,6 +51,7 @@ final class UnconfirmedReplies {
         long matchedIndex;
         long queriedIndex;
         long retryMillis;
+        int backlogMillis;
 
         /** The lowest report beyond this replica's applied index. */
         RaftMessage.@Nullable ResultReport pendingReport;
@@ -113,6 +114,7 @@ final class UnconfirmedReplies {
 
     void onReport(int senderId, RaftMessage.ResultReport report) {
         Voter voter = getVoter(senderId);
+        voter.backlogMillis = report.backlogMillis();
         if (report.index() <= applier.getAppliedIndex()) {
             compareReport(voter, report);
         } else if (voter.pendingReport == null || report.index() < voter.pendingReport.index()) {
@@ -151,7 +153,10 @@ final class UnconfirmedReplies {
         }
     }
 
-    /** Returns how long the oldest reply has waited for the voters' backlogs, beyond a round trip and their workers' ticks. */
+    /**
+     * Returns how long the oldest reply has waited for the voters' backlogs, beyond a round trip and their workers' ticks. Their
+     * reports bound it, because a replication connection may be far slower than the heartbeats that measure round trips.
+     */
     long getBacklogDelayMillis() {
         if (replies.isEmpty()) {
             return 0;
@@ -163,7 +168,8 @@ final class UnconfirmedReplies {
                         Math.max(roundTripMillis, context.raft().peers().getRoundTripMillis(nodeId));
             }
         }
-        return Math.max(0, context.getNowMillis() - replies.getFirst().startMillis() - roundTripMillis - RETRY_MILLIS);
+        long delayMillis = context.getNowMillis() - replies.getFirst().startMillis() - roundTripMillis - RETRY_MILLIS;
+        return delayMillis <= 0 ? 0 : Math.min(delayMillis, getMajorityBacklogMillis());
     }
 
     int getCount() {
@@ -208,6 +214,19 @@ final class UnconfirmedReplies {
             }
         }
         return hasMajority(voter -> voter.matchedIndex >= index);
+    }
+
+    /** Returns the longest reported backlog within the fastest majority. */
+    private long getMajorityBacklogMillis() {
+        return replica.getMembership().voters().stream()
+                .mapToLong(nodeId -> nodeId == context.raft().nodeId()
+                                || context.raft().peers().isAlive(nodeId)
+                        ? getVoter(nodeId).backlogMillis
+                        : Long.MAX_VALUE)
+                .sorted()
+                .skip(replica.getMembership().getMajority() - 1)
+                .findFirst()
+                .orElse(0);
     }
 
     private boolean hasMajority(Predicate<Voter> condition) {

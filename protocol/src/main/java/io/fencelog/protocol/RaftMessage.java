@@ -51,8 +51,12 @@ public sealed interface RaftMessage extends PeerMessage {
     /** Tells a follower that {@code index} is committed, and asks for a {@link ResultReport} once it has applied that entry. */
     record ResultQuery(int shard, long term, long index) implements Row {}
 
-    /** The hash of all results that the sender's state machine has returned through the entry at {@code index}. It holds in every term, so {@code term} is 0. */
-    record ResultReport(int shard, long term, long index, long resultsHash) implements Row {}
+    /**
+     * The hash of all results that the sender's state machine has returned through the entry at {@code index}. It holds in every term, so {@code term} is 0.
+     *
+     * @param backlogMillis for how long the sender has had unanswered queries without interruption
+     */
+    record ResultReport(int shard, long term, long index, long resultsHash, int backlogMillis) implements Row {}
 
     /** Requests a vote in {@code term}, or a PreVote for {@code term + 1}. The reply echoes {@code nonce}. */
     record VoteRequest(int shard, long term, long nonce, boolean preVote, long lastIndex, long lastTerm)

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * AppendReply:   int64 bootId, int8 accepted, int64 index, int64 indexTerm, int64 readRound, int8 recovering,
  *                int8 rejoinRequested, int8 historyComplete
  * ResultQuery:   int64 index
- * ResultReport:  int64 index, int64 resultsHash
+ * ResultReport:  int64 index, int64 resultsHash, int32 backlogMillis
  * </pre>
  */
 final class BundleCodec {
@@ -89,7 +89,7 @@ final class BundleCodec {
         } else if (row instanceof RaftMessage.ResultQuery query) {
             buffer.putLong(query.index());
         } else if (row instanceof RaftMessage.ResultReport report) {
-            buffer.putLong(report.index()).putLong(report.resultsHash());
+            buffer.putLong(report.index()).putLong(report.resultsHash()).putInt(report.backlogMillis());
         }
     }
 
@@ -109,7 +109,8 @@ final class BundleCodec {
             case APPEND_REPLY -> decodeReply(bytes);
             case RESULT_QUERY -> new RaftMessage.ResultQuery(bytes.getInt(), bytes.getLong(), bytes.getLong());
             case RESULT_REPORT ->
-                new RaftMessage.ResultReport(bytes.getInt(), bytes.getLong(), bytes.getLong(), bytes.getLong());
+                new RaftMessage.ResultReport(
+                        bytes.getInt(), bytes.getLong(), bytes.getLong(), bytes.getLong(), bytes.getInt());
             default -> throw new IllegalArgumentException("a bundle has a row of unknown type=" + type);
         };
     }
