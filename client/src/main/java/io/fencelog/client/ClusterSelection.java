@@ -5,6 +5,7 @@ import io.fencelog.api.FencelogException;
 import io.fencelog.client.core.InstanceCheck;
 import io.fencelog.protocol.ClusterIdentity;
 import io.fencelog.protocol.ClusterMetadata;
+import io.fencelog.protocol.Reply;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,6 +34,7 @@ final class ClusterSelection {
     private @Nullable String ambiguity;
     private long firstMetadataMillis = Long.MAX_VALUE;
     private boolean complete;
+    private int shardCount;
 
     ClusterSelection(TransportConfig config) {
         servers = config.servers();
@@ -92,6 +94,19 @@ final class ClusterSelection {
                                 otherInstances.values().stream().distinct().toList());
     }
 
+    /**
+     * Returns why no call may continue under the newest {@code metadata}, or null. A node that has not joined its cluster
+     * reports the shard count of its configuration, by which calls may have been routed.
+     */
+    Reply.@Nullable Failure findShardCountChange(ClusterMetadata metadata) {
+        return !complete || metadata.shardCount() == shardCount
+                ? null
+                : new Reply.Failure(
+                        ErrorCode.UNAVAILABLE,
+                        "the server at %s reported shards=%d, but the cluster has shards=%d; correct that node's configuration, and connect again"
+                                .formatted(firstAddress, shardCount, metadata.shardCount()));
+    }
+
     private static List<ServerAddress> getAddresses(ClusterMetadata metadata) {
         return metadata.nodes().stream()
                 .map(node -> new ServerAddress(node.host(), node.clientPort()))
@@ -112,6 +127,7 @@ final class ClusterSelection {
         complete = silentServers.isEmpty()
                 || nowMillis - firstMetadataMillis
                         >= (allListed ? LISTED_SERVER_WAIT_MILLIS : UNLISTED_SERVER_WAIT_MILLIS);
+        shardCount = metadata.shardCount();
         return complete;
     }
 }

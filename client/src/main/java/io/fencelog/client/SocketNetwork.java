@@ -7,6 +7,7 @@ import io.fencelog.protocol.ClusterIdentity;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.NodeInfo;
+import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.TimeSource;
 import io.fencelog.protocol.transport.MessageChannel;
 import io.netty.channel.ChannelException;
@@ -235,6 +236,11 @@ final class SocketNetwork implements ClientNetwork {
                 core.onMessage(nodeId, clientMessage);
             } else {
                 channel.close("expected a client port, found a peer port");
+            }
+            ClusterMetadata metadata = message instanceof Message.Topology ? core.getMetadata() : null;
+            Reply.Failure change = metadata == null ? null : selection.findShardCountChange(metadata);
+            if (change != null) {
+                core.stop(change);
             }
         }
 

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** A mock of a one-node cluster on a loopback socket. It acknowledges appends without storing them. */
@@ -37,6 +38,12 @@ final class AcknowledgingNode implements AutoCloseable {
     volatile int appendWindowBytes;
 
     volatile Function<Request, Reply> responder = AcknowledgingNode::createReply;
+
+    /** The ID in the handshake of a new connection. */
+    volatile int nodeId = 1;
+
+    /** Edits the metadata that a new connection gets. */
+    volatile UnaryOperator<ClusterMetadata> metadataEditor = UnaryOperator.identity();
 
     private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     private final int shardCount;
@@ -94,7 +101,7 @@ final class AcknowledgingNode implements AutoCloseable {
         private MessageChannel messages;
 
         void accept(Channel channel) {
-            Message.Hello hello = new Message.Hello("mock", 1, TrafficClass.CONTROL);
+            Message.Hello hello = new Message.Hello("mock", nodeId, TrafficClass.CONTROL);
             messages = MessageChannel.accept(channel, hello, MessageChannel.MAX_FRAME_BYTES, new MessageCodec(), this);
         }
 
@@ -105,7 +112,7 @@ final class AcknowledgingNode implements AutoCloseable {
             }
             List<NodeInfo> nodes = List.of(new NodeInfo(1, host, port, port, port, "", false));
             messages.send(new Message.Topology(
-                    new ClusterMetadata("mock", 1, shardCount, 1, "log", nodes, new TreeMap<>(), new TreeMap<>())));
+                    metadataEditor.apply(new ClusterMetadata("mock", 1, shardCount, 1, "log", nodes, new TreeMap<>(), new TreeMap<>()))));
             messages.send(new Message.Leaders(IntStream.range(0, shardCount)
                     .mapToObj(shard -> new ShardLeader(shard, 1, 1))
                     .toList()));

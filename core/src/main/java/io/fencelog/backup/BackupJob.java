@@ -82,7 +82,7 @@ public final class BackupJob {
         boolean keepCheckpoint = context.options().keepCheckpoint();
         CompletableFuture<BackupManifest> written = prepareShards()
                 .thenAccept(prepared -> shards = prepared)
-                .thenCompose(unused -> runOnAllShards(ShardBackup::saveCheckpoint))
+                .thenCompose(unused -> runOnAllShards(ShardBackup::saveFirstCheckpoint))
                 .thenCompose(unused -> context.repeatStep(this::copyThroughNewCut))
                 .thenCompose(unused -> keepCheckpoint
                         ? CompletableFuture.completedFuture(List.<Void>of())
@@ -91,7 +91,7 @@ public final class BackupJob {
                 .thenApply(this::writeManifest)
                 .whenComplete((manifest, failure) -> context.directory().discardPartialFiles());
         return keepCheckpoint
-                ? written.thenCompose(manifest -> runOnAllShards(ShardBackup::saveCheckpoint))
+                ? written.thenCompose(manifest -> runOnAllShards(ShardBackup::saveLastCheckpoint))
                         .thenCompose(unused -> written)
                 : written.handle((manifest, failure) -> runOnAllShards(ShardBackup::deleteCheckpoint))
                         .thenCompose(deleted -> written.thenCombine(deleted, (manifest, unused) -> manifest));

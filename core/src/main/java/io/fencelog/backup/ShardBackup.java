@@ -43,10 +43,20 @@ final class ShardBackup {
         consumerName = context.options().keepCheckpoint() ? keptName : BackupCheckpoints.toTemporaryName(keptName);
     }
 
-    /** Makes the cluster keep the records that are not copied yet, as far as it still has them. */
-    CompletableFuture<Void> saveCheckpoint() {
+    /** Makes the cluster keep the records after the previous backup. The files of unfinished ones are in no manifest. */
+    CompletableFuture<Void> saveFirstCheckpoint() {
+        return saveCheckpoint(Math.min(survivingOffset, records.getEndOffset()));
+    }
+
+    /** Releases the copied records, which a manifest must cover. */
+    CompletableFuture<Void> saveLastCheckpoint() {
+        return saveCheckpoint(records.getEndOffset());
+    }
+
+    /** Makes the cluster keep the records from {@code offset} on, as far as it still has them. */
+    private CompletableFuture<Void> saveCheckpoint(long offset) {
         return changeCheckpoint(consumerName, info -> {
-            savedOffset = Math.max(info.trimOffset(), Math.min(info.endOffset(), records.getEndOffset()));
+            savedOffset = Math.max(info.trimOffset(), Math.min(info.endOffset(), offset));
             return savedOffset;
         });
     }

@@ -96,7 +96,7 @@ final class ProposalQueue {
         Long savedOffset = state.describe().checkpoints().get(change.consumer());
         return savedOffset != null
                 && (change.offset() > savedOffset
-                        || (change.offset() == savedOffset && CheckpointQuota.isTemporary(change.consumer())));
+                        || (change.offset() == savedOffset && change.consumer().startsWith(CheckpointQuota.BACKUP_PREFIX)));
     }
 
     /** Queues {@code command}, or completes it at once with {@link #findDiskRefusal}. */

@@ -8,6 +8,7 @@ import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.Generation;
+import io.fencelog.protocol.IdempotencyKey;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.RecordBatch;
@@ -52,10 +53,13 @@ final class RequestValidator {
         } else if (request instanceof Command.Resolve resolve
                 && resolve.session().isMessageStream()) {
             checkStream(resolve.session());
+        } else if (request instanceof Command.Resolve resolve && resolve.key() != null) {
+            checkKeyShard(resolve.key());
         } else if (request instanceof Request.LookUpKey lookup) {
             KeyId.checkSession(lookup.session());
             if (lookup.key() != null) {
                 lookup.key().checkId(lookup.session(), lookup.sequence());
+                checkKeyShard(lookup.key());
             }
         } else if (request instanceof Command.ReconcileKeys reconciliation) {
             Limits.checkRange("abandonedCount", reconciliation.abandonedCount(), 0, 0);
@@ -108,6 +112,15 @@ final class RequestValidator {
                 throw new IllegalArgumentException("the key of sequence=" + batch.getSequence() + " belongs to shard="
                         + keyShard + ", but the request names shard=" + shard);
             }
+        }
+    }
+
+    /** Any other shard would take the key for an absent one. */
+    private void checkKeyShard(IdempotencyKey key) {
+        int keyShard = Sharding.getShard(key.recordKey(), shardCount);
+        if (keyShard != shard) {
+            throw new IllegalArgumentException("the record key of idempotencyKey=" + key.text() + " belongs to shard="
+                    + keyShard + " of shards=" + shardCount + ", but the request names shard=" + shard);
         }
     }
 

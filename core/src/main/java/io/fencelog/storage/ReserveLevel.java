@@ -29,8 +29,8 @@ public enum ReserveLevel {
     }
 
     /**
-     * {@code isReleaseOrRenewal} tests whether a change deletes or raises a checkpoint, for which a trim may wait, or renews a
-     * temporary one, which would otherwise expire.
+     * {@code isReleaseOrRenewal} tests whether a change deletes or raises a checkpoint, for which a trim may wait, or renews that
+     * of a backup, which is its first step and keeps a temporary one from expiring.
      */
     public static ReserveLevel of(Command command, Predicate<Command.SetCheckpoint> isReleaseOrRenewal) {
         return switch (command.getType()) {

@@ -278,6 +278,41 @@ class BackupScenarioTest extends MessageScenario {
     }
 
     @Test
+    void backupRaisesItsKeptCheckpointOnFullDisks() throws IOException {
+        commitPayments(5);
+        takeBackup(true);
+        commitPayments(5);
+        List<ActiveFault> limits = ALL_NODE_IDS.stream()
+                .map(nodeId -> cluster.getNode(nodeId).disk.limitFreeBytes(0))
+                .toList();
+        events.runFor(3000);
+
+        BackupProcess process = startBackup(true, Generation.UNSPECIFIED);
+        events.runFor(5000);
+
+        assertThat(getSourceState().describe().checkpoints().values()).containsExactly(getEndOffset());
+        limits.forEach(ActiveFault::heal);
+        process.awaitBackup();
+    }
+
+    @Test
+    void unfinishedBackupsReleaseNoRecord() throws IOException {
+        commitPayments(5);
+        long cutOffset = takeBackup(true).getManifest().cuts().get(SHARD).endOffset();
+        commitPayments(5);
+
+        for (int count = 0; count < 2; count++) {
+            BackupProcess process = startBackup(true, Generation.UNSPECIFIED);
+            process.setCallDelays((shard, request) -> request instanceof BackupRequest.TakeCut ? 60_000 : 0);
+            events.runFor(3000);
+            process.kill();
+        }
+        trimBefore(getEndOffset());
+
+        assertThat(getSourceState().getTrimOffset()).isEqualTo(cutOffset);
+    }
+
+    @Test
     void limitsChunksInFlightWhileFetchesAreSlow() throws IOException {
         startCluster(Profile.createFixed(8));
         long fetchMillis = 3000;

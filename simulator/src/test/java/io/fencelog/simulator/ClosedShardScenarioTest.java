@@ -3,6 +3,7 @@ package io.fencelog.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.ErrorCode;
+import io.fencelog.client.core.ClientEpoch;
 import io.fencelog.node.GenerationPlanner;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.KeyTimes;
@@ -15,6 +16,7 @@ import io.fencelog.simulator.RecoveryOperator.Access;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -106,6 +108,30 @@ class ClosedShardScenarioTest {
         assertRefused(lost.createAppend());
         checker.awaitReply(SHARD, new Command.ReconcileKeys(generation, 0));
         assertVerdict(createPayment(0).createAppend(), RecordVerdict.Status.APPLIED);
+    }
+
+    @Test
+    void clientWhoseFenceWasLostSendsNoKeyedAppend() {
+        startCluster(Release.CURRENT);
+        ClientEpoch fenced = connectClient();
+        connectClient();
+        loseHistory(Access.ONLINE);
+        operator.reconcileKeys();
+        KeyedPayment payment = KeyedPayment.createUnordered(simulation.context, createDeposit());
+
+        CompletableFuture<Reply> reply = new CompletableFuture<>();
+        fenced.sendKeyedAppend(SHARD, payment.createAppend(), simulation.context.events().getNowMillis(), reply::complete);
+        simulation.waitUntil("keyed-append-ends", reply::isDone);
+
+        assertThat(reply.join()).isInstanceOfSatisfying(Reply.Failure.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.FENCED));
+        assertVerdict(payment.createAppend(), RecordVerdict.Status.APPLIED);
+    }
+
+    private ClientEpoch connectClient() {
+        CompletableFuture<ClientEpoch> epoch = new CompletableFuture<>();
+        checker.connectClient("engine", epoch::complete);
+        simulation.waitUntil("client-connects", epoch::isDone);
+        return epoch.join();
     }
 
     private void startCluster(Release release) {

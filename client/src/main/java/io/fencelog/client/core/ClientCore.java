@@ -165,8 +165,13 @@ public final class ClientCore {
 
     /** Abandons every client and drops all connections. Pending and later calls fail in the next {@link #flush}. */
     public void stop() {
+        stop(RetriedCall.CLOSED);
+    }
+
+    /** Like {@link #stop()}, and the calls fail with {@code failure}. */
+    public void stop(Reply.Failure failure) {
         List.copyOf(epochs.values()).forEach(ClientEpoch::abandon);
-        router.stop(RetriedCall.CLOSED);
+        router.stop(failure);
     }
 
     /** Fails all pending and later calls with {@code HISTORY_LOST}, because no node of this client's cluster can settle them. */

@@ -88,10 +88,10 @@ public final class ClientEpoch {
      * not stop its retries, so it gets its verdict. {@link #close} waits for its reply, and {@link #abandon} cancels it.
      */
     public void sendKeyedAppend(int shard, Request append, long startMillis, Consumer<Reply> callback) {
-        // After a loss of history, repeating a keyed append is how the application learns its verdict.
+        // A loss of history on another shard leaves the keyed appends to this one their verdicts.
         if (fenced && historyLoss == null) {
             callback.accept(createFencedFailure());
-        } else if (historyLoss != null || !isWritable()) {
+        } else if (!isWritable()) {
             startKeyedAppend(shard, append, startMillis, callback);
         } else {
             Consumer<Reply> onConfirmed = unused -> startKeyedAppend(shard, append, startMillis, callback);
