@@ -111,8 +111,8 @@ final class AcknowledgingNode implements AutoCloseable {
                 messages.send(new Message.Window(CallClass.APPEND, appendWindowBytes));
             }
             List<NodeInfo> nodes = List.of(new NodeInfo(1, host, port, port, port, "", false));
-            messages.send(new Message.Topology(
-                    metadataEditor.apply(new ClusterMetadata("mock", 1, shardCount, 1, "log", nodes, new TreeMap<>(), new TreeMap<>()))));
+            messages.send(new Message.Topology(metadataEditor.apply(
+                    new ClusterMetadata("mock", 1, shardCount, 1, "log", nodes, new TreeMap<>(), new TreeMap<>()))));
             messages.send(new Message.Leaders(IntStream.range(0, shardCount)
                     .mapToObj(shard -> new ShardLeader(shard, 1, 1))
                     .toList()));

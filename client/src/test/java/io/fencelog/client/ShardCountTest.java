@@ -19,7 +19,8 @@ class ShardCountTest {
             unjoined.metadataEditor = metadata ->
                     new ClusterMetadata("mock", 0, 2, 1, "log", List.of(memberInfo), new TreeMap<>(), new TreeMap<>());
 
-            try (FencelogTransport transport = FencelogClient.builder().servers(unjoined.getAddress()).connectTransport()) {
+            try (FencelogTransport transport =
+                    FencelogClient.builder().servers(unjoined.getAddress()).connectTransport()) {
                 assertThatThrownBy(() -> transport.connectClient("engine").join())
                         .hasMessageContaining("shards=2")
                         .hasMessageContaining("shards=4");

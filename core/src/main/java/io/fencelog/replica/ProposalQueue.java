@@ -96,7 +96,8 @@ final class ProposalQueue {
         Long savedOffset = state.describe().checkpoints().get(change.consumer());
         return savedOffset != null
                 && (change.offset() > savedOffset
-                        || (change.offset() == savedOffset && change.consumer().startsWith(CheckpointQuota.BACKUP_PREFIX)));
+                        || (change.offset() == savedOffset
+                                && change.consumer().startsWith(CheckpointQuota.BACKUP_PREFIX)));
     }
 
     /** Queues {@code command}, or completes it at once with {@link #findDiskRefusal}. */

@@ -1,8 +1,8 @@
 package io.fencelog.replica;
 
 import io.fencelog.api.ErrorCode;
-import io.fencelog.api.RequestId;
 import io.fencelog.api.Limits;
+import io.fencelog.api.RequestId;
 import io.fencelog.protocol.MessageReplies;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;

@@ -19,7 +19,8 @@ class RequestValidatorTest {
         for (Request request : List.of(key.createResolve(), key.createLookup())) {
             new RequestValidator(shard, SHARD_COUNT).checkRequest(request);
             assertThatIllegalArgumentException()
-                    .isThrownBy(() -> new RequestValidator((shard + 1) % SHARD_COUNT, SHARD_COUNT).checkRequest(request))
+                    .isThrownBy(
+                            () -> new RequestValidator((shard + 1) % SHARD_COUNT, SHARD_COUNT).checkRequest(request))
                     .withMessageContaining("belongs to shard=" + shard);
         }
     }

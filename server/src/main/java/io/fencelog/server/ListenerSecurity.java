@@ -5,6 +5,7 @@ import io.fencelog.protocol.transport.TlsContexts;
 import io.fencelog.protocol.transport.TlsFiles;
 import io.fencelog.server.config.ClusterConfig;
 import io.fencelog.server.config.NodeConfig;
+import io.fencelog.server.security.Caller;
 import io.fencelog.server.security.CrlRequirement;
 import io.fencelog.server.security.RevocationStore;
 import java.io.IOException;
@@ -56,7 +57,8 @@ final class ListenerSecurity {
         requirement.checkFile(files);
         RevocationSet revocations = new RevocationSet();
         RevocationStore store = new RevocationStore(node.dataDirectory(), revocations);
-        TlsContexts tls = TlsContexts.loadForServer(files, node.advertised().host(), revocations);
+        TlsContexts tls =
+                TlsContexts.loadForServer(files, node.advertised().host(), revocations, Caller::checkNodeSubject);
         store.saveEntries();
         requirement.recordUse(tls);
         Executor reloadThread = threads.repeatTask(

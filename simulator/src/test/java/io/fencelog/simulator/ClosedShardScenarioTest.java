@@ -120,10 +120,14 @@ class ClosedShardScenarioTest {
         KeyedPayment payment = KeyedPayment.createUnordered(simulation.context, createDeposit());
 
         CompletableFuture<Reply> reply = new CompletableFuture<>();
-        fenced.sendKeyedAppend(SHARD, payment.createAppend(), simulation.context.events().getNowMillis(), reply::complete);
+        fenced.sendKeyedAppend(
+                SHARD, payment.createAppend(), simulation.context.events().getNowMillis(), reply::complete);
         simulation.waitUntil("keyed-append-ends", reply::isDone);
 
-        assertThat(reply.join()).isInstanceOfSatisfying(Reply.Failure.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.FENCED));
+        assertThat(reply.join())
+                .isInstanceOfSatisfying(
+                        Reply.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.FENCED));
         assertVerdict(payment.createAppend(), RecordVerdict.Status.APPLIED);
     }
 

@@ -45,7 +45,7 @@ abstract class Attempt {
         return false;
     }
 
-    /** Returns whether the reply is a page of records, which may take long to transfer. */
+    /** Returns whether the reply is a page of records or a chunk, which may take long to transfer. */
     boolean isPageRead() {
         return false;
     }

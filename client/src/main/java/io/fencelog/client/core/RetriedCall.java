@@ -2,6 +2,7 @@ package io.fencelog.client.core;
 
 import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.CallClass;
+import io.fencelog.protocol.ChunkRequest;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import java.util.function.Consumer;
@@ -131,7 +132,7 @@ final class RetriedCall extends RoutedTask {
 
         @Override
         boolean isPageRead() {
-            return request instanceof Request.Read;
+            return request instanceof Request.Read || request instanceof ChunkRequest;
         }
 
         @Override

@@ -3,6 +3,7 @@ package io.fencelog.client.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.client.core.ScriptedCluster.SentCall;
+import io.fencelog.protocol.ChunkRequest;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
@@ -37,6 +38,18 @@ class DelayedReadTest {
         cluster.core.onMessage(1, new Message.CallReply(Message.CallReply.PROGRESS_CALL_ID, new Reply.Done()));
         cluster.reply(poll, new Reply.Done());
         assertThat(replies).containsExactly(new Reply.Done());
+    }
+
+    @Test
+    void doesNotRepeatTheFetchOfAChunk() {
+        cluster.core.call(0, new ChunkRequest.FetchHistory(0, 1, 2, 0), replies::add);
+        cluster.takeCall();
+        for (int index = 0; index < 100; index++) {
+            cluster.core.onPartialFrame(1);
+            cluster.advanceTime(40);
+        }
+        cluster.expectCalls();
+        assertThat(replies).isEmpty();
     }
 
     @Test

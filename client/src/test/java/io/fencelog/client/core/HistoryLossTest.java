@@ -19,7 +19,8 @@ class HistoryLossTest {
         List<Reply> replies = new ArrayList<>();
         byte[] key = {1};
 
-        epoch.sendKeyedAppend(0, KeyedBatch.createAppend(KeyId.of(key, "payment"), key, key, "payment"), 0, replies::add);
+        epoch.sendKeyedAppend(
+                0, KeyedBatch.createAppend(KeyId.of(key, "payment"), key, key, "payment"), 0, replies::add);
         cluster.refuse(cluster.expectCall("CheckSession"), ErrorCode.FENCED);
 
         cluster.expectCalls();

@@ -13,7 +13,6 @@ public final class MessageQueue {
     private static final int END_INDEX = 2;
     private static final int COLUMN_COUNT = 3;
     static final int ROW_BYTES = COLUMN_COUNT * Long.BYTES;
-    private static final int MAX_INITIAL_BYTES = 16 << 10;
     private static final byte[] NO_RECORDS = new byte[0];
     private static final long[] NO_ROWS = new long[0];
 
@@ -25,9 +24,6 @@ public final class MessageQueue {
     // The range of the last message in records. Reading it from rows would be a cache miss for every message.
     private int lastStartIndex;
     private int lastEndIndex;
-
-    /** How many messages the arrays last held before they were released, so that they do not grow step by step again. */
-    private int expectedCount = 1;
 
     public MessageQueue(long firstNumber) {
         this.firstNumber = firstNumber;
@@ -117,12 +113,13 @@ public final class MessageQueue {
         return bytes;
     }
 
-    /** Keeps the arrays while the pair is busy, so that a steady load allocates nothing. */
+    /** Keeps the arrays only while a quarter of them stays in use, because the limits count {@link #getUsedBytes}. */
     void removeThrough(long number) {
         int removedBytes = getEndIndex(number);
         int keptBytes = getRecordBytes(number + 1, getLastNumber());
         int keptCount = (int) (getLastNumber() - number);
-        boolean shrinking = keptCount == 0 || records.length / 4 > removedBytes + keptBytes;
+        boolean shrinking =
+                keptCount == 0 || records.length / 4 > keptBytes || rows.length / 4 > keptCount * COLUMN_COUNT;
         byte[] keptRecords = shrinking ? new byte[keptBytes] : records;
         long[] keptRows = shrinking ? new long[keptCount * COLUMN_COUNT] : rows;
         System.arraycopy(records, removedBytes, keptRecords, 0, keptBytes);
@@ -132,7 +129,6 @@ public final class MessageQueue {
         }
         records = keptCount == 0 ? NO_RECORDS : keptRecords;
         rows = keptCount == 0 ? NO_ROWS : keptRows;
-        expectedCount = messageCount + messageCount / 2;
         firstNumber = number + 1;
         messageCount = keptCount;
         lastEndIndex = keptBytes;
@@ -147,11 +143,6 @@ public final class MessageQueue {
     private int addRow(int recordBytes) {
         int startIndex = lastEndIndex;
         int endIndex = Math.addExact(startIndex, recordBytes);
-        if (rows.length == 0) {
-            int count = Math.max(1, Math.min(expectedCount, MAX_INITIAL_BYTES / (recordBytes + ROW_BYTES)));
-            records = new byte[count * recordBytes];
-            rows = new long[count * COLUMN_COUNT];
-        }
         if (endIndex > records.length) {
             records = Arrays.copyOf(records, Math.max(endIndex, 2 * records.length));
         }

@@ -22,6 +22,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -39,10 +40,14 @@ public final class TlsContexts {
     private final TlsFiles files;
     private final @Nullable String ownHost;
     private final RevocationSet revocations;
+    private final Consumer<String> subjectCheck;
     private volatile LoadedContexts current;
     private volatile @Nullable String reloadFailure;
 
-    private TlsContexts(TlsFiles files, @Nullable String ownHost, RevocationSet revocations) throws IOException {
+    private TlsContexts(
+            TlsFiles files, @Nullable String ownHost, RevocationSet revocations, Consumer<String> subjectCheck)
+            throws IOException {
+        this.subjectCheck = subjectCheck;
         this.files = files;
         this.ownHost = ownHost;
         this.revocations = revocations;
@@ -50,7 +55,7 @@ public final class TlsContexts {
     }
 
     public static TlsContexts load(TlsFiles files) throws IOException {
-        return new TlsContexts(files, null, new RevocationSet());
+        return new TlsContexts(files, null, new RevocationSet(), subject -> {});
     }
 
     /**
@@ -58,12 +63,16 @@ public final class TlsContexts {
      * a wrong key, CA, name or date is refused before it cuts the node off.
      */
     public static TlsContexts loadForServer(TlsFiles files, String host) throws IOException {
-        return loadForServer(files, host, new RevocationSet());
+        return loadForServer(files, host, new RevocationSet(), subject -> {});
     }
 
-    /** Like {@link #loadForServer(TlsFiles, String)}, and adds the entries of every list that it reads to {@code revocations}. */
-    public static TlsContexts loadForServer(TlsFiles files, String host, RevocationSet revocations) throws IOException {
-        return new TlsContexts(files, host, revocations);
+    /**
+     * Like {@link #loadForServer(TlsFiles, String)}, and adds the entries of every list that it reads to {@code revocations}.
+     * {@code subjectCheck} refuses a certificate's RFC 2253 name with an {@link IllegalArgumentException}.
+     */
+    public static TlsContexts loadForServer(
+            TlsFiles files, String host, RevocationSet revocations, Consumer<String> subjectCheck) throws IOException {
+        return new TlsContexts(files, host, revocations, subjectCheck);
     }
 
     /**
@@ -174,6 +183,7 @@ public final class TlsContexts {
             }
             TrustedAuthorities authorities = new TrustedAuthorities(new PemFile(pem.ca()), revocations);
             List<X509Certificate> chain = new PemFile(pem.certificate()).parseCertificates();
+            subjectCheck.accept(chain.get(0).getSubjectX500Principal().getName());
             PrivateKey key = new PemFile(pem.key()).parsePrivateKey(chain.get(0).getPublicKey());
             // Netty cannot make BoringSSL accept Ed25519 and P-521 keys; see journal/tls.md.
             SslContext client = SslContextBuilder.forClient()

@@ -71,6 +71,14 @@ public record Caller(String identity, CallerRole role, List<String> revocationEn
         return new Caller(identities.get(0), roles.get(0));
     }
 
+    /** Throws {@link IllegalArgumentException} unless a peer port admits the holder of {@code subject}. */
+    public static void checkNodeSubject(String subject) {
+        if (parseSubject(subject).role != CallerRole.NODE) {
+            throw new IllegalArgumentException(
+                    "certificate subject \"%s\" of a node must have OU=node".formatted(subject));
+        }
+    }
+
     /** Returns whether the identity is the text before the first dot of a client ID or consumer name, its only owner. */
     boolean ownsName(String name) {
         int dotIndex = name.indexOf('.');
