@@ -1,5 +1,7 @@
-# Open: status does not report an unaccepted loss of keys
+# Status did not report an unaccepted loss of keys
 
-A model found this in an independent test of related fixes. Only `KeyLossFilter` reads the losses.
+A model found this in an independent test of related fixes. A shard refused every new key for good while its nodes were healthy, because only `KeyLossFilter` read the losses.
 
-Expected failure: `key-loss-is-absent-from-status`.
+Each node with a replica of the shard now reports the loss, from abandoned keys or skipped orphans, with the command that accepts it. It is unhealthy until then, but stays ready, and changes of membership proceed.
+
+`KeyLossScenarioTest.lookupAndStatusReportTheLossUntilItIsAccepted` checks it. On processes: `tools/reproductions/run key-loss-is-absent-from-status`.

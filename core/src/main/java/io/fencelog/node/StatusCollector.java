@@ -1,6 +1,7 @@
 package io.fencelog.node;
 
 import io.fencelog.node.delivery.DeliveryStatus;
+import io.fencelog.protocol.Setting;
 import io.fencelog.replica.Replica;
 import io.fencelog.replica.Tuning;
 import io.fencelog.storage.LostHistoryFile;
@@ -59,6 +60,7 @@ final class StatusCollector {
         problems.addAll(messages.findProblems());
         problems.addAll(divergence.getProblems());
         problems.addAll(clusterClock.findProblems());
+        problems.addAll(findKeyLossProblems());
         if (metadataStore.getMetadata().version() == 0) {
             problems.add("the data directory is empty and no peer has answered; a new cluster needs `fencelog init`");
         }
@@ -87,5 +89,21 @@ final class StatusCollector {
                 List.copyOf(problems),
                 replicas.getAll().stream().map(Replica::getStatus).toList(),
                 storage.isFull());
+    }
+
+    /** Not a problem of the replicas, which would also block restarts and changes of membership. */
+    private List<String> findKeyLossProblems() {
+        long acceptedMillis = metadataStore.getMetadata().getSetting(Setting.ACCEPTED_KEY_LOSS_MILLIS);
+        List<String> problems = new ArrayList<>();
+        for (Replica replica : replicas.getAll()) {
+            long lossMillis = replica.getState().getOrphans().getKeyLosses().values().stream()
+                    .reduce(0L, Math::max);
+            if (lossMillis > acceptedMillis) {
+                problems.add(
+                        "shard %d has lost idempotency keys, and answers HISTORY_LOST for absent keys that may be among them; once no caller will repeat an earlier request, run `fencelog config set %s %d`"
+                                .formatted(replica.getShard(), Setting.ACCEPTED_KEY_LOSS_MILLIS.getKey(), lossMillis));
+            }
+        }
+        return problems;
     }
 }

@@ -3,8 +3,10 @@ package io.fencelog.replica;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.KeyCursor;
 import io.fencelog.protocol.Reply;
+import io.fencelog.replica.state.OrphanState;
 import io.fencelog.replica.state.ShardState;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -17,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Serves {@link Command.AbandonKeys} for one term. Once every possible holder has denied having the missing keys, it restores
  * those that stored entries show, logs the loss of any others, and only then fills the gaps with empty runs.
+ *
+ * <p>Earlier releases stored those runs without a restoration, so the first leader that has one restores its keys without a command.
  */
 final class KeyAbandonment {
     /** Below the timeout of a forwarded call. The work continues, and a repetition gets its result. */
@@ -27,6 +31,7 @@ final class KeyAbandonment {
     private final ShardState state;
     private final ProposalQueue proposals;
     private final KeyRepairs repairs;
+    private final KeyTimeBound timeBound;
     private final Queue<WaitingCall> waitingCalls = new ArrayDeque<>();
     private List<KeyCursor> knownGaps = List.of();
 
@@ -84,6 +89,8 @@ final class KeyAbandonment {
         this.proposals = proposals;
         state = replica.getState();
         repairs = new KeyRepairs(replica, context, proposals);
+        timeBound = new KeyTimeBound(replica, context, proposals);
+        updateIndex();
         observeGaps();
     }
 
@@ -92,7 +99,7 @@ final class KeyAbandonment {
         Reply.Failure refusal = findRefusal(command);
         if (refusal != null) {
             callback.accept(refusal);
-        } else if (findGaps(command).isEmpty()) {
+        } else if (!needsJob(command)) {
             proposals.add(command, callback);
         } else {
             job = job == null ? new Job(command) : job;
@@ -102,7 +109,16 @@ final class KeyAbandonment {
 
     void tick() {
         observeGaps();
+        timeBound.tick();
         repairs.tick();
+        if (job == null
+                && replica.getKeyIndex().needsRestoration()
+                && replica.hasAllKeys()
+                && state.supports(CommandType.STORE_KEY)
+                && !replica.isAwaitingGeneration()) {
+            // Without a count, the job abandons nothing.
+            job = new Job(new Command.AbandonKeys(state.getLostGeneration(), 0, 0));
+        }
         if (job != null && !job.isStepRunning && repairs.isIdle()) {
             advanceJob(job);
         }
@@ -110,7 +126,7 @@ final class KeyAbandonment {
                 && (job == null
                         || context.getNowMillis() >= waitingCalls.element().deadlineMillis())) {
             WaitingCall call = waitingCalls.remove();
-            if (findGaps(call.command()).isEmpty()) {
+            if (!needsJob(call.command())) {
                 proposals.add(call.command(), call.callback());
             } else {
                 call.callback()
@@ -130,10 +146,16 @@ final class KeyAbandonment {
 
     private void advanceJob(Job current) {
         List<KeyCursor> gaps = findGaps(current.command);
-        if (gaps.isEmpty()) {
+        if (!needsJob(current.command)) {
             job = null;
         } else if (!current.scan.isFinished()) {
             current.scan.readNextChunk(this::tick);
+        } else if (!state.getOrphans().hasRestoredKeys()) {
+            current.isStepRunning = true;
+            proposals.add(new Command.RecordKeyLoss(OrphanState.KEYS_RESTORED, 0), reply -> {
+                current.isStepRunning = false;
+                updateIndex();
+            });
         } else if (findRefusal(current.command) == null) {
             current.isStepRunning = true;
             if (current.isLogged) {
@@ -157,6 +179,17 @@ final class KeyAbandonment {
                 });
             }
         }
+    }
+
+    private void updateIndex() {
+        replica.getKeyIndex().setRestored(state.getOrphans().hasRestoredKeys());
+    }
+
+    /** Once keys expire, a merged run of an earlier release no longer shows its abandonment, so a command restores the keys in any case. */
+    private boolean needsJob(Command.AbandonKeys command) {
+        boolean mayNeedRestoration = replica.getKeyIndex().needsRestoration()
+                || (!state.getOrphans().hasRestoredKeys() && state.getKeys().getHorizonMillis() > 0);
+        return !findGaps(command).isEmpty() || (mayNeedRestoration && replica.hasAllKeys());
     }
 
     /** A further loss ends the job: its scan has passed over those keys, and its sender did not know of them. */

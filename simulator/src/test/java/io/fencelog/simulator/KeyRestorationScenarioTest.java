@@ -138,14 +138,4 @@ class KeyRestorationScenarioTest extends KeyScenario {
 
         callWithRetries(createAbandonment(getReplica(1).getState().getKeys().getCount()), SHARD);
     }
-
-    /** Stops all nodes, and starts {@code nodeIds} without their runs. */
-    private void loseRuns(List<Integer> nodeIds) {
-        ALL_NODE_IDS.forEach(this::saveSnapshot);
-        crashNodes(ALL_NODE_IDS);
-        nodeIds.forEach(nodeId -> deleteFiles(nodeId, listRuns(nodeId)));
-        startNodes(nodeIds);
-        commitPayments(1);
-        events.runFor(3000);
-    }
 }

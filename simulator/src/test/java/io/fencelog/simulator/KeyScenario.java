@@ -61,6 +61,16 @@ abstract class KeyScenario extends Scenario {
                 "snapshot-saved", () -> replica.getSnapshots().getLatest().index() >= index);
     }
 
+    /** Stops all nodes, and starts {@code nodeIds} without their runs. */
+    final void loseRuns(List<Integer> nodeIds) {
+        ALL_NODE_IDS.forEach(this::saveSnapshot);
+        crashNodes(ALL_NODE_IDS);
+        nodeIds.forEach(nodeId -> deleteFiles(nodeId, listRuns(nodeId)));
+        startNodes(nodeIds);
+        commitPayments(1);
+        events.runFor(3000);
+    }
+
     final List<String> listRuns(int nodeId) {
         return cluster.getNode(nodeId).disk.getFiles().listFiles().stream()
                 .filter(name -> name.startsWith("keys_"))

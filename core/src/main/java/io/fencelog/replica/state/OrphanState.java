@@ -21,6 +21,15 @@ import java.util.stream.LongStream;
 
 /** The replicated results of a shard's searches for orphans, and its losses of idempotency keys. */
 public final class OrphanState {
+    /** As the {@code destinationShard} of a {@link Command.RecordKeyLoss}, logs no loss, but an upper bound of the times in the keys. */
+    public static final int KEY_TIME_BOUND = Integer.MIN_VALUE;
+
+    /** Likewise, logs that a leader has restored every absent key of the stored entries. */
+    public static final int KEYS_RESTORED = KEY_TIME_BOUND + 1;
+
+    /** Holds the {@link #KEY_TIME_BOUND} at the last loss of {@link Command.RecordKeyLoss#ALL_REQUESTS}. */
+    private static final int ABANDONED_KEY_TIME_BOUND = KEY_TIME_BOUND + 2;
+
     /** Replaces the count of skipped shards in a snapshot, if the matched ranges and the key losses precede that count. */
     private static final long EXTENSION_TAG = -1;
 
@@ -54,7 +63,22 @@ public final class OrphanState {
 
     /** Returns the latest {@link Command.RecordKeyLoss#lossMillis} by {@code destinationShard}. */
     public Map<Integer, Long> getKeyLosses() {
-        return Collections.unmodifiableMap(keyLossMillisByShard);
+        return Collections.unmodifiableMap(keyLossMillisByShard.tailMap(0));
+    }
+
+    /** Returns the latest {@link #KEY_TIME_BOUND}, or 0. */
+    public long getKeyTimeBoundMillis() {
+        return keyLossMillisByShard.getOrDefault(KEY_TIME_BOUND, 0L);
+    }
+
+    /** Returns an upper bound of the times in the abandoned keys that were far ahead of the log, or 0. */
+    public long getAbandonedKeyTimeBoundMillis() {
+        return keyLossMillisByShard.getOrDefault(ABANDONED_KEY_TIME_BOUND, 0L);
+    }
+
+    /** See {@link #KEYS_RESTORED}. */
+    public boolean hasRestoredKeys() {
+        return keyLossMillisByShard.containsKey(KEYS_RESTORED);
     }
 
     /** Returns whether an earlier release ended the search of {@code lostGeneration}. It did not log what it skipped. */
@@ -105,6 +129,9 @@ public final class OrphanState {
 
     Reply recordKeyLoss(Command.RecordKeyLoss command) {
         keyLossMillisByShard.merge(command.destinationShard(), command.lossMillis(), Math::max);
+        if (command.destinationShard() == Command.RecordKeyLoss.ALL_REQUESTS && getKeyTimeBoundMillis() > 0) {
+            keyLossMillisByShard.put(ABANDONED_KEY_TIME_BOUND, getKeyTimeBoundMillis());
+        }
         contentHash = Hashing.combine(contentHash + command.destinationShard(), command.lossMillis());
         return new Reply.Done();
     }

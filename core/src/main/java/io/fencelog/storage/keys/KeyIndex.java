@@ -30,6 +30,7 @@ public final class KeyIndex {
     private final SearchPlanner planner = new SearchPlanner();
     private List<FileName> unrecoveredFiles;
     private boolean isReplaying;
+    private boolean isRestored = true;
     private long keyCount;
     private long snapshotKeyCount;
     private long horizonMillis;
@@ -97,6 +98,16 @@ public final class KeyIndex {
         horizonMillis = newHorizonMillis;
     }
 
+    /** Sets whether a leader has restored the abandoned keys that the stored entries show. */
+    public void setRestored(boolean restored) {
+        isRestored = restored;
+    }
+
+    /** Returns whether this index may lack keys that the stored entries show. No key counts as absent meanwhile. */
+    public boolean needsRestoration() {
+        return !isRestored && hasAbandonedKeys();
+    }
+
     /** Answers for the keys that were added before this call. {@code callback} runs at once unless a run must be read. */
     public void lookUpKey(KeyId id, Consumer<KeyLookup> callback) {
         byte[] encodedId = KeyEntries.encodeId(id);
@@ -109,6 +120,9 @@ public final class KeyIndex {
         runs.recordSearch();
         List<KeyRun.Search> searches = planner.planSearches(runs.getRuns(), encodedId);
         for (KeyRun run : runs.getRuns()) {
+            if (fallback == KeyLookup.Missing.ABSENT && !isRestored && run.lacksKeys()) {
+                fallback = KeyLookup.Missing.UNKNOWN;
+            }
             fallback = id.isExpired(run.footer.horizonMillis()) ? KeyLookup.Missing.EXPIRED : fallback;
         }
         if (searches.isEmpty()) {
