@@ -9,4 +9,4 @@ names, into a Bloom filter of 32 KiB that snapshots hold from format 4 on. Churn
 Bounded memory cannot tell every new name from every deleted one. By calculation, a new name is mistaken for a deleted one, and needs a `readIndex`, with a
 probability of 0.04% after 10,000 evicted names and 38% after 100,000. The error is always a refusal.
 
-`CheckpointChurnTest` and `tools/reproductions/run checkpoint-raise-refused-after-name-churn` show it. A raise [now needs](bug-delayed-raise-without-condition.md) its `readIndex`, so they check that and a new name.
+`CheckpointChurnTest` and `tools/reproductions/run checkpoint-raise-refused-after-name-churn` show it.

@@ -65,11 +65,9 @@ final class Retention {
     }
 
     boolean isStale(Command.SetCheckpoint change) {
-        boolean registersWithoutRead = hasFormat2
-                && change.readIndex() == Command.SetCheckpoint.NO_READ
-                && !change.isDeletion()
-                && !checkpoints.containsKey(change.consumer());
-        return registersWithoutRead ? changes.wasEverReset(change.consumer()) : changes.isStale(change);
+        boolean raisesWithoutRead =
+                hasFormat2 && change.readIndex() == Command.SetCheckpoint.NO_READ && !isReset(change);
+        return raisesWithoutRead ? changes.wasEverReset(change.consumer()) : changes.isStale(change);
     }
 
     /** Starts from the same bounds on every replica, whichever snapshots they have loaded. */

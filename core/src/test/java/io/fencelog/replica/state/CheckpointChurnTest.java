@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 /** A shard that has seen more consumer names than it remembers, loaded from its snapshot. */
 class CheckpointChurnTest {
     private static final long END_OFFSET = 10;
-    private static final long FIRST_SAVE_INDEX = 2;
 
     private Retention retention = new Retention(Set.of());
     private long index;
@@ -51,22 +50,15 @@ class CheckpointChurnTest {
             applyChange("job-" + count, SetCheckpoint.DELETE);
         }
 
-        // The eviction of "raised" has raised the bound of every unknown name.
-        assertThat(isRaiseRefused("new")).isTrue();
-    }
-
-    @Test
-    void churnRefusesNoConditionOfARegisteredConsumer() {
-        assertThat(retention.isStale(new SetCheckpoint("raised", END_OFFSET, FIRST_SAVE_INDEX)))
-                .isFalse();
-    }
-
-    @Test
-    void onlyANewCheckpointNeedsNoCondition() {
         assertThat(isRaiseRefused("raised")).isTrue();
+    }
+
+    @Test
+    void checkpointThatWasNeverResetNeedsNoCondition() {
+        assertThat(isRaiseRefused("raised")).isFalse();
         assertThat(isRaiseRefused("new")).isFalse();
         applyChange("new", 1);
-        assertThat(isRaiseRefused("new")).isTrue();
+        assertThat(isRaiseRefused("new")).isFalse();
     }
 
     @Test

@@ -66,15 +66,6 @@ class DelayedChangeTest {
     }
 
     @Test
-    void saveWithoutAConditionOnlyRegisters() throws Exception {
-        node.call(SAVE, "{'offset':1}").assertSuccess();
-        client.setCheckpoint("audit", 0, 3).join();
-
-        node.call(SAVE, "{'offset':6}").assertError(428, "CONDITION_REQUIRED");
-        assertThat(client.trim(0, 6).join().trimOffset()).isEqualTo(3);
-    }
-
-    @Test
     void repeatedChangeSucceedsUntilAnotherFollows() throws Exception {
         client.setCheckpoint("audit", 0, 5).join();
         String conditionalSave = node.addCondition(SAVE, "{'offset':2}");
@@ -115,7 +106,7 @@ class DelayedChangeTest {
         node.call(SAVE, "{'offset':2}").assertSuccess();
         String conditionalTrim = node.addCondition(TRIM, "{'beforeOffset':6}");
         node.call(conditionalTrim, "{'beforeOffset':6}").assertSuccess();
-        node.callWithCondition(SAVE, "{'offset':5}").assertSuccess();
+        node.call(SAVE, "{'offset':5}").assertSuccess();
 
         node.call(conditionalTrim, "{'beforeOffset':6}").assertSuccess();
         node.call(TRIM, "{'beforeOffset':6}").assertError(428, "CONDITION_REQUIRED");
