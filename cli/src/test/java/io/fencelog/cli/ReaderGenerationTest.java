@@ -29,6 +29,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Each shard has lost its two records of generation 0, and has four records of the next generation. */
 class ReaderGenerationTest {
@@ -37,6 +39,7 @@ class ReaderGenerationTest {
     private static EmbeddedCluster cluster;
     private static FencelogTransport transport;
     private static long generation;
+    private static long lostReadIndex;
 
     @BeforeAll
     static void restoreCluster(@TempDir File copy) throws Exception {
@@ -53,6 +56,10 @@ class ReaderGenerationTest {
                 .deadline(Duration.ofMinutes(1))
                 .connectTransport();
         depositOnEachShard(2);
+        for (int count = 0; count < 50; count++) {
+            transport.setCheckpoint("lost", 0, 0).join();
+        }
+        lostReadIndex = fetchReadIndex();
         cluster.crashNode(1);
         cluster.wipeNode(1);
         FileUtils.copyDirectory(copy, directory);
@@ -98,6 +105,16 @@ class ReaderGenerationTest {
         }
         assertThat(fetchStatus("PUT", "consumers/web", "{\"offset\":2}")).isEqualTo(410);
         assertThat(fetchStatus("PUT", "consumers/web?generation=" + generation, "{\"offset\":2}"))
+                .isEqualTo(200);
+    }
+
+    @Test
+    void checkpointChangeFromTheLostHistoryUndoesNoSave() throws Exception {
+        transport.setCheckpoint("saved", 0, 0).join();
+
+        assertThat(fetchStatus("DELETE", "consumers/saved?readIndex=" + lostReadIndex, ""))
+                .isEqualTo(409);
+        assertThat(fetchStatus("DELETE", "consumers/saved?readIndex=" + fetchReadIndex(), ""))
                 .isEqualTo(200);
     }
 
@@ -163,13 +180,23 @@ class ReaderGenerationTest {
                 .orElseThrow();
     }
 
+    private static long fetchReadIndex() throws Exception {
+        return fetchJson("GET", "0/consumers/saved", "").get("readIndex").asLong();
+    }
+
     private static int fetchStatus(String method, String path, String body) throws Exception {
-        HttpRequest request = HttpRequest.newBuilder(cluster.getHttpUri(1).resolve("/v1/shards/0/" + path))
+        return sendRequest(method, "0/" + path, body).statusCode();
+    }
+
+    private static JsonNode fetchJson(String method, String path, String body) throws Exception {
+        return JsonMapper.shared().readTree(sendRequest(method, path, body).body());
+    }
+
+    private static HttpResponse<String> sendRequest(String method, String path, String body) throws Exception {
+        HttpRequest request = HttpRequest.newBuilder(cluster.getHttpUri(1).resolve("/v1/shards/" + path))
                 .method(method, HttpRequest.BodyPublishers.ofString(body))
                 .build();
-        return HttpClient.newHttpClient()
-                .send(request, HttpResponse.BodyHandlers.discarding())
-                .statusCode();
+        return HttpClient.newHttpClient().send(request, HttpResponse.BodyHandlers.ofString());
     }
 
     private static int runCommand(String command) {

@@ -68,7 +68,8 @@ final class CheckpointQueues {
             long offset = batch.get(batch.size() - 1).offset();
             core.call(
                     checkpoint.shard(),
-                    new Command.SetCheckpoint(checkpoint.consumer(), offset, info.readIndex(), head.generation()),
+                    new Command.SetCheckpoint(
+                            checkpoint.consumer(), offset, info.getCheckpointCondition(), head.generation()),
                     reply -> completeChanges(core, checkpoint, queue, batch.size(), reply));
         });
     }

@@ -75,7 +75,10 @@ final class ShardBackup {
                                         .call(
                                                 files.shard,
                                                 new Command.SetCheckpoint(
-                                                        consumerName, offset, info.readIndex(), files.generation),
+                                                        consumerName,
+                                                        offset,
+                                                        info.getCheckpointCondition(),
+                                                        files.generation),
                                                 1);
                     })
                     .whenComplete((reply, failure) -> isRenewing.set(false));
@@ -178,7 +181,10 @@ final class ShardBackup {
                 .thenCompose(info -> source.call(
                         files.shard,
                         new Command.SetCheckpoint(
-                                consumer, offsetForInfo.applyAsLong(info), info.readIndex(), files.generation)))
+                                consumer,
+                                offsetForInfo.applyAsLong(info),
+                                info.getCheckpointCondition(),
+                                files.generation)))
                 .handle((reply, failure) -> {
                     if (failure != null
                             && !(Futures.unwrapFailure(failure) instanceof FencelogException refusal

@@ -44,7 +44,10 @@ final class CheckpointExpiry {
                 observation = new Observation(
                         runCount,
                         new Command.SetCheckpoint(
-                                consumer, Command.SetCheckpoint.DELETE, info.readIndex(), info.generation()));
+                                consumer,
+                                Command.SetCheckpoint.DELETE,
+                                info.getCheckpointCondition(),
+                                info.generation()));
             }
             if (runCount - observation.runCount() < TIMEOUT_RUNS) {
                 observations.put(key, observation);

@@ -89,6 +89,11 @@ public sealed interface Reply {
                     : null;
         }
 
+        /** Returns the {@code readIndex} for a checkpoint change. It includes the generation, because log indexes repeat after a loss. */
+        public long getCheckpointCondition() {
+            return Generation.getBase(generation) + readIndex;
+        }
+
         /** Returns the lowest of the checkpoints and {@code endOffset}. No attempt of a trim that read this passes it. */
         public long getTrimLimit() {
             return checkpoints.values().stream().reduce(endOffset, Math::min);

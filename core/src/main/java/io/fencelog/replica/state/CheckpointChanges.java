@@ -81,11 +81,10 @@ final class CheckpointChanges {
         return startIndex < findIndexes(consumer).resetIndex();
     }
 
-    /** Returns whether {@code change} could undo a change that followed its {@code readIndex}. No deletion undoes another. */
-    boolean isStale(Command.SetCheckpoint change) {
+    /** Returns whether {@code change} could undo a change that followed {@code logIndex}. No deletion undoes another. */
+    boolean isStale(Command.SetCheckpoint change, long logIndex) {
         Indexes indexes = findIndexes(change.consumer());
-        return change.readIndex() < indexes.saveIndex()
-                || (!change.isDeletion() && change.readIndex() < indexes.resetIndex());
+        return logIndex < indexes.saveIndex() || (!change.isDeletion() && logIndex < indexes.resetIndex());
     }
 
     StateMachine.Snapshot snapshot() {

@@ -6,6 +6,7 @@ import io.fencelog.api.StateMachine;
 import io.fencelog.api.table.Hashing;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.FailureDetails;
+import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.protocol.Reply;
 import java.io.DataInput;
@@ -67,7 +68,9 @@ final class Retention {
     boolean isStale(Command.SetCheckpoint change) {
         boolean raisesWithoutRead =
                 hasFormat2 && change.readIndex() == Command.SetCheckpoint.NO_READ && !isReset(change);
-        return raisesWithoutRead ? changes.wasEverReset(change.consumer()) : changes.isStale(change);
+        return raisesWithoutRead
+                ? changes.wasEverReset(change.consumer())
+                : changes.isStale(change, change.readIndex() - Generation.getBase(generation));
     }
 
     /** Starts from the same bounds on every replica, whichever snapshots they have loaded. */

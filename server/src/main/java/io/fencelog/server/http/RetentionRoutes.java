@@ -49,7 +49,7 @@ final class RetentionRoutes {
         String consumer = exchange.getName("consumer");
         return callShard(exchange, new Request.Describe()).thenApply(info -> {
             Long offset = info.checkpoints().get(consumer);
-            ObjectNode json = Response.createObject().put("readIndex", info.readIndex());
+            ObjectNode json = Response.createObject().put("readIndex", info.getCheckpointCondition());
             return Response.ofJson(offset == null ? json : json.put("offset", offset));
         });
     }
@@ -61,17 +61,17 @@ final class RetentionRoutes {
         long generation = exchange.getOptionalLong("generation", 0, Generation.MAX, 0);
         boolean lacksCondition = readIndex == Command.SetCheckpoint.NO_READ;
         return readAndCheckOffset(exchange, "offset", offset, generation).thenCompose(info -> {
-            Command.SetCheckpoint change =
-                    new Command.SetCheckpoint(consumer, offset, Math.min(readIndex, info.readIndex()), generation);
+            Command.SetCheckpoint change = new Command.SetCheckpoint(
+                    consumer, offset, Math.min(readIndex, info.getCheckpointCondition()), generation);
             if (lacksCondition && change.isDeletion()) {
-                throw ApiException.ofMissingCondition("readIndex", info.readIndex());
+                throw ApiException.ofMissingCondition("readIndex", info.getCheckpointCondition());
             }
             return callForDescription(exchange, change)
                     .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                             lacksCondition
                                             && Futures.unwrapFailure(failure) instanceof ApiException refusal
                                             && refusal.hasCode(ErrorCode.FENCED)
-                                    ? ApiException.ofMissingCondition("readIndex", info.readIndex())
+                                    ? ApiException.ofMissingCondition("readIndex", info.getCheckpointCondition())
                                     : failure));
         });
     }
