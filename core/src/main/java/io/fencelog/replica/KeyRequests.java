@@ -3,6 +3,7 @@ package io.fencelog.replica;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.AppliedRecordCursor;
+import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.FailureDetails;
 import io.fencelog.protocol.IdempotencyKey;
@@ -232,6 +233,9 @@ final class KeyRequests {
         /** The attempts that arrived during this one's reservation. */
         private final List<Attempt> waiters = new ArrayList<>(0);
 
+        /** The setting {@code acceptedKeyLossMillis} by a linearizable read that began after this attempt's arrival. */
+        private OptionalLong acceptedLossMillis = OptionalLong.empty();
+
         Attempt(
                 KeySearch search,
                 Command command,
@@ -252,10 +256,14 @@ final class KeyRequests {
             }
             Attempt holder = reservations.putIfAbsent(search.id(), this);
             if (holder == null) {
-                findVerdict(search, !isReplay && command.settlesKey(), this::addMissingDigest);
+                startLookup();
             } else {
                 holder.waiters.add(this);
             }
+        }
+
+        private void startLookup() {
+            findVerdict(search, !isReplay && command.settlesKey(), this::addMissingDigest);
         }
 
         @Override
@@ -310,7 +318,9 @@ final class KeyRequests {
             OptionalLong lossMillis = reply == null || needsStoredRefusal
                     ? losses.findLossMillis(search.id(), command, isReplay)
                     : OptionalLong.empty();
-            if (lossMillis.isPresent()) {
+            if (lossMillis.isPresent() && acceptedLossMillis.isEmpty()) {
+                replica.readMetadata(this::repeatLookup);
+            } else if (lossMillis.isPresent() && lossMillis.getAsLong() > acceptedLossMillis.getAsLong()) {
                 refuseKey(lossMillis.getAsLong());
             } else if (reply == null) {
                 proposals.addAttempt(command, this);
@@ -326,6 +336,19 @@ final class KeyRequests {
                         Objects.requireNonNull(findReply(search, lookup, attempt.command, attempt.isReplay))));
             } else {
                 finish(reply);
+            }
+        }
+
+        /** A refusal is permanent, so it must not rest on this node's copy of the metadata, which may lack an acceptance. */
+        private void repeatLookup(@Nullable ClusterMetadata metadata) {
+            if (metadata == null) {
+                complete(new Reply.Failure(
+                        ErrorCode.UNAVAILABLE,
+                        "shard=%d may have lost this idempotency key, and cannot read %s from the metadata shard"
+                                .formatted(replica.getShard(), Setting.ACCEPTED_KEY_LOSS_MILLIS.getKey())));
+            } else if (stopFailure == null) {
+                acceptedLossMillis = OptionalLong.of(metadata.getSetting(Setting.ACCEPTED_KEY_LOSS_MILLIS));
+                startLookup();
             }
         }
 

@@ -3,6 +3,7 @@ package io.fencelog.replica;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.MessageStream;
 import io.fencelog.api.RequestId;
+import io.fencelog.api.internal.MessageRepairs;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.Generation;
@@ -25,23 +26,24 @@ import org.jspecify.annotations.Nullable;
 
 /** Stores the idempotency key of an append as lost, before its lookup, if the append could repeat an orphan with another request ID. */
 final class OrphanFilter {
-    private static final String REPAIR_PREFIX = "repair:";
-
     /** Those of an operator's corrections, which are no request IDs of sessions: a message's request ID, and any other. */
-    private static final List<String> CORRECTION_KEY_PREFIXES = List.of(MessageStream.CLIENT_ID + ":", REPAIR_PREFIX);
+    private static final List<String> CORRECTION_KEY_PREFIXES =
+            List.of(MessageStream.CLIENT_ID + ":", MessageRepairs.KEY_PREFIX);
 
-    private static final Pattern REPAIR_GENERATION = Pattern.compile(REPAIR_PREFIX + "([0-9]{1,10}):");
+    private static final Pattern REPAIR_GENERATION = Pattern.compile(MessageRepairs.KEY_PREFIX + "([0-9]{1,10}):");
 
     private final ShardState state;
     private final KeyRequests keys;
     private final OrphanSearch search;
     private final KeyLossFilter losses;
+    private final RepairCheck repairs;
 
-    OrphanFilter(ShardState state, ReplicaContext context, KeyRequests keys, OrphanSearch search) {
-        this.state = state;
+    OrphanFilter(Replica replica, ReplicaContext context, KeyRequests keys, OrphanSearch search) {
+        state = replica.getState();
         this.keys = keys;
         this.search = search;
         losses = new KeyLossFilter(state, context);
+        repairs = new RepairCheck(replica, context, keys);
     }
 
     /** As {@link KeyRequests#append}. */
@@ -59,6 +61,7 @@ final class OrphanFilter {
         batch.next();
         String idempotencyKey = KeyedBatch.decodeKey(batch).text();
         RequestId sessionRequestId = parseSessionRequestId(idempotencyKey);
+        RequestId repairedId = MessageRepairs.findMessageId(idempotencyKey).orElse(null);
         if (state.getRecoveryStage() == RecoveryStage.ORPHANS) {
             // The search may end during the lookup of the key, and this filter has not seen its results.
             keys.append(append, refusal, false, callback);
@@ -69,6 +72,8 @@ final class OrphanFilter {
                             .formatted(search.findUnreviewedShards())));
         } else if (isReplay && maySendTo(state.getOrphans().getSkippedShards(), append, idempotencyKey)) {
             storeLostKey(append, callback, appender);
+        } else if (repairedId != null) {
+            repairs.checkRepair(append, repairedId, continueOnSuccess(callback, appender));
         } else if (sessionRequestId == null || (!isReplay && state.getRecoveryStage() != RecoveryStage.OPEN)) {
             appender.run();
         } else {
@@ -96,8 +101,7 @@ final class OrphanFilter {
                     "idempotencyKey=%s corrects an orphan that a later recovery may have undone; replay the original request, and only if the correction is still due, send it under the prefix `repair:%d:`"
                             .formatted(key, state.getLostGeneration()));
         }
-        String messageId = key.startsWith(REPAIR_PREFIX) ? key.substring(REPAIR_PREFIX.length()) : key;
-        RequestId id = messageId.startsWith(MessageStream.CLIENT_ID + ":") ? parseRequestId(messageId) : null;
+        RequestId id = key.startsWith(MessageStream.CLIENT_ID + ":") ? parseRequestId(key) : null;
         MessageStream stream = id == null ? null : MessageStream.of(id).orElse(null);
         if (id == null || stream == null || stream.sourceShard() != shard) {
             return null;

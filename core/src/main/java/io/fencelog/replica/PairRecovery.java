@@ -172,7 +172,7 @@ final class PairRecovery {
                 || (isReview && state.getRecoveryStage() == RecoveryStage.ORPHANS)) {
             return CompletableFuture.completedFuture(StepResult.WAITING);
         }
-        if (isReview && !repeatsLegacySearch && firstAnswer == null && !needsRestart(other.getLastReceived())) {
+        if (isReview && !repeatsLegacySearch && firstAnswer == null && !needsRestart(other)) {
             return CompletableFuture.completedFuture(StepResult.FINISHED);
         }
         if (firstAnswer == null || firstAnswer.lostGeneration() != other.lostGeneration()) {
@@ -201,7 +201,7 @@ final class PairRecovery {
         if (isReview && !unidentifiedRanges.isEmpty() && !isKeyLossLogged) {
             return logKeyLoss();
         }
-        if (needsRestart(other.getLastReceived())) {
+        if (needsRestart(other)) {
             return restartStream(own, other);
         }
         if (!isReview && !own.getLastReceived().hasReached(firstAnswer.getLastSent())) {
@@ -256,11 +256,15 @@ final class PairRecovery {
         ranges.forEach(range -> proposals.add(new Command.SettleOrphans(otherShard, range), reply -> {}));
     }
 
-    private boolean needsRestart(MessageRange received) {
+    /** See {@link RepairCheck} for a destination that has lost an orphan. */
+    private boolean needsRestart(PairRanges other) {
+        MessageRange received = other.getLastReceived();
         Outbox outbox = state.getMessages().getOutbox();
         return isReview
                 ? outbox.getPair(otherShard)
-                        .needsReview(received.generation(), received.lastNumber(), state.getLostGeneration())
+                                .needsReview(received.generation(), received.lastNumber(), state.getLostGeneration())
+                        || other.findLostOrphans(state.describePair(otherShard)).stream()
+                                .anyMatch(orphans -> orphans.generation() >= received.generation())
                 : received.generation() < outbox.getGeneration();
     }
 

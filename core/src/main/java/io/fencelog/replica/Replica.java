@@ -674,6 +674,14 @@ public final class Replica {
         });
     }
 
+    /** As {@link ReplicaHost#readMetadata}, but {@code callback} may use the state. */
+    void readMetadata(Consumer<@Nullable ClusterMetadata> callback) {
+        context.host().readMetadata(metadata -> {
+            applier.recallState();
+            callback.accept(metadata);
+        });
+    }
+
     void requestFlush() {
         if (!flushRequested) {
             flushRequested = true;

@@ -4,6 +4,7 @@ import io.fencelog.api.LogRecord;
 import io.fencelog.api.MessageStream;
 import io.fencelog.api.Never;
 import io.fencelog.api.RequestId;
+import io.fencelog.api.internal.MessageRepairs;
 import io.fencelog.ledger.LedgerOperation.Credit;
 import io.fencelog.ledger.LedgerOperation.Transfer;
 import java.util.HashMap;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -111,6 +113,7 @@ final class CreditMatcher {
         CreditOrigin origin = CreditOrigin.of(record).orElse(null);
         Credit credit = findArrivedCredit(record, sourceShard);
         if (credit == null) {
+            matchRepair(record);
             return false;
         }
         if (origin == null) {
@@ -141,6 +144,23 @@ final class CreditMatcher {
             firstRetainedNumber = credit.pairNumber();
         }
         return origin.transferOffset() < owedByOffset.firstKey();
+    }
+
+    /** An operator's deposit has replaced a credit that both shards had lost, and the source may have regained its transfer. */
+    private void matchRepair(LogRecord record) {
+        RequestId messageId = Optional.ofNullable(record.idempotencyKey())
+                .flatMap(MessageRepairs::findMessageId)
+                .orElse(null);
+        if (messageId != null
+                && MessageStream.ofEpoch(messageId.epoch()).sourceShard() == sourceShard
+                && !isLostMessage.test(messageId)
+                && LedgerResult.decode(record.result()).isPosted()
+                && LedgerOperation.decode(record.payload()) instanceof LedgerOperation.Deposit deposit) {
+            Credit credit = new Credit(sourceShard, messageId.sequence(), deposit.account(), deposit.amount());
+            owedByOffset.values().stream()
+                    .filter(owed -> owed.credit().equals(credit))
+                    .forEach(owed -> paidOffsets.add(owed.transferOffset()));
+        }
     }
 
     /**

@@ -456,6 +456,25 @@ class OrphanScenarioTest {
     }
 
     @Test
+    void keyThatFollowsTheAcceptanceCommitsWhileTheLeaderHasStaleMetadata() {
+        skipOrphanWithOrderedKey();
+        int leaderId = getSurvivor(SOURCE).id;
+        assertThat(getPlacement(ClusterMetadata.METADATA_SHARD)).doesNotContain(leaderId);
+        cluster.network.dropPackets(
+                packet -> packet.hasEndpoint(leaderId) && packet.message() instanceof PeerMessage.TopologyPoll);
+        acceptKeyLoss();
+        assertThat(getSurvivor(SOURCE)
+                        .getProcess()
+                        .getNode()
+                        .getStatus()
+                        .metadata()
+                        .getSetting(Setting.ACCEPTED_KEY_LOSS_MILLIS))
+                .isZero();
+
+        callShard(SOURCE, createAppend(createTransfer(300), "new"));
+    }
+
+    @Test
     void keyLossOfAnEarlierRecoveryLeavesAReplayUnsettled() {
         skipOrphanWithOrderedKey();
         recoverSourceAgain();
@@ -480,7 +499,7 @@ class OrphanScenarioTest {
     }
 
     @Test
-    void replayOfARepairOfAnUndoneOrphanIsRefused() {
+    void replayOfARepairAtTheSourceIsRefused() {
         stopSurvivor(SOURCE);
         recoverFromSurvivors(SOURCE);
         awaitReplays(SOURCE);
@@ -490,7 +509,7 @@ class OrphanScenarioTest {
                         new Request.Replay(createAppend(createTransfer(20), "repair:shard:0:900000000000000001:1"))))
                 .isInstanceOfSatisfying(
                         Reply.Failure.class,
-                        failure -> assertThat(failure.message()).contains("is no orphan"));
+                        failure -> assertThat(failure.message()).contains("send it to that shard"));
     }
 
     @Test

@@ -84,7 +84,7 @@ record OrphanRanges(ShardPair pair, List<MessageRange> applied, List<MessageRang
         RequestId firstId = stream.getRequestId(pair.target(), range.firstNumber());
         return ("shard %d has lost the credits %s to %s, which shard %d has lost too; their payees may already be paid. "
                         + "Repair a credit only if an earlier audit listed it as orphaned and your own records show its payee as unpaid, "
-                        + "under the key `repair:` plus its request ID, such as `repair:%s`. Then run `fencelog ledger accept-losses`")
+                        + "with a deposit under the key `repair:` plus its request ID, such as `repair:%s`. Then run `fencelog ledger accept-losses`")
                 .formatted(
                         pair.target(),
                         firstId,

@@ -339,7 +339,7 @@ class RepeatedRecoveryTest {
         String repairKey = "repair:" + creditId;
         restoreCopies(payeeCopy);
         List<String> violationsBeforeRepair = runAudit().violations();
-        payTransfer(repairKey, PAYEE, 1250);
+        ledger.deposit(repairKey, PAYEE, 1250).join();
         LedgerAudit.acceptLosses(log).join();
         Copy payerCopy = copyShard(PAYER_SHARD);
         payTransfer("other", OTHER_PAYEE, 3);
@@ -348,8 +348,47 @@ class RepeatedRecoveryTest {
 
         assertThat(runAudit().violations()).isNotEmpty().noneMatch(violation -> violation.contains(creditId));
         assertThat(violationsBeforeRepair).singleElement().asString().contains(repairKey);
-        payTransfer(repairKey, PAYEE, 1250);
+        ledger.deposit(repairKey, PAYEE, 1250).join();
         assertThat(getBalance(PAYEE)).isEqualTo(1250);
+    }
+
+    @Test
+    void repairIsUndoneAndRefusedOnceItsOrphanIsRegained() throws Exception {
+        Copy unpaidCopy = copyShard(PAYEE_SHARD);
+        createOrphan();
+        String repairKey = "repair:" + runAudit().orphanedCredits().get(0).requestId();
+        Copy paidCopy = copyShard(PAYEE_SHARD);
+        restoreCopies(unpaidCopy);
+        assertThatThrownBy(ledger.transfer(repairKey, PAYER, PAYEE, 1250)::join).hasMessageContaining("as a deposit");
+        ledger.deposit(repairKey, PAYEE, 1250).join();
+
+        restoreCopies(paidCopy);
+
+        assertThatThrownBy(new KeyedLedgerClient(log.withReplays()).deposit(repairKey, PAYEE, 1250)::join)
+                .hasMessageContaining("is no lost orphan");
+        assertThat(getBalance(PAYEE)).isEqualTo(1250);
+    }
+
+    @Test
+    void repairedCreditIsNotUnpaidOnceItsTransferIsRegained() throws Exception {
+        Copy unpaidCopy = copyShard(PAYEE_SHARD);
+        Copy olderCopy = copyShard(PAYER_SHARD);
+        payTransfer("rent", PAYEE, 1250);
+        Copy newerCopy = copyShard(PAYER_SHARD);
+        restoreCopies(olderCopy);
+        String repairKey = "repair:" + runAudit().orphanedCredits().get(0).requestId();
+        restoreCopies(unpaidCopy);
+        Copy unrepairedCopy = copyShard(PAYEE_SHARD);
+        ledger.deposit(repairKey, PAYEE, 1250).join();
+
+        restoreCopies(newerCopy);
+
+        assertThat(runAudit().unpaidCredits()).isEmpty();
+        assertThat(postMissing(1, PAYEE, 1250)).isEqualTo(LedgerStatus.ALREADY_CREDITED);
+        assertThat(getBalance(PAYEE)).isEqualTo(1250);
+        restoreCopies(unrepairedCopy);
+        assertThatThrownBy(new KeyedLedgerClient(log.withReplays()).deposit(repairKey, PAYEE, 1250)::join)
+                .hasMessageContaining("is no lost orphan");
     }
 
     @Test
