@@ -86,13 +86,20 @@ final class OrphanFilter {
     }
 
     /**
-     * Returns a refusal if the absent key of {@code replay} is that of a correction which a recovery may have made needless: one of an
-     * earlier generation, or one that names a message of {@code shard} that is no orphan.
+     * Returns a refusal if the absent key of {@code replay} shows that it may be needless: the request ID of a committed request, the
+     * key of a correction of an earlier generation, or the request ID of a message of {@code shard} that is no orphan.
      */
     static Reply.@Nullable Failure findCorrectionRefusal(ShardState state, int shard, Command.Append replay) {
         RecordBatch batch = new RecordBatch().wrap(replay.batch(), 0);
         batch.next();
         String key = KeyedBatch.decodeKey(batch).text();
+        RequestId sessionRequestId = parseSessionRequestId(key);
+        if (sessionRequestId != null && sessionRequestId.shard() == shard && state.isCommitted(sessionRequestId)) {
+            return new Reply.Failure(
+                    ErrorCode.INVALID_REQUEST,
+                    "idempotencyKey=%s names a session's request that has committed and was not lost; omit its replay, and resolve it through a new client"
+                            .formatted(key));
+        }
         Matcher repair = REPAIR_GENERATION.matcher(key);
         long repairGeneration = repair.lookingAt() ? Long.parseLong(repair.group(1)) : 0;
         if (repairGeneration >= Generation.MIN && repairGeneration < state.getLostGeneration()) {

@@ -499,6 +499,19 @@ class OrphanScenarioTest {
     }
 
     @Test
+    void replayOfASurvivingSessionRequestIsRefused() {
+        Payment transfer = commitSessionTransfer();
+        stopSurvivor(SOURCE);
+        recoverFromSurvivors(SOURCE);
+        awaitReplays(SOURCE);
+
+        assertThat(checker.awaitReply(SOURCE, new Request.Replay(createAppend(transfer, "engine:1:1:1"))))
+                .isInstanceOfSatisfying(Reply.Failure.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.INVALID_REQUEST));
+        callShard(SOURCE, new Request.Replay(createAppend(createTransfer(300), "engine:1:1:2")));
+        awaitBalance(DESTINATION, 320);
+    }
+
+    @Test
     void replayOfARepairAtTheSourceIsRefused() {
         stopSurvivor(SOURCE);
         recoverFromSurvivors(SOURCE);

@@ -1,6 +1,7 @@
 package io.fencelog.replica.state;
 
 import io.fencelog.api.ErrorCode;
+import io.fencelog.api.RequestId;
 import io.fencelog.api.MessageStream;
 import io.fencelog.api.MigrationHooks;
 import io.fencelog.api.RecordView;
@@ -560,6 +561,12 @@ public final class ShardState {
     SessionTable getSessions() {
         checkNotLent();
         return sessions;
+    }
+
+    /** Returns whether {@code id}, a session's request to this shard, has committed. */
+    public boolean isCommitted(RequestId id) {
+        checkNotLent();
+        return sessions.findCommitted(SessionId.of(id), id.sequence(), 1).get(0);
     }
 
     /** Returns which of {@code count} settled sequences are committed; bit 0 stands for {@code firstSequence}. */
