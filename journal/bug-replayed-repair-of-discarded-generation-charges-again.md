@@ -4,9 +4,9 @@ A model found this in an independent test of related fixes. The operator replaye
 
 **Cause.** `OrphanFilter.findCorrectionRefusal` checked only keys that are a credit's request ID.
 
-**Fix.** The replay of an absent key gets `INVALID_REQUEST` if it starts with `repair:` and an earlier generation of the shard, or with `repair:` and the request ID of a credit that is no orphan.
-The review found the second form, which the manual prescribes for a lost orphan.
+**Fix.** The replay of an absent key gets `INVALID_REQUEST` if it starts with `repair:` and an earlier generation of the shard.
+The repair of a lost orphan has [a check of its own](bug-third-recovery-revives-repaired-orphan.md).
 
 **Cost.** A correction that is still due must be sent under the current prefix.
 
-**Tests.** `replayOfACorrectionOfAnEarlierGenerationIsRefused` and `replayOfARepairOfAnUndoneOrphanIsRefused` in `OrphanScenarioTest`, and `replayed-repair-of-discarded-generation-charges-again`.
+**Tests.** `OrphanScenarioTest.replayOfACorrectionOfAnEarlierGenerationIsRefused` and `replayed-repair-of-discarded-generation-charges-again`.

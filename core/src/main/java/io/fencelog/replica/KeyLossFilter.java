@@ -56,7 +56,7 @@ final class KeyLossFilter {
     }
 
     boolean precedesLatestRecovery(long lossMillis) {
-        return lossMillis < Generation.getStartMillis(state.getLostGeneration());
+        return lossMillis < state.getLatestRecoveryMillis();
     }
 
     /** Returns the time at which a {@link KeyAbandonment} last gave up keys that no entry holds, or 0. */
@@ -92,7 +92,7 @@ final class KeyLossFilter {
         // A session's request is no orphan of the recovery that began its epoch's generation, or of an earlier one.
         RequestId sessionRequestId = isReplay ? OrphanFilter.parseSessionRequestId(idempotencyKey) : null;
         long epochStartMillis =
-                sessionRequestId == null ? 0 : Generation.getStartMillis(Generation.ofRequest(sessionRequestId));
+                sessionRequestId == null ? 0 : state.getRecoveryMillis(Generation.ofRequest(sessionRequestId));
         return isCorrection(idempotencyKey)
                 ? 0
                 : predictDestinations(append).stream()
@@ -104,9 +104,7 @@ final class KeyLossFilter {
     /** A Resolve names no destination. Unlike a message, its never cannot be disputed when an unreachable one returns. */
     private long findResolveLossMillis(Command.Resolve resolve, Map<Integer, Long> losses) {
         IdempotencyKey key = resolve.key();
-        long skipMillis = state.getOrphans().getSkippedShards().isEmpty()
-                ? 0
-                : Generation.getStartMillis(state.getLostGeneration());
+        long skipMillis = state.getOrphans().getSkippedShards().isEmpty() ? 0 : state.getLatestRecoveryMillis();
         return key != null && isCorrection(key.text())
                 ? 0
                 : losses.values().stream().reduce(skipMillis, Math::max);

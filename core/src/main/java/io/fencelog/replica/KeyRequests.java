@@ -202,7 +202,9 @@ final class KeyRequests {
                             .formatted(id.toRequestId(replica.getShard())));
         }
         Reply.Failure refusal = state.getKeys().findUnreconciledLoss(state.getLostGeneration());
-        return refusal != null || isReplay ? refusal : state.getKeys().findPossibleLoss(id, state.getLostGeneration());
+        return refusal != null || isReplay
+                ? refusal
+                : state.getKeys().findPossibleLoss(id, state.getLostGeneration(), state.getLatestRecoveryMillis());
     }
 
     private Reply.@Nullable Failure findRecordKeyRefusal(@Nullable IdempotencyKey key) {

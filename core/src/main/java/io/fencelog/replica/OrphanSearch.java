@@ -51,6 +51,8 @@ final class OrphanSearch {
     /** The cluster's generation at the last {@link #reviewIdlePairs}. */
     private long reviewedGeneration;
 
+    private boolean isRecordingTime;
+
     OrphanSearch(Replica replica, ReplicaContext context, ProposalQueue proposals, KeyRequests keys) {
         this.replica = replica;
         this.context = context;
@@ -60,6 +62,12 @@ final class OrphanSearch {
     }
 
     void tick() {
+        if (state.getRecoveryStage() != RecoveryStage.OPEN
+                && state.supports(CommandType.RECORD_RECOVERY_TIME)
+                && !state.hasRecoveryTime()) {
+            recordRecoveryTime();
+            return;
+        }
         if (state.getRecoveryStage() == RecoveryStage.ORPHANS
                 && generation < state.getLostGeneration()
                 && !replica.isAwaitingGeneration()) {
@@ -138,6 +146,18 @@ final class OrphanSearch {
                                 .sum(),
                         findShards(pair -> !pair.isFinished() && !pair.isUnreachable()),
                         findShards(PairRecovery::isUnreachable));
+    }
+
+    /** Precedes the search, because the key losses and the opening depend on that time. */
+    private void recordRecoveryTime() {
+        long wallMillis = context.host().getTimestampSource().findTimestampMillis(replica.getMembership());
+        if (!isRecordingTime && wallMillis != TimestampSource.UNKNOWN && !replica.isAwaitingGeneration()) {
+            isRecordingTime = true;
+            proposals.add(
+                    new Command.RecordRecoveryTime(state.getLostGeneration(), wallMillis),
+                    reply -> isRecordingTime = false);
+            replica.requestFlush();
+        }
     }
 
     /** A review disputes the messages that precede it, so a pair without a message since the loss must not wait for its first. */

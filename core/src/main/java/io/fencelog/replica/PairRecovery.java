@@ -9,7 +9,6 @@ import io.fencelog.api.internal.Futures;
 import io.fencelog.api.internal.MachineFailures;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.Command;
-import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.MessageRange;
 import io.fencelog.protocol.MessageReader;
@@ -228,7 +227,7 @@ final class PairRecovery {
     }
 
     private Command createKeyLoss() {
-        return new Command.RecordKeyLoss(otherShard, Generation.getStartMillis(state.getLostGeneration()));
+        return new Command.RecordKeyLoss(otherShard, state.getLatestRecoveryMillis());
     }
 
     private CompletableFuture<Reply> commitCommand(Command command) {

@@ -247,7 +247,7 @@ public sealed interface Command extends Request {
     /**
      * A {@link ReconcileKeys} with what only the operator knows.
      *
-     * @param newKeysSinceMillis absent keys that contain at least this time count as new; 0 for the start of {@code generation}
+     * @param newKeysSinceMillis absent keys that contain at least this time count as new; 0 for the time of the recovery
      * @param lostNodes the comma-separated IDs of the nodes whose {@code lost-history} files are not awaited
      */
     record OpenShard(long generation, long newKeysSinceMillis, String lostNodes) implements Command {
@@ -354,6 +354,12 @@ public sealed interface Command extends Request {
         /** The {@code destinationShard} of a loss that concerns all requests, also those without a message. */
         public static final int ALL_REQUESTS = Integer.MAX_VALUE;
     }
+
+    /**
+     * Proposed by leaders only. The voters' clocks showed {@code wallMillis} after the loss of history at {@code generation}, which
+     * derives from an operator's clock. Only the first such command of a generation has an effect.
+     */
+    record RecordRecoveryTime(long generation, long wallMillis) implements Command {}
 
     /** Proposed by leaders only. Settles the absent key of a lost request whose message another shard has applied. */
     record StoreLostKey(KeyId id) implements Command {}

@@ -40,6 +40,7 @@ public enum CommandType {
     OPEN_SHARD(69, Command.OpenShard.class, Sender.CLIENT, ReplicatedFormat.V4),
     MATCH_ORPHANS(80, Command.MatchOrphans.class, Sender.LEADER, ReplicatedFormat.V4),
     RECORD_KEY_LOSS(81, Command.RecordKeyLoss.class, Sender.LEADER, ReplicatedFormat.V4),
+    RECORD_RECOVERY_TIME(85, Command.RecordRecoveryTime.class, Sender.LEADER, ReplicatedFormat.V4),
     ;
 
     /** Who may request a command. */

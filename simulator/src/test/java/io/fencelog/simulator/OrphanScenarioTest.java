@@ -506,7 +506,9 @@ class OrphanScenarioTest {
         awaitReplays(SOURCE);
 
         assertThat(checker.awaitReply(SOURCE, new Request.Replay(createAppend(transfer, "engine:1:1:1"))))
-                .isInstanceOfSatisfying(Reply.Failure.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.INVALID_REQUEST));
+                .isInstanceOfSatisfying(
+                        Reply.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.INVALID_REQUEST));
         callShard(SOURCE, new Request.Replay(createAppend(createTransfer(300), "engine:1:1:2")));
         awaitBalance(DESTINATION, 320);
     }
@@ -771,7 +773,7 @@ class OrphanScenarioTest {
     }
 
     private void acceptKeyLoss() {
-        changeSetting("acceptedKeyLossMillis", Generation.getStartMillis(getSourceGeneration()));
+        changeSetting("acceptedKeyLossMillis", getLeader(SOURCE).getState().getLatestRecoveryMillis());
         simulation.context.events().runFor(1000);
     }
 

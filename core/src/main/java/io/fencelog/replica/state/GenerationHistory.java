@@ -11,6 +11,7 @@ import io.fencelog.protocol.SessionId;
 import java.io.DataInput;
 import java.io.IOException;
 import java.util.Collections;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
@@ -19,6 +20,10 @@ import org.jspecify.annotations.Nullable;
 /** The generations that a shard has logged, and the end offset that survived each loss of its history. */
 final class GenerationHistory {
     private final NavigableMap<Long, Long> survivingOffsetByGeneration = new TreeMap<>();
+
+    /** Unless it is empty, a snapshot has it, and the complement of the count of surviving offsets. */
+    private final NavigableMap<Long, Long> recoveryMillisByGeneration = new TreeMap<>();
+
     private final SessionTable sessions;
     private long generation;
     private long lostGeneration;
@@ -44,6 +49,20 @@ final class GenerationHistory {
     Reply limitSurvivingOffset(long offset) {
         offsetLimit = Math.min(offsetLimit, offset);
         return new Reply.Done();
+    }
+
+    Reply recordRecoveryTime(Command.RecordRecoveryTime command) {
+        recoveryMillisByGeneration.putIfAbsent(command.generation(), command.wallMillis());
+        return new Reply.Done();
+    }
+
+    boolean hasRecoveryTime() {
+        return recoveryMillisByGeneration.containsKey(lostGeneration);
+    }
+
+    long getRecoveryMillis(long maxGeneration) {
+        Map.Entry<Long, Long> recorded = recoveryMillisByGeneration.floorEntry(maxGeneration);
+        return Math.max(Generation.getStartMillis(maxGeneration), recorded == null ? 0 : recorded.getValue());
     }
 
     long getGeneration() {
@@ -95,21 +114,34 @@ final class GenerationHistory {
     }
 
     long getContentHash() {
-        return Hashing.combine(generation, survivingOffsetByGeneration.hashCode());
+        return Hashing.combine(
+                generation, survivingOffsetByGeneration.hashCode() + recoveryMillisByGeneration.hashCode());
     }
 
     StateMachine.Snapshot snapshot() {
-        LongStream.Builder values =
-                LongStream.builder().add(generation).add(offsetLimit).add(survivingOffsetByGeneration.size());
+        int lossCount = survivingOffsetByGeneration.size();
+        LongStream.Builder values = LongStream.builder()
+                .add(generation)
+                .add(offsetLimit)
+                .add(recoveryMillisByGeneration.isEmpty() ? lossCount : ~lossCount);
         survivingOffsetByGeneration.forEach((loss, offset) -> values.add(loss).add(offset));
+        if (!recoveryMillisByGeneration.isEmpty()) {
+            values.add(recoveryMillisByGeneration.size());
+            recoveryMillisByGeneration.forEach(
+                    (loss, wallMillis) -> values.add(loss).add(wallMillis));
+        }
         return StateMachine.Snapshot.ofLongs(values.build().toArray());
     }
 
     void restore(DataInput input) throws IOException {
         generation = input.readLong();
         offsetLimit = input.readLong();
-        for (long remaining = input.readLong(); remaining > 0; remaining--) {
+        long lossCount = input.readLong();
+        for (long remaining = lossCount < 0 ? ~lossCount : lossCount; remaining > 0; remaining--) {
             addLoss(input.readLong(), input.readLong());
+        }
+        for (long remaining = lossCount < 0 ? input.readLong() : 0; remaining > 0; remaining--) {
+            recoveryMillisByGeneration.put(input.readLong(), input.readLong());
         }
     }
 

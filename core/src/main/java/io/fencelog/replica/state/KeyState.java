@@ -5,7 +5,6 @@ import io.fencelog.api.StateMachine;
 import io.fencelog.api.table.Hashing;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.FailureDetails;
-import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.ReplicatedFormat;
@@ -112,8 +111,8 @@ public final class KeyState {
      * Returns {@code HISTORY_LOST} if the time in the absent key {@code id} shows that the lost history may have settled or
      * expired it, or null.
      */
-    public Reply.@Nullable Failure findPossibleLoss(KeyId id, long lostGeneration) {
-        long minTimeMillis = newKeysSinceMillis == 0 ? Generation.getStartMillis(lostGeneration) : newKeysSinceMillis;
+    public Reply.@Nullable Failure findPossibleLoss(KeyId id, long lostGeneration, long recoveryMillis) {
+        long minTimeMillis = newKeysSinceMillis == 0 ? recoveryMillis : newKeysSinceMillis;
         if (lostGeneration == 0 || !id.hasTime() || id.timeMillis() >= minTimeMillis) {
             return null;
         }

@@ -1,10 +1,10 @@
 package io.fencelog.replica.state;
 
 import io.fencelog.api.ErrorCode;
-import io.fencelog.api.RequestId;
 import io.fencelog.api.MessageStream;
 import io.fencelog.api.MigrationHooks;
 import io.fencelog.api.RecordView;
+import io.fencelog.api.RequestId;
 import io.fencelog.api.StateMachine;
 import io.fencelog.api.internal.MachineFailures;
 import io.fencelog.api.table.Hashing;
@@ -260,6 +260,22 @@ public final class ShardState {
     public long getLostGeneration() {
         checkNotLent();
         return generations.getLostGeneration();
+    }
+
+    /** Returns whether {@link Command.RecordRecoveryTime} is applied for {@link #getLostGeneration}. */
+    public boolean hasRecoveryTime() {
+        checkNotLent();
+        return generations.hasRecoveryTime();
+    }
+
+    /** Returns a time that follows every request that this shard has lost through {@code maxGeneration}. */
+    public long getRecoveryMillis(long maxGeneration) {
+        checkNotLent();
+        return generations.getRecoveryMillis(maxGeneration);
+    }
+
+    public long getLatestRecoveryMillis() {
+        return getRecoveryMillis(getLostGeneration());
     }
 
     public RecoveryStage getRecoveryStage() {
@@ -702,6 +718,7 @@ public final class ShardState {
             case SETTLE_ORPHANS -> orphans.settleOrphans((Command.SettleOrphans) command);
             case SKIP_ORPHANS -> orphans.skipOrphans((Command.SkipOrphans) command);
             case MATCH_ORPHANS -> orphans.matchOrphans((Command.MatchOrphans) command);
+            case RECORD_RECOVERY_TIME -> generations.recordRecoveryTime((Command.RecordRecoveryTime) command);
             case RECORD_KEY_LOSS -> orphans.recordKeyLoss((Command.RecordKeyLoss) command);
             case STORE_LOST_KEY -> keys.storeLostKey(((Command.StoreLostKey) command).id());
             case FINISH_ORPHANS -> finishOrphans(((Command.FinishOrphans) command).generation());
