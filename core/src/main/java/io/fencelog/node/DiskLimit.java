@@ -65,7 +65,7 @@ final class DiskLimit {
     }
 
     /** Returns the bit of {@link PeerMessage.Heartbeat#refusedGrowthMask}. {@link StateLimit} has the lower four. */
-    private static int getMask(ReserveLevel level) {
+    static int getMask(ReserveLevel level) {
         return switch (level) {
             case APPENDS -> 0x80;
             case FENCES -> 0x40;

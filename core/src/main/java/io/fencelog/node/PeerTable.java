@@ -9,6 +9,7 @@ import io.fencelog.protocol.TrafficClass;
 import io.fencelog.raft.Peers;
 import io.fencelog.replica.PeerNetwork;
 import io.fencelog.replica.Tuning;
+import io.fencelog.storage.ReserveLevel;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -231,6 +232,13 @@ final class PeerTable implements Peers {
     public boolean isAlive(int nodeId) {
         Peer peer = getPeer(nodeId);
         return peer.connected && clock.getAsLong() - peer.messageMillis <= getFailureTimeoutMillis(peer);
+    }
+
+    @Override
+    public boolean isOutOfSpace(int nodeId) {
+        PeerMessage.Heartbeat heartbeat = getPeer(nodeId).heartbeat;
+        return heartbeat != null
+                && (heartbeat.refusedGrowthMask() & DiskLimit.getMask(ReserveLevel.TRIM_PREREQUISITES)) != 0;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.fencelog.raft;
 
+import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.EntrySlice;
 import io.fencelog.protocol.LittleEndian;
 import io.fencelog.protocol.LogEntry;
@@ -228,6 +229,7 @@ public final class Leader implements Role, Leadership {
         boolean needsThrottle = false;
         boolean isThrottleInsufficient = false;
         for (Progress follower : followers) {
+            follower.setPaused(context.getPeers().isOutOfSpace(follower.nodeId) && canSpareFullFollowers());
             follower.tick(majorityBlocked);
             needsThrottle |= follower.needsThrottle();
             isThrottleInsufficient |= follower.needsThrottle() && follower.isFallingBehind();
@@ -277,6 +279,13 @@ public final class Leader implements Role, Leadership {
             timeoutNowSent = true;
             context.send(transferTarget.nodeId, new RaftMessage.TimeoutNow(context.shard(), context.getTerm()));
         }
+    }
+
+    /** The metadata takes little space, and a dispute needs the state of every replica. */
+    private boolean canSpareFullFollowers() {
+        return context.shard() != ClusterMetadata.METADATA_SHARD
+                && !context.owner().isStateDisputed()
+                && getMajorityValue(1, follower -> follower.canStoreEntries() && !context.getPeers().isOutOfSpace(follower.nodeId) ? 1 : 0) == 1;
     }
 
     /** The target's last acknowledgement takes one round trip, and its VoteRequest another. An entry in between could defeat it. */

@@ -23,6 +23,11 @@ final class LogCopier {
     /** A donor is known to hold entries that this replica lacks, so it gets more time than another silent peer. */
     private static final long DONOR_TIMEOUT_MILLIS = 2000;
 
+    /** A donor that has sent no snapshot within this time is replaced. The time doubles, because a large snapshot is slow to write. */
+    private static final long INITIAL_SNAPSHOT_TIMEOUT_MILLIS = 4000;
+
+    private static final long NO_DEADLINE = Long.MAX_VALUE;
+
     /** Round trips are compared in these units, so that jitter does not select the donor. */
     private static final long ROUND_TRIP_UNIT_MILLIS = 50;
 
@@ -57,6 +62,8 @@ final class LogCopier {
     /** For how long since {@code fetchMillis} the donor's connection has delivered data, behind which the chunk may be queued. */
     private long queuedMillis;
 
+    private long snapshotTimeoutMillis = INITIAL_SNAPSHOT_TIMEOUT_MILLIS;
+    private long snapshotDeadlineMillis = NO_DEADLINE;
     private long checkMillis;
     private int abandonedCount;
     private int fetchCopyCount = 1;
@@ -111,12 +118,19 @@ final class LogCopier {
         if (getWaitedMillis() - queuedMillis - answerAgeMillis >= CHUNK_TIMEOUT_MILLIS) {
             switchAnswerClass();
             abandonDonor();
-        } else if (answerAgeMillis >= DONOR_TIMEOUT_MILLIS
+        } else if (getSilenceMillis(answerAgeMillis) >= DONOR_TIMEOUT_MILLIS
                 || expectedIndex < log.getCommitIndex()
                 || context.conflicts().contains(donorId, fetch.lastTerm())
                 || isDonorSuperseded(fetch)) {
             pending = null;
         }
+    }
+
+    /** On the control connection, the donor's answers wait behind its chunk. */
+    private long getSilenceMillis(long answerAgeMillis) {
+        return getAnswerClass() == TrafficClass.CONTROL
+                ? Math.min(answerAgeMillis, getWaitedMillis() - queuedMillis)
+                : answerAgeMillis;
     }
 
     private TrafficClass getAnswerClass() {
@@ -155,6 +169,7 @@ final class LogCopier {
 
     private void startFetch(int peerId, RaftMessage.ProbeReply answer) {
         donorId = peerId;
+        snapshotDeadlineMillis = NO_DEADLINE;
         if (probes.getAnswerAgeMillis(donorId) >= DONOR_TIMEOUT_MILLIS) {
             abandonDonor();
             return;
@@ -184,7 +199,11 @@ final class LogCopier {
             return;
         }
         fetchCopyCount = 1;
-        if (chunk.snapshotRequired()) {
+        if (chunk.snapshotRequired() && context.getNowMillis() >= snapshotDeadlineMillis && !context.owner().isReceivingSnapshot()) {
+            snapshotTimeoutMillis *= 2;
+            abandonDonor();
+        } else if (chunk.snapshotRequired()) {
+            snapshotDeadlineMillis = Math.min(snapshotDeadlineMillis, context.getNowMillis() + snapshotTimeoutMillis);
             context.owner().fetchSnapshot(donorId, true);
             // The fetch stays pending until the next probe repeats it, because another donor would restart the
             // transfer.

@@ -31,6 +31,9 @@ public interface Peers {
     /** Returns whether {@code nodeId} sent a message within its failure timeout, and has not disconnected since. */
     boolean isAlive(int nodeId);
 
+    /** Returns whether the disk of {@code nodeId} is down to the space that it needs to apply a trim. */
+    boolean isOutOfSpace(int nodeId);
+
     /** Returns whether {@code nodeId} runs, but can send no message until it has read its WAL. */
     boolean isReadingWal(int nodeId);
 }

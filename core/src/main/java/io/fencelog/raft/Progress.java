@@ -37,6 +37,9 @@ final class Progress {
     /** Outlasts {@link #diskCatchUp} if the follower needs another snapshot. */
     private @Nullable CatchUpTrend trend;
 
+    /** Set while the follower gets no entries, so that it keeps the disk space that a trim needs. */
+    private @Nullable TrimOffer trimOffer;
+
     private long confirmedReadRound;
     private long sentReadRound;
     private long sentCommitIndex;
@@ -81,6 +84,9 @@ final class Progress {
         confirmedReadRound = Math.max(confirmedReadRound, reply.readRound());
         if (reply.accepted()) {
             matchIndex = Math.max(matchIndex, reply.index());
+            if (trimOffer != null) {
+                trimOffer.onAcknowledged(reply.index());
+            }
             if (matchIndex >= sentIndex) {
                 sentIndex = matchIndex;
                 state = State.REPLICATE;
@@ -112,6 +118,16 @@ final class Progress {
             rejoinIndex = leader.appendBarrier();
         } else if (rejoinIndex <= Math.min(matchIndex, log.getCommitIndex())) {
             context.send(nodeId, new RaftMessage.RejoinGranted(context.shard(), context.getTerm(), lastReply.bootId()));
+        }
+    }
+
+    void setPaused(boolean isPaused) {
+        if (!isPaused) {
+            trimOffer = null;
+        } else if (trimOffer == null) {
+            trimOffer = new TrimOffer(context);
+            diskCatchUp = null;
+            trend = null;
         }
     }
 
@@ -162,6 +178,18 @@ final class Progress {
             return;
         }
         long baseIndex = log.getBaseIndex();
+        RaftMessage offer = trimOffer != null && replyRequired ? trimOffer.createRequest() : null;
+        if (offer != null) {
+            send(offer);
+            return;
+        }
+        if (sentIndex < baseIndex && trimOffer != null) {
+            // Even an empty message would need a read of the evicted entry.
+            exchangeMillis = replyRequired ? context.getNowMillis() : exchangeMillis;
+            replyRequired = false;
+            awaitingSinceMillis = NOT_AWAITING;
+            return;
+        }
         if (sentIndex < baseIndex) {
             flushEvicted(readRound);
             return;
@@ -169,7 +197,7 @@ final class Progress {
         long windowBytes =
                 context.node().maxInFlightBytes() - log.getBytesBetween(Math.max(matchIndex, baseIndex), sentIndex);
         long remainingBytes =
-                state != State.REPLICATE || !peers.isAlive(nodeId) ? 0 : Math.min(budgetBytes, windowBytes);
+                state != State.REPLICATE || trimOffer != null || !peers.isAlive(nodeId) ? 0 : Math.min(budgetBytes, windowBytes);
         while (messageDue || (remainingBytes > 0 && sentIndex < log.getLastIndex())) {
             List<EntrySlice> entries = log.getSlices(
                     sentIndex,

@@ -9,6 +9,14 @@ public interface RaftOwner {
     /** Asks for a snapshot from {@code donorId}, to be passed to {@link Raft#installSnapshot}. Called repeatedly. An {@code urgent} one is not paced. */
     void fetchSnapshot(int donorId, boolean urgent);
 
+    boolean isReceivingSnapshot();
+
+    /** Returns an applied index at which the state had its current trim offset, or 0 if nothing is trimmed. */
+    long getTrimIndex();
+
+    /** Returns whether the latest snapshot covers the applied {@code index}, and otherwise starts one. Called until it does. */
+    boolean prepareSnapshot(long index);
+
     /**
      * Reads the applied entry at {@code previousIndex} and about {@code maxBytes} of its successors, up to the first that is
      * not stored. {@code callback} runs in a later task, and is followed by a {@link Raft#flush}.

@@ -2,6 +2,7 @@ package io.fencelog.replica;
 
 import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.ChunkRequest;
+import io.fencelog.protocol.TrafficClass;
 import io.fencelog.protocol.KeyCursor;
 import io.fencelog.replica.state.CommittedTerms;
 import io.fencelog.storage.ShardStore;
@@ -26,6 +27,10 @@ final class CatchUp {
 
     private @Nullable SnapshotReceiver receiver;
     private long storedTrimOffset;
+    private long trimIndex;
+
+    /** The connection of the chunks that a snapshot's receiver needs. */
+    private TrafficClass snapshotClass = TrafficClass.BULK;
 
     CatchUp(Replica replica, ReplicaContext context, ShardStore store) {
         this.replica = replica;
@@ -53,6 +58,7 @@ final class CatchUp {
             keys.onReply(reply);
             prefixDonor.onReply(reply);
             if (receiver != null) {
+                receiver.recordSender(senderId);
                 receiver.onHistoryReply(reply);
                 receiver.onReply(reply);
             }
@@ -90,6 +96,7 @@ final class CatchUp {
     }
 
     void onSnapshotInstalled() {
+        snapshotClass = TrafficClass.BULK;
         conflicts.onSnapshotInstalled();
         storeTrimOffset();
     }
@@ -97,6 +104,9 @@ final class CatchUp {
     void tick() {
         if (receiver != null) {
             receiver.tick();
+            if (receiver.hasConnectionFailed()) {
+                snapshotClass = snapshotClass == TrafficClass.BULK ? TrafficClass.REPLICATION : TrafficClass.BULK;
+            }
             receiver = receiver.isFinished() ? null : receiver;
         }
         long trimOffset = replica.getState().getTrimOffset();
@@ -128,6 +138,15 @@ final class CatchUp {
     /** Returns the index after which the log should stay in memory. */
     long getPinnedIndex() {
         return donor.getPinnedIndex();
+    }
+
+    long getTrimIndex() {
+        return trimIndex;
+    }
+
+    /** Returns the connection for the next fetch of chunks. */
+    TrafficClass getFetchClass() {
+        return receiver == null ? TrafficClass.BULK : snapshotClass;
     }
 
     PrefixDonor getPrefixDonor() {
@@ -180,6 +199,7 @@ final class CatchUp {
 
     private void storeTrimOffset() {
         storedTrimOffset = replica.getState().getTrimOffset();
+        trimIndex = storedTrimOffset == 0 ? 0 : replica.getAppliedIndex();
         store.setTrimOffset(storedTrimOffset);
     }
 }

@@ -12,7 +12,7 @@ import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.KeyCursor;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.NodeInfo;
-import io.fencelog.protocol.TrafficClass;
+import io.fencelog.protocol.RaftMessage;
 import io.fencelog.storage.ShardStore;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.file.DiskWork;
@@ -98,6 +98,10 @@ final class ChunkDonor {
             sendReply(receiverId, fetch, false, Chunk.UNAVAILABLE);
         } else {
             previous.deadlineMillis = context.getNowMillis() + MAX_WAIT_MILLIS;
+            if (fetch.request() instanceof FetchSnapshot) {
+                // With another nonce, this reply shows only that the connection works.
+                sendReply(receiverId, new CatchUpMessage.ChunkFetch(fetch.shard(), fetch.nonce() ^ Long.MIN_VALUE, 0, fetch.request()), false, Chunk.UNAVAILABLE);
+            }
         }
     }
 
@@ -168,7 +172,7 @@ final class ChunkDonor {
             leaseIdsByReceiver.put(receiverId, continuation.leaseId());
         }
         int remainingBytes = fetch.maxBytes() - chunk.bytes().length;
-        ChunkRequest next = remainingBytes <= 0 || context.network().isCongested(receiverId, TrafficClass.BULK)
+        ChunkRequest next = remainingBytes <= 0 || context.network().isCongested(receiverId, RaftMessage.LogFetch.getAnswerClass(fetch.nonce()))
                 ? null
                 : chunk.findNextRequest();
         sendReply(receiverId, fetch, next == null, chunk);
@@ -181,7 +185,7 @@ final class ChunkDonor {
         context.network()
                 .send(
                         receiverId,
-                        TrafficClass.BULK,
+                        RaftMessage.LogFetch.getAnswerClass(fetch.nonce()),
                         new CatchUpMessage.ChunkReply(fetch.shard(), fetch.nonce(), isLast, fetch.request(), chunk));
     }
 

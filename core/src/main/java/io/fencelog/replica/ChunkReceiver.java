@@ -3,7 +3,7 @@ package io.fencelog.replica;
 import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.Chunk;
 import io.fencelog.protocol.ChunkRequest;
-import io.fencelog.protocol.TrafficClass;
+import io.fencelog.protocol.RaftMessage;
 import io.fencelog.storage.file.DiskWork;
 import java.util.List;
 import java.util.Objects;
@@ -92,7 +92,7 @@ abstract class ChunkReceiver {
     }
 
     final void advanceTransfer() {
-        if (isFetching && !context.network().isReceiving(donorId, TrafficClass.BULK)) {
+        if (isFetching && !context.network().isReceiving(donorId, RaftMessage.LogFetch.getAnswerClass(nonce))) {
             silenceMillis += context.getNowMillis() - sampleMillis;
         }
         sampleMillis = context.getNowMillis();
@@ -125,7 +125,7 @@ abstract class ChunkReceiver {
         }
         if (reply.chunk().isEmpty() && !reply.isLast()) {
             // The answer to a probe cannot overtake the chunk on their connection, so the chunk or its fetch was lost.
-            nonce = context.raft().random().nextLong();
+            nonce = createNonce();
             sendFetch(context.tuning().chunkBytes());
             return;
         }
@@ -144,10 +144,15 @@ abstract class ChunkReceiver {
         if (windowBytes > 0) {
             nextRequest = request;
             isFetching = true;
-            nonce = context.raft().random().nextLong();
+            nonce = createNonce();
             recordProgress();
             sendFetch(windowBytes);
         }
+    }
+
+    /** As in a {@link RaftMessage.LogFetch}, the nonce selects the connection. */
+    private long createNonce() {
+        return RaftMessage.LogFetch.createNonce(context.raft().random().nextLong(), replica.getCatchUp().getFetchClass());
     }
 
     private void recordProgress() {
@@ -161,7 +166,7 @@ abstract class ChunkReceiver {
         context.network()
                 .send(
                         donorId,
-                        TrafficClass.BULK,
+                        RaftMessage.LogFetch.getAnswerClass(nonce),
                         new CatchUpMessage.ChunkFetch(
                                 replica.getShard(), nonce, maxBytes, Objects.requireNonNull(nextRequest)));
     }

@@ -7,6 +7,7 @@ import io.fencelog.protocol.ChunkRequest;
 import io.fencelog.protocol.CommandCursor;
 import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.Generation;
+import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.TrafficClass;
 import io.fencelog.replica.state.TermComparison;
 import java.util.List;
@@ -71,7 +72,7 @@ final class PrefixDonor {
         Conflict current = new Conflict(peerId, peerTerm, replica.getAppliedIndex());
         if (!current.equals(conflict)) {
             conflict = current;
-            nonce = context.raft().random().nextLong();
+            nonce = RaftMessage.LogFetch.createNonce(context.raft().random().nextLong(), TrafficClass.BULK);
             answer = null;
             prefix = null;
         }

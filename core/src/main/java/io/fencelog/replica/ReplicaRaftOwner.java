@@ -20,6 +20,21 @@ record ReplicaRaftOwner(Replica replica, ReplicaContext context, ShardStore stor
     }
 
     @Override
+    public boolean isReceivingSnapshot() {
+        return replica.getCatchUp().isReceivingSnapshot();
+    }
+
+    @Override
+    public long getTrimIndex() {
+        return replica.getCatchUp().getTrimIndex();
+    }
+
+    @Override
+    public boolean prepareSnapshot(long index) {
+        return replica.getSnapshots().prepareSnapshot(index);
+    }
+
+    @Override
     public void readAppliedEntries(long previousIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
         store.readLog(previousIndex, maxBytes, entries -> {
             callback.accept(entries);
@@ -29,7 +44,7 @@ record ReplicaRaftOwner(Replica replica, ReplicaContext context, ShardStore stor
 
     /**
      * A snapshot counts twice, since its receiver writes and then loads it, and one chunk takes fewer round trips than any
-     * snapshot. The receiver's share of memory bounds the entries.
+     * snapshot. The receiver's share of memory bounds the entries, unless this replica cannot write a snapshot.
      */
     @Override
     public boolean isLogCheaperThanSnapshot(long previousIndex) {
@@ -38,7 +53,9 @@ record ReplicaRaftOwner(Replica replica, ReplicaContext context, ShardStore stor
                 / Math.max(1, context.host().getMetadata().shardCount());
         long maxBytes = Math.max(context.tuning().chunkBytes(), Math.min(2 * snapshotBytes, shareBytes));
         long baseIndex = replica.getRaft().getLog().getBaseIndex();
-        return previousIndex > 0 && store.estimateLogBytes(previousIndex, baseIndex) < maxBytes;
+        return previousIndex > 0
+                && (store.estimateLogBytes(previousIndex, baseIndex) < maxBytes
+                        || replica.getSnapshots().isUnableToCover(baseIndex));
     }
 
     @Override

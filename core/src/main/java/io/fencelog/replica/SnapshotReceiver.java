@@ -42,6 +42,7 @@ final class SnapshotReceiver extends ChunkReceiver {
 
     private long donorTerm;
     private boolean urgent;
+    private boolean hasDonorReplied;
     private boolean awaitingConfirmation;
     private @Nullable TailResolver tail;
     private @Nullable ResultComparison comparison;
@@ -71,6 +72,15 @@ final class SnapshotReceiver extends ChunkReceiver {
 
     boolean isFinished() {
         return step == Step.FINISHED;
+    }
+
+    void recordSender(int senderId) {
+        hasDonorReplied |= senderId == donorId;
+    }
+
+    /** Returns whether a majority waits for this transfer, and it ended without any reply of a running donor. */
+    boolean hasConnectionFailed() {
+        return isFinished() && urgent && !hasDonorReplied && context.raft().peers().isAlive(donorId);
     }
 
     /** Returns whether {@code otherDonorId} is likely to finish sooner, because a chunk or the confirmation of this donor is overdue. */

@@ -45,6 +45,7 @@ public final class SnapshotSaver {
     private long attemptEndOffset;
 
     private boolean stored;
+    private boolean hasLastAttemptFailed;
     private long retryMillis = Long.MIN_VALUE;
     private @Nullable String failure;
 
@@ -113,6 +114,20 @@ public final class SnapshotSaver {
         store.saveSnapshot(log.getBaseAt(savingIndex), applied.state.getEndOffset(), attempt, () -> finish(attempt));
     }
 
+    /** Returns whether the latest snapshot covers {@code index}, and otherwise starts one. */
+    boolean prepareSnapshot(long index) {
+        boolean isCovered = getLatest().index() >= index;
+        if (!isCovered && context.getNowMillis() >= retryMillis) {
+            save();
+        }
+        return isCovered;
+    }
+
+    /** Returns whether no snapshot covers {@code index}, and the state machine or a lack of space ended the last attempt. */
+    boolean isUnableToCover(long index) {
+        return hasLastAttemptFailed && getLatest().index() < index;
+    }
+
     void tick() {
         stored |= store.getSnapshot() != null;
     }
@@ -150,6 +165,7 @@ public final class SnapshotSaver {
             failure = null;
             context.metrics().count(ReplicaMetrics.Event.SNAPSHOTS_SAVED, 1);
         }
+        hasLastAttemptFailed = getLatest().index() < savingIndex;
         savingIndex = NOT_SAVING;
     }
 
@@ -158,6 +174,7 @@ public final class SnapshotSaver {
             LOG.error("shard={}: the snapshot at index={} failed", shard, index, exception);
         }
         failure = "the snapshot of shard=" + shard + " at index=" + index + " failed: " + exception;
+        hasLastAttemptFailed = true;
         retryMillis = context.getNowMillis() + RETRY_MILLIS;
     }
 

@@ -168,6 +168,26 @@ final class RaftGroup {
         }
 
         @Override
+        public boolean isReceivingSnapshot() {
+            return false;
+        }
+
+        @Override
+        public long getTrimIndex() {
+            return 0;
+        }
+
+        @Override
+        public boolean prepareSnapshot(long index) {
+            throw new AssertionError("no entry is trimmed, but index=" + index + " was requested");
+        }
+
+        @Override
+        public boolean isOutOfSpace(int peerId) {
+            return false;
+        }
+
+        @Override
         public void readAppliedEntries(long previousIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
             throw new AssertionError("no entry is evicted, but previousIndex=" + previousIndex + " was read");
         }

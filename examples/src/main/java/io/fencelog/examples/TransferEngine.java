@@ -64,7 +64,10 @@ public final class TransferEngine {
                     throw e;
                 }
                 System.err.println(pending.getMessage());
-                LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1)); // A held credit fails at once.
+                if (pending.isHeld()) {
+                    return; // The payee's account is nearly full, and a later line may be the debit that makes room.
+                }
+                LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1)); // A missing credit fails at once.
             }
         }
     }

@@ -11,10 +11,12 @@ import io.fencelog.testkit.Polling;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class TransferEngineTest {
@@ -65,6 +67,25 @@ class TransferEngineTest {
                 assertThat(ledger.getBalance(FIRST_PAYEE + id).join()).isEqualTo(id);
             }
             assertThat(LedgerAudit.run(transport).join().violations()).isEmpty();
+        }
+    }
+
+    @Test
+    @Timeout(120)
+    void continuesToTheLineThatReleasesAHeldCredit(@TempDir Path directory) throws Exception {
+        Path file = Files.write(directory.resolve("payments.csv"), List.of("held,5,2,100", "release,2,5,100"));
+        try (EmbeddedCluster cluster = EmbeddedCluster.builder().nodes(1).shards(2).stateMachine("ledger").start();
+                FencelogTransport transport =
+                        FencelogClient.builder().servers(cluster.getServers()).connectTransport()) {
+            KeyedLedgerClient ledger = new KeyedLedgerClient(transport);
+            ledger.deposit("funding", 5, 100).join();
+            ledger.deposit("funding", 2, Long.MAX_VALUE).join();
+            try (JavaProcess engine =
+                    new JavaProcess(directory, TransferEngine.class.getName(), cluster.getServers(), file.toString())) {
+                engine.awaitSuccess();
+            }
+            assertThat(ledger.getBalance(5).join()).isEqualTo(100);
+            assertThat(ledger.getBalance(2).join()).isEqualTo(Long.MAX_VALUE);
         }
     }
 

@@ -6,10 +6,12 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 
-/** Queues the packets of each direction of each bulk connection at a fixed rate. */
+/** Queues the packets of each direction of each connection that match a filter, at a fixed rate. */
 final class BandwidthLimit {
     private final EventQueue events;
+    private final Predicate<Packet> filter;
     private final long bytesPerSecond;
     private final MessageCodec codec = new MessageCodec();
     private final ByteBuf wireBuffer = Unpooled.buffer();
@@ -17,14 +19,15 @@ final class BandwidthLimit {
 
     private record Direction(int senderId, int receiverId, TrafficClass trafficClass) {}
 
-    BandwidthLimit(EventQueue events, long bytesPerSecond) {
+    BandwidthLimit(EventQueue events, Predicate<Packet> filter, long bytesPerSecond) {
+        this.filter = filter;
         this.events = events;
         this.bytesPerSecond = bytesPerSecond;
     }
 
     /** Returns the microseconds until the last byte of {@code packet} is sent. */
     long queuePacket(Packet packet) {
-        if (packet.trafficClass() != TrafficClass.BULK || packet.message() == null) {
+        if (!filter.test(packet) || packet.message() == null) {
             return 0;
         }
         codec.encode(packet.message(), wireBuffer.clear());

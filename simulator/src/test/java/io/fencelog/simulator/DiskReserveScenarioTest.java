@@ -105,6 +105,28 @@ class DiskReserveScenarioTest extends MessageScenario {
     }
 
     @Test
+    void fullMinorityRecoversAfterEachTrim() {
+        limitFreeSpace(List.of(5), 150);
+        for (int round = 0; round < 2; round++) {
+            fillMinority();
+            assertThat(trimShard(SHARD)).isTrue();
+            simulation.pollUntil("node-5-is-healthy", () -> getStatus(5).problems().isEmpty()
+                    && getReplica(5).getState().getEndOffset() == getEndOffset());
+        }
+    }
+
+    @Test
+    void fullMinorityCommitsATrimOnceAMajorityNeedsIt() {
+        limitFreeSpace(List.of(5), 150);
+        fillMinority();
+
+        crashNodes(List.of(1, 4));
+
+        assertThat(trimShard(SHARD)).isTrue();
+        simulation.pollUntil("node-5-has-space", () -> getFreeBytes(5) > getReserveBytes());
+    }
+
+    @Test
     void retentionThatACheckpointBlocksLogsNothing() {
         callWithRetries(new Command.SetCheckpoint("consumer", 0), SHARD);
         commitPayments(300);
@@ -129,6 +151,18 @@ class DiskReserveScenarioTest extends MessageScenario {
         assertThat(getStatus(1).diskLagMillis()).isGreaterThan(5000);
         assertThat(getStatus(1).problems().get(0)).startsWith(CAUSE);
         assertThat(((Reply.Failure) awaitReply(sendAppend(1, 1))).message()).startsWith(CAUSE);
+    }
+
+    /** The pauses scale the rate to the small reserve. */
+    private void fillMinority() {
+        for (int batch = 0; batch < 150; batch++) {
+            for (int index = 0; index < BATCH_SIZE; index++) {
+                engine.submitPayment(createPayment(SHARD));
+            }
+            events.runFor(100);
+        }
+        simulation.waitUntil("payments-commit", engine::isSettled);
+        assertThat(getStatus(5).problems().get(0)).startsWith(CAUSE);
     }
 
     private void startUnreplicatedCluster() {

@@ -2,9 +2,11 @@ package io.fencelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.TrafficClass;
 import io.fencelog.replica.ReplicaMetrics;
 import java.util.ArrayList;
 import java.util.List;
@@ -116,6 +118,68 @@ class NeededReplicaScenarioTest extends Scenario {
         startAndAwaitRecovery();
 
         assertThat(getCount(ReplicaMetrics.Event.SNAPSHOTS_INSTALLED)).isEqualTo(1);
+    }
+
+    @Test
+    void donorsWithoutSpaceForASnapshotSendTheirStoredEntries() {
+        crashNodes(List.of(5));
+        commitPayments(300);
+        events.runFor(200);
+        crashNodes(List.of(1, 4));
+        List<ActiveFault> faults = new ArrayList<>();
+        for (int nodeId : List.of(2, 3)) {
+            faults.add(cluster.getNode(nodeId).disk.limitFreeBytes(0));
+            cluster.getNode(nodeId).getProcess().submit(node -> getReplica(nodeId).evictLog(getReplica(nodeId).getCachedBytes(), true));
+        }
+        events.runFor(200);
+        assertThat(getReplica(2).getSnapshots().getLatest().index()).isLessThan(getLog(2).getBaseIndex());
+
+        startAndAwaitRecovery();
+
+        faults.forEach(ActiveFault::heal);
+    }
+
+    @Test
+    void recoveryLeavesADonorThatSendsNoSnapshot() {
+        createBacklogBeyondSnapshot();
+        List<Integer> donorIds = new ArrayList<>();
+        network.dropPackets(packet -> packet.message() instanceof CatchUpMessage.ChunkReply reply
+                && reply.shard() == SHARD
+                && donorIds.add(packet.senderId())
+                && packet.senderId() == donorIds.get(0));
+
+        startNodes(List.of(5));
+        events.runFor(8000);
+
+        assertThat(getReplica(5).isRecovering()).isFalse();
+    }
+
+    @Test
+    void recoveryFetchesASnapshotWithoutTheBulkConnection() {
+        createBacklogBeyondSnapshot();
+        network.dropPackets(packet -> packet.trafficClass() == TrafficClass.BULK);
+
+        startAndAwaitRecovery();
+    }
+
+    @Test
+    void neededFollowerFetchesASnapshotWithoutTheBulkConnection() {
+        ActiveFault partition = network.partitionNodes(List.of(5));
+        commitPayments(300);
+        evictLogs(List.of(1, 2, 3, 4));
+        crashNodes(List.of(3, 4));
+        network.dropPackets(packet -> packet.trafficClass() == TrafficClass.BULK);
+
+        partition.heal();
+
+        commitPayments(1);
+    }
+
+    private void createBacklogBeyondSnapshot() {
+        crashNodes(List.of(5));
+        commitPayments(300);
+        evictLogs(List.of(1, 2, 3, 4));
+        crashNodes(List.of(1, 4));
     }
 
     private static boolean hasEntries(RaftMessage.LogChunk chunk) {

@@ -57,6 +57,24 @@ class RecoveryDelayScenarioTest extends Scenario {
         checkTailIsCopied(List.of(TrafficClass.BULK, TrafficClass.REPLICATION));
     }
 
+    @Test
+    void neededDonorIsAwaitedWhileItsChunkDelaysItsAnswers() {
+        ActiveFault loss = network.dropPackets(packet -> packet.message() instanceof RaftMessage.AppendEntries);
+        var unused = sendAppend(1, 1);
+        events.runFor(50);
+        long tailIndex = getLog(1).getDurableIndex();
+        crashNodes(ALL_NODE_IDS);
+        loss.heal();
+        network.dropPackets(packet -> packet.message() instanceof RaftMessage.LogChunk && packet.trafficClass() != TrafficClass.CONTROL);
+        network.limitBandwidth(packet -> packet.message() instanceof RaftMessage.LogChunk chunk
+                && packet.trafficClass() == TrafficClass.CONTROL && chunk.shard() == SHARD && !chunk.entries().isEmpty(), 80);
+
+        startNodes(List.of(1, 2, 3));
+        events.runFor(1000);
+
+        simulation.pollUntil("tail-is-copied", () -> getLog(2).getLastIndex() >= tailIndex);
+    }
+
     private void checkTailIsCopied(List<TrafficClass> droppedClasses) {
         ActiveFault loss = network.dropPackets(packet -> packet.message() instanceof RaftMessage.AppendEntries);
         var unused = sendAppend(1, 1);

@@ -163,7 +163,11 @@ final class SimulatedNetwork {
 
     /** Limits each direction of each bulk connection, until {@link #removeAllRules}. */
     void limitBulkBandwidth(long bytesPerSecond) {
-        BandwidthLimit limit = new BandwidthLimit(context.events(), bytesPerSecond);
+        limitBandwidth(packet -> packet.trafficClass() == TrafficClass.BULK, bytesPerSecond);
+    }
+
+    void limitBandwidth(Predicate<Packet> filter, long bytesPerSecond) {
+        BandwidthLimit limit = new BandwidthLimit(context.events(), filter, bytesPerSecond);
         bandwidthLimit = limit;
         rules.add((packet, delivery) -> limit.queuePacket(packet));
     }

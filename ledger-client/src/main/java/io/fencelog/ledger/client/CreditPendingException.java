@@ -2,6 +2,7 @@ package io.fencelog.ledger.client;
 
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.FencelogException;
+import io.fencelog.ledger.LedgerOperation;
 
 /**
  * A transfer was posted and its payee may lack the money. The cluster pays a delayed or held credit, and an administrator a
@@ -12,6 +13,15 @@ public final class CreditPendingException extends FencelogException {
 
     private final transient LedgerOutcome.Posted transfer;
 
+    /** The cause for a held credit. */
+    static final class HeldCreditException extends FencelogException {
+        private static final long serialVersionUID = 1;
+
+        HeldCreditException(LedgerOperation.Credit credit) {
+            super(ErrorCode.UNAVAILABLE, credit + " would overflow its account, and is held until it fits");
+        }
+    }
+
     CreditPendingException(LedgerOutcome.Posted transfer, Throwable cause) {
         super(
                 cause instanceof FencelogException refusal ? refusal.getCode() : ErrorCode.UNAVAILABLE,
@@ -21,6 +31,11 @@ public final class CreditPendingException extends FencelogException {
                         .formatted(transfer.requestId(), cause.getMessage()),
                 cause);
         this.transfer = transfer;
+    }
+
+    /** Returns whether the credit would overflow the payee's account, so that only a debit of that account releases it. */
+    public boolean isHeld() {
+        return getCause() instanceof HeldCreditException;
     }
 
     /** Returns the argument for another {@link LedgerClient#postCredit}. */

@@ -141,13 +141,11 @@ final class Postings {
     }
 
     private static void checkPaid(Credit credit, LedgerStatus status) {
+        if (status == LedgerStatus.OVERFLOW) {
+            throw new CreditPendingException.HeldCreditException(credit);
+        }
         if (status != LedgerStatus.ALREADY_CREDITED) {
-            throw new FencelogException(
-                    ErrorCode.UNAVAILABLE,
-                    credit
-                            + (status == LedgerStatus.OVERFLOW
-                                    ? " would overflow its account, and is held until it fits"
-                                    : " was not delivered; `fencelog ledger audit` lists it"));
+            throw new FencelogException(ErrorCode.UNAVAILABLE, credit + " was not delivered; `fencelog ledger audit` lists it");
         }
     }
 }

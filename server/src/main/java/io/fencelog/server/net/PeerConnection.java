@@ -29,7 +29,7 @@ final class PeerConnection extends Connection {
     /** Has no effect but its acknowledgement, which a Ping does not get. */
     static final PeerMessage PROBE = new PeerMessage.Bundle(List.of());
 
-    /** Part of the wire protocol: the dialer compares it. */
+    /** Part of the wire protocol: the dialer looks for this prefix, which an ID of the process follows. */
     static final String WAL_READ_REASON = "the node is reading its write-ahead log";
 
     /** A connection is probed after this fraction of the reset timeout without input. */
@@ -179,8 +179,8 @@ final class PeerConnection extends Connection {
     public void onRejected(ErrorCode code, String reason) {
         if (code == ErrorCode.FORBIDDEN) {
             recordRefusal(reason);
-        } else if (link != null && code == ErrorCode.UNAVAILABLE && reason.equals(WAL_READ_REASON)) {
-            transport.recordWalReadReport(link.getPeerId());
+        } else if (link != null && code == ErrorCode.UNAVAILABLE && reason.startsWith(WAL_READ_REASON)) {
+            transport.recordWalReadReport(link.getPeerId(), reason);
         }
     }
 
@@ -291,7 +291,7 @@ final class PeerConnection extends Connection {
         transport.removeConnection(this);
         if (link != null) {
             link.onClosed(this, reason);
-        } else if (remoteHello == null ? !reason.equals(WAL_READ_REASON) : !remoteHello.addressCheck()) {
+        } else if (remoteHello == null ? !reason.startsWith(WAL_READ_REASON) : !remoteHello.addressCheck()) {
             LOG.logLine("refused a peer connection from " + getSocket().remoteAddress() + ": " + reason);
         }
     }

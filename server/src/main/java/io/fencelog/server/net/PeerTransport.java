@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -38,6 +39,11 @@ public final class PeerTransport implements PeerNetwork {
 
     private final long startMillis = TimeSource.SYSTEM.getMonotonicMillis();
     private final Map<Integer, Long> walReadReportMillisByNode = new HashMap<>();
+    private final String walReadReason = PeerConnection.WAL_READ_REASON + ", in start=" + Long.toHexString(ThreadLocalRandom.current().nextLong());
+
+    /** The first report of each peer since it was last admitted. */
+    private final Map<Integer, String> walReadReasonsByNode = new HashMap<>();
+
     private final Sockets sockets;
     private final NodeInput input;
     private final Options options;
@@ -132,8 +138,11 @@ public final class PeerTransport implements PeerNetwork {
         return sockets.usesTls();
     }
 
-    void recordWalReadReport(int nodeId) {
-        walReadReportMillisByNode.put(nodeId, TimeSource.SYSTEM.getMonotonicMillis());
+    /** Another reason means that the peer crashed during its read. That is a fault, which a restart could repeat forever. */
+    void recordWalReadReport(int nodeId, String reason) {
+        if (walReadReasonsByNode.computeIfAbsent(nodeId, unused -> reason).equals(reason)) {
+            walReadReportMillisByNode.put(nodeId, TimeSource.SYSTEM.getMonotonicMillis());
+        }
     }
 
     /** Returns why this node cannot handle a message yet, or null. */
@@ -143,7 +152,7 @@ public final class PeerTransport implements PeerNetwork {
             return null;
         }
         return TimeSource.SYSTEM.getMonotonicMillis() - startMillis < MAX_WAL_READ_MILLIS
-                ? PeerConnection.WAL_READ_REASON
+                ? walReadReason
                 : "the node has not read its write-ahead log within " + MAX_WAL_READ_MILLIS + " ms";
     }
 
@@ -180,6 +189,7 @@ public final class PeerTransport implements PeerNetwork {
 
     /** One connection that succeeds ends the backoff of the other traffic classes. */
     void onPeerReachable(int nodeId) {
+        walReadReasonsByNode.remove(nodeId);
         getLinks(nodeId).values().forEach(PeerLink::resetBackoff);
     }
 

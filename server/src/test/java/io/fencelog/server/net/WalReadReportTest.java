@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fencelog.protocol.PeerMessage;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,6 +28,28 @@ class WalReadReportTest {
             while (!dialer.loop.submit(() -> dialer.peers.isReadingWal(2)).get()) {
                 dialer.sendToPeer(2, new PeerMessage.TopologyPoll(1));
                 assertThat(dialer.peerMessages.poll(20, TimeUnit.MILLISECONDS)).isNull();
+            }
+        }
+    }
+
+    @Test
+    @Timeout(TestNode.TIMEOUT_SECONDS)
+    void peerThatCrashesDuringItsWalReadIsNotAwaitedAgain() throws Exception {
+        try (TestNode dialer = new TestNode(1, null)) {
+            for (int bootCount = 1; bootCount <= 2; bootCount++) {
+                NodeLoop loop = new NodeLoop("starting-loop", dialer.fatalErrors::add);
+                try {
+                    PeerTransport starting = new PeerTransport(
+                            new Sockets(loop, TestNode.CLUSTER_ID, 2, null), dialer, dialer.peers.getOptions());
+                    dialer.setPeerAddress(2, starting.listen(TestNode.ANY_PORT));
+                    loop.execute(starting::startReportingWalRead);
+                    while (dialer.loop.submit(() -> dialer.peers.isReadingWal(2)).get() != (bootCount == 1)) {
+                        dialer.sendToPeer(2, new PeerMessage.TopologyPoll(1));
+                        Thread.sleep(20);
+                    }
+                } finally {
+                    loop.stop();
+                }
             }
         }
     }
