@@ -1,8 +1,14 @@
-# Open: a minority that has filled its disk stays full after a trim
+# A minority that had filled its disk stayed full after a trim
 
-The manual admits that a full minority stores appends until no space is left, and a model reproduced it. 40 s after a trim of every record, that node was still full.
+The manual admitted that a full minority stores appends until no space is left, and a model reproduced it. 40 s after a trim of every record, that node was still full.
+A follower cannot skip entries, and deletes a segment only after a snapshot, for which it had no space.
 
-A follower cannot skip entries, and deletes a segment only after a snapshot, for which it has no space.
-Not tried yet: below 25% of the reserve, stop storing entries that no majority needs, and fetch a snapshot once the leader has trimmed.
+A leader now sends no entries to a follower below 25% of its reserve while the other voters are a majority. The leader decides, because only it knows whether the follower is needed.
+After a trim or an expiry of keys, it saves a snapshot and has that follower fetch it (`TrimOffer`), at most every 10 s.
 
-Expected failure: `full-minority-stays-full-after-trim`.
+The first version resumed at 25% too. In two of five runs of the script, that node still ended with no space; in the one whose files I listed, it had resumed and taken a burst of backlog. Leaders now resume at 75%.
+
+Cost: such a node is no copy of new writes from 25% on, instead of from 0, and must catch up before a majority that needs it commits. While it is paused, its leaders write a snapshot per trim or expiry.
+A node that another program fills, or that had to catch up for a majority or after a full restart, can still reach 0, and then needs space or a wipe.
+
+Tests: `DiskReserveScenarioTest.fullMinority*`. Script: `full-minority-stays-full-after-trim`.

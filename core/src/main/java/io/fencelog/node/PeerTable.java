@@ -39,6 +39,7 @@ final class PeerTable implements Peers {
         final TrafficMeter traffic = new TrafficMeter();
         PeerMessage.@Nullable Heartbeat heartbeat;
         boolean connected;
+        boolean isOutOfSpace;
         long messageMillis;
         long heartbeatMillis;
         long replicationIteration;
@@ -110,6 +111,9 @@ final class PeerTable implements Peers {
         if (heartbeat.health() == Health.STARTING) {
             peer.leaderReturn.clearBackoff();
         }
+        // The distance between these levels holds the backlog that leaders send at once when they resume.
+        ReserveLevel level = peer.isOutOfSpace ? ReserveLevel.FENCES : ReserveLevel.TRIM_PREREQUISITES;
+        peer.isOutOfSpace = (heartbeat.refusedGrowthMask() & DiskLimit.getMask(level)) != 0;
         peer.heartbeat = heartbeat;
         peer.heartbeatMillis = clock.getAsLong();
         positions.observePeer(nodeId, heartbeat.diskPosition());
@@ -236,9 +240,7 @@ final class PeerTable implements Peers {
 
     @Override
     public boolean isOutOfSpace(int nodeId) {
-        PeerMessage.Heartbeat heartbeat = getPeer(nodeId).heartbeat;
-        return heartbeat != null
-                && (heartbeat.refusedGrowthMask() & DiskLimit.getMask(ReserveLevel.TRIM_PREREQUISITES)) != 0;
+        return getPeer(nodeId).isOutOfSpace;
     }
 
     @Override

@@ -31,7 +31,7 @@ public interface Peers {
     /** Returns whether {@code nodeId} sent a message within its failure timeout, and has not disconnected since. */
     boolean isAlive(int nodeId);
 
-    /** Returns whether the disk of {@code nodeId} is down to the space that it needs to apply a trim. */
+    /** Returns whether the disk of {@code nodeId} fell to the space that it needs to apply a trim, and has not recovered. */
     boolean isOutOfSpace(int nodeId);
 
     /** Returns whether {@code nodeId} runs, but can send no message until it has read its WAL. */

@@ -11,7 +11,7 @@ public interface RaftOwner {
 
     boolean isReceivingSnapshot();
 
-    /** Returns an applied index at which the state had its current trim offset, or 0 if nothing is trimmed. */
+    /** Returns an applied index that covers the latest trim of records or expiry of keys, or 0 without either. */
     long getTrimIndex();
 
     /** Returns whether the latest snapshot covers the applied {@code index}, and otherwise starts one. Called until it does. */

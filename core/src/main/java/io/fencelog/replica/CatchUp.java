@@ -27,6 +27,7 @@ final class CatchUp {
 
     private @Nullable SnapshotReceiver receiver;
     private long storedTrimOffset;
+    private long keyHorizonMillis;
     private long trimIndex;
 
     /** The connection of the chunks that a snapshot's receiver needs. */
@@ -97,6 +98,7 @@ final class CatchUp {
 
     void onSnapshotInstalled() {
         snapshotClass = TrafficClass.BULK;
+        trimIndex = replica.getAppliedIndex();
         conflicts.onSnapshotInstalled();
         storeTrimOffset();
     }
@@ -110,6 +112,11 @@ final class CatchUp {
             receiver = receiver.isFinished() ? null : receiver;
         }
         long trimOffset = replica.getState().getTrimOffset();
+        long horizonMillis = replica.getState().getKeys().getHorizonMillis();
+        if (trimOffset > storedTrimOffset || horizonMillis != keyHorizonMillis) {
+            keyHorizonMillis = horizonMillis;
+            trimIndex = replica.getAppliedIndex();
+        }
         if (trimOffset > storedTrimOffset) {
             context.metrics()
                     .count(
@@ -199,7 +206,6 @@ final class CatchUp {
 
     private void storeTrimOffset() {
         storedTrimOffset = replica.getState().getTrimOffset();
-        trimIndex = storedTrimOffset == 0 ? 0 : replica.getAppliedIndex();
         store.setTrimOffset(storedTrimOffset);
     }
 }

@@ -116,6 +116,19 @@ class DiskReserveScenarioTest extends MessageScenario {
     }
 
     @Test
+    void fullMinorityGetsNoBacklogWhileItHasLittleSpace() {
+        limitFreeSpace(List.of(5), 20);
+        long lastIndex = getLog(5).getLastIndex();
+        commitPayments(5);
+
+        limitFreeSpace(List.of(5), 60);
+        assertThat(getLog(5).getLastIndex()).isEqualTo(lastIndex);
+
+        limitFreeSpace(List.of(5), 90);
+        assertThat(getLog(5).getLastIndex()).isGreaterThan(lastIndex);
+    }
+
+    @Test
     void fullMinorityCommitsATrimOnceAMajorityNeedsIt() {
         limitFreeSpace(List.of(5), 150);
         fillMinority();
