@@ -6,7 +6,8 @@ A follower cannot skip entries, and deletes a segment only after a snapshot, for
 A leader now sends no entries to a follower below 25% of its reserve while the other voters are a majority. The leader decides, because only it knows whether the follower is needed.
 After a trim or an expiry of keys, it saves a snapshot and has that follower fetch it (`TrimOffer`), at most every 10 s.
 
-The first version resumed at 25% too. In two of five runs of the script, that node still ended with no space; in the one whose files I listed, it had resumed and taken a burst of backlog. Leaders now resume at 75%.
+Leaders resume only at 75%, which leaves room for the backlog that they then send at once. I added that after the script had failed in two of five runs, but it then failed in one of three.
+The cause was its helper, which rewrote the file with the free space in place: a node that read it meanwhile saw 77 GB, and resumed. The helper now replaces that file.
 
 Cost: such a node is no copy of new writes from 25% on, instead of from 0, and must catch up before a majority that needs it commits. While it is paused, its leaders write a snapshot per trim or expiry.
 A node that another program fills, or that had to catch up for a majority or after a full restart, can still reach 0, and then needs space or a wipe.
