@@ -285,7 +285,13 @@ public final class Leader implements Role, Leadership {
     private boolean canSpareFullFollowers() {
         return context.shard() != ClusterMetadata.METADATA_SHARD
                 && !context.owner().isStateDisputed()
-                && getMajorityValue(1, follower -> follower.canStoreEntries() && !context.getPeers().isOutOfSpace(follower.nodeId) ? 1 : 0) == 1;
+                && getMajorityValue(
+                                1,
+                                follower -> follower.canStoreEntries()
+                                                && !context.getPeers().isOutOfSpace(follower.nodeId)
+                                        ? 1
+                                        : 0)
+                        == 1;
     }
 
     /** The target's last acknowledgement takes one round trip, and its VoteRequest another. An entry in between could defeat it. */

@@ -199,7 +199,9 @@ final class LogCopier {
             return;
         }
         fetchCopyCount = 1;
-        if (chunk.snapshotRequired() && context.getNowMillis() >= snapshotDeadlineMillis && !context.owner().isReceivingSnapshot()) {
+        if (chunk.snapshotRequired()
+                && context.getNowMillis() >= snapshotDeadlineMillis
+                && !context.owner().isReceivingSnapshot()) {
             snapshotTimeoutMillis *= 2;
             abandonDonor();
         } else if (chunk.snapshotRequired()) {

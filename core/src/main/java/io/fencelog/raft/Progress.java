@@ -196,8 +196,9 @@ final class Progress {
         }
         long windowBytes =
                 context.node().maxInFlightBytes() - log.getBytesBetween(Math.max(matchIndex, baseIndex), sentIndex);
-        long remainingBytes =
-                state != State.REPLICATE || trimOffer != null || !peers.isAlive(nodeId) ? 0 : Math.min(budgetBytes, windowBytes);
+        long remainingBytes = state != State.REPLICATE || trimOffer != null || !peers.isAlive(nodeId)
+                ? 0
+                : Math.min(budgetBytes, windowBytes);
         while (messageDue || (remainingBytes > 0 && sentIndex < log.getLastIndex())) {
             List<EntrySlice> entries = log.getSlices(
                     sentIndex,

@@ -28,7 +28,8 @@ final class TrimOffer {
             trimIndex = context.owner().getTrimIndex();
         }
         if (offeredBase == null && trimIndex > passedIndex && context.owner().prepareSnapshot(trimIndex)) {
-            offeredBase = context.log().getBaseAt(Math.max(trimIndex, context.log().getBaseIndex()));
+            offeredBase =
+                    context.log().getBaseAt(Math.max(trimIndex, context.log().getBaseIndex()));
         }
         return offeredBase == null
                 ? null

@@ -2,8 +2,8 @@ package io.fencelog.replica;
 
 import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.ChunkRequest;
-import io.fencelog.protocol.TrafficClass;
 import io.fencelog.protocol.KeyCursor;
+import io.fencelog.protocol.TrafficClass;
 import io.fencelog.replica.state.CommittedTerms;
 import io.fencelog.storage.ShardStore;
 import io.fencelog.storage.segment.HistoryGap;

@@ -100,7 +100,12 @@ final class ChunkDonor {
             previous.deadlineMillis = context.getNowMillis() + MAX_WAIT_MILLIS;
             if (fetch.request() instanceof FetchSnapshot) {
                 // With another nonce, this reply shows only that the connection works.
-                sendReply(receiverId, new CatchUpMessage.ChunkFetch(fetch.shard(), fetch.nonce() ^ Long.MIN_VALUE, 0, fetch.request()), false, Chunk.UNAVAILABLE);
+                sendReply(
+                        receiverId,
+                        new CatchUpMessage.ChunkFetch(
+                                fetch.shard(), fetch.nonce() ^ Long.MIN_VALUE, 0, fetch.request()),
+                        false,
+                        Chunk.UNAVAILABLE);
             }
         }
     }
@@ -172,7 +177,8 @@ final class ChunkDonor {
             leaseIdsByReceiver.put(receiverId, continuation.leaseId());
         }
         int remainingBytes = fetch.maxBytes() - chunk.bytes().length;
-        ChunkRequest next = remainingBytes <= 0 || context.network().isCongested(receiverId, RaftMessage.LogFetch.getAnswerClass(fetch.nonce()))
+        ChunkRequest next = remainingBytes <= 0
+                        || context.network().isCongested(receiverId, RaftMessage.LogFetch.getAnswerClass(fetch.nonce()))
                 ? null
                 : chunk.findNextRequest();
         sendReply(receiverId, fetch, next == null, chunk);

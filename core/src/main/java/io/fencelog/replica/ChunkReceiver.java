@@ -152,7 +152,8 @@ abstract class ChunkReceiver {
 
     /** As in a {@link RaftMessage.LogFetch}, the nonce selects the connection. */
     private long createNonce() {
-        return RaftMessage.LogFetch.createNonce(context.raft().random().nextLong(), replica.getCatchUp().getFetchClass());
+        return RaftMessage.LogFetch.createNonce(
+                context.raft().random().nextLong(), replica.getCatchUp().getFetchClass());
     }
 
     private void recordProgress() {

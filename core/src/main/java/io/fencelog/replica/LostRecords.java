@@ -78,7 +78,8 @@ final class LostRecords {
         String range = "offsets %d through %d".formatted(gap.fromOffset(), gap.endOffset() - 1);
         Set<Integer> holderIds = findPossibleHolders(gap);
         return holderIds.isEmpty()
-                ? "lost records: no voter has " + range + "; repair any disk with read errors, whose damaged_ files then"
+                ? "lost records: no voter has " + range
+                        + "; repair any disk with read errors, whose damaged_ files then"
                         + " return to service; if the records stay lost, see `fencelog unsafe-recover --abandon-gaps`"
                 : "no running node has " + range + "; start nodes " + holderIds
                         + ", on empty directories if their data is gone";

@@ -80,7 +80,10 @@ final class SnapshotReceiver extends ChunkReceiver {
 
     /** Returns whether a majority waits for this transfer, and it ended without any reply of a running donor. */
     boolean hasConnectionFailed() {
-        return isFinished() && urgent && !hasDonorReplied && context.raft().peers().isAlive(donorId);
+        return isFinished()
+                && urgent
+                && !hasDonorReplied
+                && context.raft().peers().isAlive(donorId);
     }
 
     /** Returns whether {@code otherDonorId} is likely to finish sooner, because a chunk or the confirmation of this donor is overdue. */

@@ -74,7 +74,11 @@ class TransferEngineTest {
     @Timeout(120)
     void continuesToTheLineThatReleasesAHeldCredit(@TempDir Path directory) throws Exception {
         Path file = Files.write(directory.resolve("payments.csv"), List.of("held,5,2,100", "release,2,5,100"));
-        try (EmbeddedCluster cluster = EmbeddedCluster.builder().nodes(1).shards(2).stateMachine("ledger").start();
+        try (EmbeddedCluster cluster = EmbeddedCluster.builder()
+                        .nodes(1)
+                        .shards(2)
+                        .stateMachine("ledger")
+                        .start();
                 FencelogTransport transport =
                         FencelogClient.builder().servers(cluster.getServers()).connectTransport()) {
             KeyedLedgerClient ledger = new KeyedLedgerClient(transport);

@@ -110,8 +110,10 @@ class DiskReserveScenarioTest extends MessageScenario {
         for (int round = 0; round < 2; round++) {
             fillMinority();
             assertThat(trimShard(SHARD)).isTrue();
-            simulation.pollUntil("node-5-is-healthy", () -> getStatus(5).problems().isEmpty()
-                    && getReplica(5).getState().getEndOffset() == getEndOffset());
+            simulation.pollUntil(
+                    "node-5-is-healthy",
+                    () -> getStatus(5).problems().isEmpty()
+                            && getReplica(5).getState().getEndOffset() == getEndOffset());
         }
     }
 

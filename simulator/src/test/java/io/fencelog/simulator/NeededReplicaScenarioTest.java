@@ -129,10 +129,14 @@ class NeededReplicaScenarioTest extends Scenario {
         List<ActiveFault> faults = new ArrayList<>();
         for (int nodeId : List.of(2, 3)) {
             faults.add(cluster.getNode(nodeId).disk.limitFreeBytes(0));
-            cluster.getNode(nodeId).getProcess().submit(node -> getReplica(nodeId).evictLog(getReplica(nodeId).getCachedBytes(), true));
+            cluster.getNode(nodeId)
+                    .getProcess()
+                    .submit(node ->
+                            getReplica(nodeId).evictLog(getReplica(nodeId).getCachedBytes(), true));
         }
         events.runFor(200);
-        assertThat(getReplica(2).getSnapshots().getLatest().index()).isLessThan(getLog(2).getBaseIndex());
+        assertThat(getReplica(2).getSnapshots().getLatest().index())
+                .isLessThan(getLog(2).getBaseIndex());
 
         startAndAwaitRecovery();
 

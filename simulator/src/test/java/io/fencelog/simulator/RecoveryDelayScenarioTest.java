@@ -65,9 +65,14 @@ class RecoveryDelayScenarioTest extends Scenario {
         long tailIndex = getLog(1).getDurableIndex();
         crashNodes(ALL_NODE_IDS);
         loss.heal();
-        network.dropPackets(packet -> packet.message() instanceof RaftMessage.LogChunk && packet.trafficClass() != TrafficClass.CONTROL);
-        network.limitBandwidth(packet -> packet.message() instanceof RaftMessage.LogChunk chunk
-                && packet.trafficClass() == TrafficClass.CONTROL && chunk.shard() == SHARD && !chunk.entries().isEmpty(), 80);
+        network.dropPackets(packet ->
+                packet.message() instanceof RaftMessage.LogChunk && packet.trafficClass() != TrafficClass.CONTROL);
+        network.limitBandwidth(
+                packet -> packet.message() instanceof RaftMessage.LogChunk chunk
+                        && packet.trafficClass() == TrafficClass.CONTROL
+                        && chunk.shard() == SHARD
+                        && !chunk.entries().isEmpty(),
+                80);
 
         startNodes(List.of(1, 2, 3));
         events.runFor(1000);

@@ -145,7 +145,8 @@ final class Postings {
             throw new CreditPendingException.HeldCreditException(credit);
         }
         if (status != LedgerStatus.ALREADY_CREDITED) {
-            throw new FencelogException(ErrorCode.UNAVAILABLE, credit + " was not delivered; `fencelog ledger audit` lists it");
+            throw new FencelogException(
+                    ErrorCode.UNAVAILABLE, credit + " was not delivered; `fencelog ledger audit` lists it");
         }
     }
 }

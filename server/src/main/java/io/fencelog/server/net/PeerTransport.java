@@ -39,7 +39,8 @@ public final class PeerTransport implements PeerNetwork {
 
     private final long startMillis = TimeSource.SYSTEM.getMonotonicMillis();
     private final Map<Integer, Long> walReadReportMillisByNode = new HashMap<>();
-    private final String walReadReason = PeerConnection.WAL_READ_REASON + ", in start=" + Long.toHexString(ThreadLocalRandom.current().nextLong());
+    private final String walReadReason = PeerConnection.WAL_READ_REASON + ", in start="
+            + Long.toHexString(ThreadLocalRandom.current().nextLong());
 
     /** The first report of each peer since it was last admitted. */
     private final Map<Integer, String> walReadReasonsByNode = new HashMap<>();

@@ -43,7 +43,10 @@ class WalReadReportTest {
                             new Sockets(loop, TestNode.CLUSTER_ID, 2, null), dialer, dialer.peers.getOptions());
                     dialer.setPeerAddress(2, starting.listen(TestNode.ANY_PORT));
                     loop.execute(starting::startReportingWalRead);
-                    while (dialer.loop.submit(() -> dialer.peers.isReadingWal(2)).get() != (bootCount == 1)) {
+                    while (dialer.loop
+                                    .submit(() -> dialer.peers.isReadingWal(2))
+                                    .get()
+                            != (bootCount == 1)) {
                         dialer.sendToPeer(2, new PeerMessage.TopologyPoll(1));
                         Thread.sleep(20);
                     }
