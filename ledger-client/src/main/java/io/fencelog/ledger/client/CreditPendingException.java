@@ -6,7 +6,8 @@ import io.fencelog.ledger.LedgerOperation;
 
 /**
  * A transfer was posted and its payee may lack the money. The cluster pays a delayed or held credit, and an administrator a
- * missing one; a new request would pay twice. With {@link ErrorCode#HISTORY_LOST}, a recovery has discarded this posting.
+ * missing one; a new request would pay twice. With {@link ErrorCode#HISTORY_LOST}, a recovery may have discarded
+ * this posting, and only a Resolve through a new client shows whether it has.
  */
 public final class CreditPendingException extends FencelogException {
     private static final long serialVersionUID = 1;
@@ -26,7 +27,7 @@ public final class CreditPendingException extends FencelogException {
         super(
                 cause instanceof FencelogException refusal ? refusal.getCode() : ErrorCode.UNAVAILABLE,
                 (LedgerRecords.hasCode(cause, ErrorCode.HISTORY_LOST)
-                                ? "a recovery has discarded this posting of transfer requestId=%s, so reconcile it: %s"
+                                ? "a recovery may have discarded this posting of transfer requestId=%s, so resolve it through a new client: %s"
                                 : "transfer requestId=%s is debited and must not be sent again; its credit is pending: %s")
                         .formatted(transfer.requestId(), cause.getMessage()),
                 cause);
