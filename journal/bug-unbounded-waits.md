@@ -1,6 +1,7 @@
 # Five waits had no bound
 
-Models suspected these by reading the code. A directed test showed each; none was shown on separate processes.
+Models suspected these by reading the code. Each has a directed test. A model also showed the first on separate processes, in an independent test:
+`crash-looping-node-blocks-restarted-majority` had no commit within 30 s, and now has one after 2.1 s.
 
 | Wait | Cause | Fix | Cost | Test |
 | --- | --- | --- | --- | --- |
