@@ -1,5 +1,7 @@
 package io.fencelog.cli;
 
+import io.fencelog.api.ErrorCode;
+import io.fencelog.api.FencelogException;
 import io.fencelog.api.RequestId;
 import io.fencelog.api.internal.Futures;
 import io.fencelog.client.FencelogTransport;
@@ -214,13 +216,7 @@ final class LedgerCommand {
                     Futures.await(new KeyedLedgerClient(log).postCredit(posted));
                 }
             } catch (CreditPendingException e) {
-                return printIncomplete(
-                        format,
-                        output,
-                        id,
-                        "creditPending",
-                        "its credit is pending: "
-                                + Objects.requireNonNull(e.getCause()).getMessage());
+                return printCreditFailure(format, output, id, e);
             }
             return printCommitted(format, output, id, posted.offset(), LedgerStatus.OK);
         }
@@ -234,6 +230,21 @@ final class LedgerCommand {
             Output.printProgress(unknown.cause());
         }
         return format.printUncommitted(output, id, outcome instanceof LedgerOutcome.Never);
+    }
+
+    /** After a loss of history, the shard may no longer hold the transfer that it has acknowledged. */
+    static int printCreditFailure(RecordFormat format, Output output, RequestId id, FencelogException failure) {
+        if (failure.getCode() == ErrorCode.HISTORY_LOST) {
+            Output.printProgress("HISTORY_LOST: " + failure.getMessage());
+            return format.printUncommitted(output, id, false);
+        }
+        return printIncomplete(
+                format,
+                output,
+                id,
+                "creditPending",
+                "its credit is pending: "
+                        + Objects.requireNonNull(failure.getCause()).getMessage());
     }
 
     /** Never returns the exit code of a failure, after which a script would send the committed request again. */

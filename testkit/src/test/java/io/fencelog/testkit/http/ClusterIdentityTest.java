@@ -12,6 +12,7 @@ import io.fencelog.client.FencelogClient;
 import io.fencelog.client.FencelogTransport;
 import io.fencelog.client.PreparedAppend;
 import io.fencelog.client.Subscription;
+import io.fencelog.protocol.Health;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.server.ClusterInitializer;
 import io.fencelog.server.FencelogServer;
@@ -241,6 +242,16 @@ class ClusterIdentityTest {
             cluster.crashNode(2);
             assertCommitted(FencelogClient.builder().servers(cluster.getServer(1)));
         }
+    }
+
+    @Test
+    void unregisteredNodeIsNotReady() throws Exception {
+        NodeService added = cluster.getService(cluster.startNewNode().id());
+
+        awaitProblem(added, "does not list this node");
+
+        Polling.waitUntil(
+                TIMEOUT, () -> "health=unready", () -> added.getStatus().health() == Health.UNREADY);
     }
 
     @Test
