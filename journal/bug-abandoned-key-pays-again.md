@@ -15,7 +15,17 @@ The scan now counts the keys of the consecutive entries at the end of the log. I
 That refuses new keys without a time too, until an operator sets `acceptedKeyLossMillis`. A complete restoration refuses nothing.
 The script showed that clients got `FORBIDDEN` for that setting, because its type was listed as internal instead of as one of format 4. `IncompleteCopyCommandsTest` now sets it.
 
-What remains: after that setting, an abandoned key counts as new. No node has its ID, so its retry cannot be told from a new key. The intact pages of a damaged run are kept in its file, but are not read.
+After that setting, every abandoned key counted as new. An absent UUIDv7 or ULID from before the abandonment now always gets `HISTORY_LOST`, as after a recovery. The cost is that such a key,
+if it was never sent, needs a replay or a new key. `KeyLossScenarioTest.acceptedLossStillRefusesAKeyFromBeforeTheAbandonment` fails without that. On processes: `trimmed-abandoned-key-pays-again --accept-loss --uuid7`.
+
+## Open: a key without a time, after the acceptance
+
+Expected failure: `trimmed-abandoned-key-pays-again --accept-loss`. Take two runs that each post n deposits of equal amounts under the sets of keys A and B, trim them, and lose every copy of their runs.
+All that remains of the keys is their count and a 64-bit hash. There are far more than 2^64 such sets, so some A and B leave the same bytes on every disk, and a key k is in A only.
+After the acceptance, a deposit under k must be refused in the first run, and must commit in the second. Refusing it in both is what the shard does until the acceptance, and an operator may leave it at that:
+callers with UUIDv7s continue. The hash could recognize a single lost key, as in the script, but no real run is that small. A filter in the snapshot would be one more copy of the keys, and could be lost like the others.
+
+The proof does not cover copies that the shard does not read: a backup, and the intact pages of a damaged run, which stay in a `preserved_` file. No import of those was tried.
 
 The cost: the command needs every voter and reads the shard's whole log. A change of leader ends it with `FENCED`, and it must be run again.
 

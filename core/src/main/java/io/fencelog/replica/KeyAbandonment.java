@@ -6,8 +6,10 @@ import io.fencelog.protocol.Command;
 import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.KeyCursor;
 import io.fencelog.protocol.Reply;
+import io.fencelog.replica.state.KeyState;
 import io.fencelog.replica.state.OrphanState;
 import io.fencelog.replica.state.ShardState;
+import io.fencelog.storage.ReserveLevel;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -47,7 +49,11 @@ final class KeyAbandonment {
         final HistoryScan scan = new HistoryScan(replica, context, 0, this::restoreVerdicts);
         final long lastIndex = replica.getAppliedIndex();
         final long keyCount = state.getKeys().getCount();
+        final long idHash = state.getKeys().getIdHash();
         long visitedIndex;
+
+        /** Equals {@link #idHash} at the end if the visited verdicts are exactly those of all ordinals. */
+        long visitedIdHash;
 
         /** A lower bound of the keys that the consecutive entries through {@link #visitedIndex} have settled. */
         long visitedKeyCount;
@@ -62,6 +68,9 @@ final class KeyAbandonment {
 
         /** Returns the ordinal from which the finished scan has seen every key. */
         long getFirstRestoredOrdinal() {
+            if (visitedIdHash == idHash) {
+                return 0;
+            }
             return visitedIndex == lastIndex ? keyCount - visitedKeyCount : keyCount;
         }
 
@@ -74,6 +83,7 @@ final class KeyAbandonment {
             visitedIndex = index;
             LoggedKeys.visitVerdicts(applied, (id, verdict) -> {
                 repairs.restoreVerdict(id, verdict);
+                visitedIdHash = KeyState.extendIdHash(visitedIdHash, id);
                 // A command for an expired key took no ordinal, unless it produced a record.
                 if (verdict.offset() >= applied.firstOffset()
                         || !id.isExpired(state.getKeys().getHorizonMillis())) {
@@ -136,6 +146,11 @@ final class KeyAbandonment {
                                         + (job == null ? "" : "; " + job.scan.describeProgress())));
             }
         }
+    }
+
+    /** On a full disk, the restoration may need the space that a trim frees. */
+    boolean blocksTrims() {
+        return replica.getKeyIndex().needsRestoration() && replica.findDiskRefusal(ReserveLevel.FENCES) == null;
     }
 
     void failAll(Reply.Failure failure) {

@@ -1,5 +1,6 @@
 package io.fencelog.replica;
 
+import io.fencelog.api.ErrorCode;
 import io.fencelog.api.RequestId;
 import io.fencelog.api.internal.MachineFailures;
 import io.fencelog.protocol.Command;
@@ -8,19 +9,19 @@ import io.fencelog.protocol.IdempotencyKey;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.RecordBatch;
+import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Setting;
 import io.fencelog.replica.state.ShardState;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Decides whether an absent idempotency key may be one that the shard has lost; see {@link Command.RecordKeyLoss}. */
 final class KeyLossFilter {
-    /** How far the time in a key may be ahead of the cluster's clocks. */
-    private static final long MAX_CLOCK_SKEW_MILLIS = 60_000;
-
     private final ShardState state;
     private final ReplicaContext context;
 
@@ -57,6 +58,30 @@ final class KeyLossFilter {
 
     boolean precedesLatestRecovery(long lossMillis) {
         return lossMillis < state.getLatestRecoveryMillis();
+    }
+
+    /** Returns {@code HISTORY_LOST} if a Resolve of the absent key {@code id} would get it for an unaccepted loss, or null. */
+    Reply.@Nullable Failure findLookupRefusal(KeyId id, @Nullable IdempotencyKey key) {
+        OptionalLong lossMillis =
+                findLossMillis(id, new Command.Resolve(id.getSession(), id.getSequence(), 1, key), false);
+        return lossMillis.isEmpty()
+                ? null
+                : new Reply.Failure(
+                        ErrorCode.HISTORY_LOST,
+                        "the idempotency key has no verdict, but its request may have taken effect before the shard lost keys, which %s=%d would accept"
+                                .formatted(Setting.ACCEPTED_KEY_LOSS_MILLIS.getKey(), lossMillis.getAsLong()));
+    }
+
+    /** Returns {@code HISTORY_LOST} if the time in the absent key {@code id} precedes an abandonment, or null. No acceptance ends that. */
+    Reply.@Nullable Failure findAbandonmentRefusal(KeyId id) {
+        long lossMillis = getAbandonmentMillis();
+        if (!id.hasTime() || id.timeMillis() >= lossMillis) {
+            return null;
+        }
+        return new Reply.Failure(
+                ErrorCode.HISTORY_LOST,
+                "the idempotency key reads as a ULID or UUIDv7 with time=%s, and the shard abandoned keys at %s, so its request may have taken effect; only if it has not, use a new key or let an administrator replay it"
+                        .formatted(Instant.ofEpochMilli(id.timeMillis()), Instant.ofEpochMilli(lossMillis)));
     }
 
     /** Returns the time at which a {@link KeyAbandonment} last gave up keys that no entry holds, or 0. */
@@ -112,7 +137,9 @@ final class KeyLossFilter {
 
     /** A time in the future shows that the caller's clock is wrong, or that the key holds no time. */
     private boolean isCreatedAfter(KeyId id, long lossMillis) {
-        long earliestMillis = id.timeMillis() - MAX_CLOCK_SKEW_MILLIS;
-        return earliestMillis > lossMillis && earliestMillis <= context.time().getWallMillis();
+        long earliestMillis = id.timeMillis() - KeyTimeBound.MAX_CLOCK_SKEW_MILLIS;
+        return earliestMillis > lossMillis
+                && id.timeMillis() > state.getOrphans().getAbandonedKeyTimeBoundMillis()
+                && earliestMillis <= context.time().getWallMillis();
     }
 }

@@ -98,12 +98,7 @@ final class KeyRequests {
                 search,
                 true,
                 lookup -> callback.accept(
-                        stopFailure != null
-                                ? stopFailure
-                                : Objects.requireNonNullElseGet(
-                                        findLookupReply(search, lookup),
-                                        () -> Objects.requireNonNullElseGet(
-                                                findRecordKeyRefusal(request.key()), Reply.Done::new))));
+                        stopFailure != null ? stopFailure : createLookupReply(search, lookup, request.key())));
     }
 
     /** Discards the answers of the lookups in progress, because another leader may settle their keys. */
@@ -152,9 +147,12 @@ final class KeyRequests {
         }
     }
 
-    private @Nullable Reply findLookupReply(KeySearch search, KeyLookup lookup) {
-        Reply refusal = search.findSpellingRefusal(lookup);
-        return refusal == null ? findReply(search, lookup, null, false) : refusal;
+    private Reply createLookupReply(KeySearch search, KeyLookup lookup, @Nullable IdempotencyKey key) {
+        Reply reply = search.findSpellingRefusal(lookup);
+        reply = reply == null ? findReply(search, lookup, null, false) : reply;
+        reply = reply == null ? findRecordKeyRefusal(key) : reply;
+        reply = reply == null ? losses.findLookupRefusal(search.id(), key) : reply;
+        return reply == null ? new Reply.Done() : reply;
     }
 
     /** Returns null if the key is absent, and may be settled. */
@@ -181,7 +179,9 @@ final class KeyRequests {
                     "the leader of shard=" + replica.getShard()
                             + (state.needsSpellingScan() && replica.isHistoryComplete()
                                     ? " is reading the idempotency keys of release 0.4.0 from its records"
-                                    : " lacks idempotency keys, which it fetches from its peers"),
+                                    : index.needsRestoration() && replica.hasAllKeys()
+                                            ? " restores abandoned idempotency keys from its records, once all replicas are upgraded"
+                                            : " lacks idempotency keys, which it fetches from its peers"),
                     new FailureDetails.ClosedShard());
         }
         if (!search.provesAbsence()) {
@@ -202,6 +202,7 @@ final class KeyRequests {
                             .formatted(id.toRequestId(replica.getShard())));
         }
         Reply.Failure refusal = state.getKeys().findUnreconciledLoss(state.getLostGeneration());
+        refusal = refusal != null || isReplay ? refusal : losses.findAbandonmentRefusal(id);
         return refusal != null || isReplay
                 ? refusal
                 : state.getKeys().findPossibleLoss(id, state.getLostGeneration(), state.getLatestRecoveryMillis());

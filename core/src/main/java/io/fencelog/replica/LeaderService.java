@@ -122,6 +122,10 @@ final class LeaderService {
             keyAbandonment.abandonKeys(abandonment, callback);
         } else if (request instanceof Command.Trim && spellingScan.blocksTrims()) {
             callback.accept(spellingScan.createTrimRefusal());
+        } else if (request instanceof Command.Trim && keyAbandonment.blocksTrims()) {
+            callback.accept(new Reply.Failure(
+                    ErrorCode.UNAVAILABLE,
+                    "a trim waits until the leader has restored the abandoned idempotency keys from the records"));
         } else if (request instanceof Command.FinishOrphans finish) {
             orphans.skipOrphans(finish, callback);
         } else if (request instanceof Command.RestartStream && backupCuts.isHoldingMessages()) {

@@ -619,7 +619,7 @@ public final class Replica {
 
     /** Returns whether the records may be the only source of some idempotency keys. */
     public boolean needsRecordsForKeys() {
-        return !hasAllKeys() || getState().needsSpellingScan();
+        return !hasAllKeys() || getKeyIndex().needsRestoration() || getState().needsSpellingScan();
     }
 
     public boolean hasAllKeys() {

@@ -2,37 +2,35 @@ package io.fencelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.api.ErrorCode;
+import io.fencelog.protocol.KeyCursor;
+import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.KeyTimes;
+import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.Setting;
+import io.fencelog.storage.keys.KeyChunk;
+import io.fencelog.storage.keys.KeyTransfer;
 import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What a shard answers and reports once its keys are abandoned. */
 class KeyLossScenarioTest extends KeyScenario {
+    private static final long HOUR_MILLIS = 3_600_000;
+
     @Test
     void keysThatAnEarlierReleaseAbandonedAreRestoredWithoutACommand() {
         List<KeyedPayment> payments = commitKeys(20, this::createKeyed);
         loseRuns(ALL_NODE_IDS);
 
         // As release 1e01aa45 did: the leader stores empty runs, and its followers copy them.
-        ALL_NODE_IDS.stream()
-                .filter(nodeId -> getReplica(nodeId).isServing())
-                .forEach(nodeId -> cluster.getNode(nodeId)
-                        .getProcess()
-                        .submit(unused -> cluster.getNode(nodeId)
-                                .getProcess()
-                                .getStorage()
-                                .getShards()
-                                .get(SHARD)
-                                .getKeyIndex()
-                                .getTransfer()
-                                .abandonGaps(payments.size(), isComplete -> {})));
-        simulation.waitUntil(
-                "keys-abandoned",
-                () -> ALL_NODE_IDS.stream()
-                        .anyMatch(nodeId -> getReplica(nodeId).hasAllKeys()));
+        fillLeaderGaps(transfer -> transfer.abandonGaps(payments.size(), isComplete -> {}));
+        assertThat(getReplica(1).needsRecordsForKeys()).isTrue();
 
         assertDuplicates(payments);
         commitKeys(1, this::createKeyed);
@@ -41,15 +39,92 @@ class KeyLossScenarioTest extends KeyScenario {
     }
 
     @Test
+    void commandRestoresAbandonedKeysThatAMergeHasHidden() {
+        simulation.operator.setSetting(Setting.KEY_RETENTION_MILLIS, HOUR_MILLIS);
+        simulation.pollUntil(
+                "keys-expire", () -> getReplica(1).getState().getKeys().getHorizonMillis() > 0);
+        List<KeyedPayment> payments = commitKeys(3, this::createKeyed);
+        loseRuns(ALL_NODE_IDS);
+        // A merge of release 1e01aa45 raises the horizon of the empty run, and sets no flag.
+        byte[] chunk =
+                new KeyChunk(new KeyCursor(0, payments.size(), KeyId.MIN), KeyId.MIN, true, 1, new byte[0]).encode();
+        fillLeaderGaps(transfer -> transfer.importChunk(chunk, isStored -> {}));
+
+        callWithRetries(createAbandonment(payments.size()), SHARD);
+
+        assertDuplicates(payments);
+    }
+
+    @Test
     void lookupAndStatusReportTheLossUntilItIsAccepted() {
         KeyedPayment payment = commitKeys(1, this::createKeyed).get(0);
         abandonTrimmedKey(payment);
 
+        assertThat(awaitAnswer(sendCall(1, payment.createLookup()))).isEqualTo(ErrorCode.HISTORY_LOST);
         assertThat(getStatus(1).problems()).anyMatch(problem -> problem.contains("acceptedKeyLossMillis"));
 
         acceptLoss();
         assertThat(awaitReply(sendCall(1, createKeyed().createLookup()))).isInstanceOf(Reply.Done.class);
         assertThat(getStatus(1).problems()).noneMatch(problem -> problem.contains("acceptedKeyLossMillis"));
+    }
+
+    @Test
+    void keyFromAClockThatIsAheadDoesNotCountAsNew() {
+        long timeMillis = getWallMillis() + 100_000;
+        KeyedPayment payment = commitKeys(1, () -> createKeyedAt(timeMillis)).get(0);
+        abandonTrimmedKey(payment);
+        assertThat(timeMillis - getWallMillis()).isGreaterThan(60_000);
+        events.runFor(timeMillis - getWallMillis());
+
+        assertThat(awaitAnswer(sendCall(1, payment.createAppend()))).isEqualTo(ErrorCode.HISTORY_LOST);
+
+        // A refused key with a later time does not extend the refusals.
+        assertThat(awaitAnswer(
+                        sendCall(1, createKeyedAt(timeMillis + HOUR_MILLIS).createAppend())))
+                .isEqualTo(ErrorCode.HISTORY_LOST);
+        events.runFor(61_000);
+        commitKeys(1, this::createOrdered);
+    }
+
+    @Test
+    void acceptedLossStillRefusesAKeyFromBeforeTheAbandonment() {
+        KeyedPayment unsent = createOrdered();
+        KeyedPayment payment = commitKeys(1, this::createOrdered).get(0);
+        abandonTrimmedKey(payment);
+
+        acceptLoss();
+
+        assertThat(List.of(payment.createAppend(), payment.createResolve(), payment.createLookup()))
+                .allMatch(request -> awaitAnswer(sendCall(1, request)) == ErrorCode.HISTORY_LOST);
+        assertThat(settle(new Request.Replay(unsent.createAppend()))).isEqualTo(RecordVerdict.Status.APPLIED);
+        commitKeys(1, this::createOrdered);
+    }
+
+    @Test
+    void expiredCancellationInACompleteLogIsNoLoss() {
+        List<KeyedPayment> payments = commitKeys(1, this::createKeyed);
+        KeyedPayment cancelled = createKeyedAt(getWallMillis() - 2 * HOUR_MILLIS);
+        settle(cancelled.createResolve());
+        commitKeys(1, this::createKeyed);
+        simulation.operator.setSetting(Setting.KEY_RETENTION_MILLIS, HOUR_MILLIS);
+        simulation.pollUntil(
+                "key-expired", () -> getReplica(1).getState().getKeys().getHorizonMillis() > 0);
+        loseRuns(ALL_NODE_IDS);
+
+        callWithRetries(createAbandonment(3), SHARD);
+
+        assertDuplicates(payments);
+        commitKeys(1, this::createKeyed);
+    }
+
+    private void fillLeaderGaps(Consumer<KeyTransfer> action) {
+        SimulatedNode leader = cluster.findLeader(SHARD).orElseThrow();
+        NodeProcess process = leader.getProcess();
+        process.submit(unused -> action.accept(
+                Objects.requireNonNull(process.getStorage().getShards().get(SHARD))
+                        .getKeyIndex()
+                        .getTransfer()));
+        simulation.waitUntil("gaps-filled", () -> getReplica(leader.id).hasAllKeys());
     }
 
     private void abandonTrimmedKey(KeyedPayment payment) {
@@ -67,6 +142,10 @@ class KeyLossScenarioTest extends KeyScenario {
     private void acceptLoss() {
         simulation.operator.setSetting(Setting.ACCEPTED_KEY_LOSS_MILLIS, getWallMillis());
         events.runFor(1000);
+    }
+
+    private KeyedPayment createKeyedAt(long timeMillis) {
+        return new KeyedPayment(createPayment(SHARD), KeyTimes.createOrderedKey(timeMillis, new UUID(1, 2)));
     }
 
     private long getWallMillis() {

@@ -47,6 +47,15 @@ public final class KeyState {
         return count;
     }
 
+    /** Returns the result of {@link #extendIdHash} over the IDs of all ordinals, from 0. */
+    public long getIdHash() {
+        return contentHash;
+    }
+
+    public static long extendIdHash(long idHash, KeyId id) {
+        return Hashing.combine(idHash, id.lowBits());
+    }
+
     /** See {@link Command.ExpireKeys}. */
     public long getClockMillis() {
         return clockMillis;
@@ -142,7 +151,7 @@ public final class KeyState {
 
     void settleKey(KeyId id, KeyLookup.Settled verdict) {
         unindexedKeys.add(new SettledKey(id, verdict));
-        contentHash = Hashing.combine(contentHash, id.lowBits());
+        contentHash = extendIdHash(contentHash, id);
         count++;
     }
 
