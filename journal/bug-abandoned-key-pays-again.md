@@ -18,6 +18,8 @@ The script showed that clients got `FORBIDDEN` for that setting, because its typ
 After that setting, every abandoned key counted as new. An absent UUIDv7 or ULID from before the abandonment now always gets `HISTORY_LOST`, as after a recovery. The cost is that such a key,
 if it was never sent, needs a replay or a new key. `KeyLossScenarioTest.acceptedLossStillRefusesAKeyFromBeforeTheAbandonment` fails without that. On processes: `trimmed-abandoned-key-pays-again --accept-loss --uuid7`.
 
+The script's set-up once left the trimmed record in a segment, so it now waits until none remains.
+
 ## Open: a key without a time, after the acceptance
 
 Expected failure: `trimmed-abandoned-key-pays-again --accept-loss`. Take two runs that each post n deposits of equal amounts under the sets of keys A and B, trim them, and lose every copy of their runs.

@@ -8,8 +8,8 @@ The cost: once per such shard, absent keys and trims get `UNAVAILABLE` until a l
 
 What remains:
 
-- It logs no loss for the keys that the log lacks. The operator accepted that under the earlier release, and otherwise the upgrade would refuse all new keys for good.
+- It logs no loss for the keys that the log lacks. The operator accepted that under the earlier release, and otherwise the upgrade would refuse all new keys for good. Expected failure: the script with `--trim`.
 - If that release merged the empty run while keys expired, the count shows nothing. A repeated `--abandon-before` then restores the keys, without refusing any meanwhile; the changelog has that step.
 - Only the first such leader compares its index. A replica on which that release abandoned other keys keeps lacking them.
 
-`KeyLossScenarioTest.keysThatAnEarlierReleaseAbandonedAreRestoredWithoutACommand` fails without the fix. On processes: `tools/reproductions/run key-abandoned-before-upgrade-pays-again`, whose script also takes `--no-command`.
+`KeyLossScenarioTest.keysThatAnEarlierReleaseAbandonedAreRestoredWithoutACommand` fails without the fix; `commandRestoresAbandonedKeysThatAMergeHasHidden` covers the merged run. On processes: `tools/reproductions/run key-abandoned-before-upgrade-pays-again`, whose script also takes `--no-command`.
