@@ -7,11 +7,13 @@ import io.fencelog.replica.Replica;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The followers with committed entries to apply. No commit waits for them, so they go to workers once per tick or, without
- * workers, take turns on the event loop after each iteration's output. There, those that are about to serve go first.
+ * workers, take turns on the event loop after each iteration's output. There, those that are about to serve go first, and
+ * then those whose results the leader's replies are likely to wait for.
  */
 final class FollowerApplyQueue {
     /** The iterations of a restarted node take 100 ms and more. A fixed slice would leave its new leaders a twentieth of them. */
@@ -33,21 +35,13 @@ final class FollowerApplyQueue {
     }
 
     /** Applies at least one entry, and more until {@code isOver}. Returns whether more can follow at once. */
-    boolean applyOnLoop(BooleanSupplier isOver) {
+    boolean applyOnLoop(BooleanSupplier isOver, Predicate<Replica> isPreferredFollower) {
         if (loopReplicas.isEmpty()) {
             leaderSlice.finish(false);
             return false;
         }
         leaderSlice.start();
-        boolean hasRemainingEntries = false;
-        for (Replica replica : loopReplicas) {
-            boolean canApply = replica.isAwaitedAsLeader();
-            while (canApply && !leaderSlice.isOver()) {
-                canApply = replica.applyEntries(leaderSlice::isOver);
-            }
-            hasRemainingEntries |= canApply;
-        }
-        leaderSlice.finish(hasRemainingEntries);
+        leaderSlice.finish(applyInLeaderSlice(Replica::isAwaitedAsLeader) || applyInLeaderSlice(isPreferredFollower));
         boolean canApply = false;
         for (int remaining = loopReplicas.size(); remaining > 0; remaining--) {
             Replica replica = loopReplicas.remove();
@@ -84,6 +78,20 @@ final class FollowerApplyQueue {
     /** See {@link io.fencelog.replica.ReplicaHost#getUnappliedBytes}. */
     long getUnappliedBytes() {
         return unappliedBytes;
+    }
+
+    /** Returns whether the slice has ended before the replicas that match {@code filter} had finished. */
+    private boolean applyInLeaderSlice(Predicate<Replica> filter) {
+        for (Replica replica : loopReplicas) {
+            boolean canApply = filter.test(replica);
+            while (canApply && !leaderSlice.isOver()) {
+                canApply = replica.applyEntries(leaderSlice::isOver);
+            }
+            if (canApply) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void addIfUnfinished(Replica replica) {

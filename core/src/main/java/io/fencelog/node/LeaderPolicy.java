@@ -1,6 +1,7 @@
 package io.fencelog.node;
 
 import io.fencelog.protocol.Health;
+import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.Setting;
 import io.fencelog.raft.Leadership;
 import io.fencelog.replica.Replica;
@@ -75,6 +76,22 @@ final class LeaderPolicy {
         }
         return (rank + (lacksRecordsOrKeys(shard) ? metadataStore.getMetadata().replicaCount() : 0))
                 * ELECTION_STAGGER_MILLIS;
+    }
+
+    /**
+     * Returns whether {@code replica} follows, and is among the first live nodes of its placement that form a majority with the
+     * leader. If those apply their backlogs first, a shard can answer before the other nodes have applied theirs.
+     */
+    boolean isPreferredFollower(Replica replica) {
+        int leaderId = replica.getLeaderId();
+        int earlierCount = leaderId == NodeInfo.NO_NODE ? 0 : 1;
+        for (int nodeId : metadataStore.getMetadata().getPlacement(replica.getShard())) {
+            if (nodeId == localNodeId) {
+                return !replica.isLeading() && earlierCount < replica.getMembership().getMajority();
+            }
+            earlierCount += nodeId != leaderId && peers.isAlive(nodeId) ? 1 : 0;
+        }
+        return false;
     }
 
     /** Moves at most one shard toward its preferred leader, so that a returning node takes on load gradually. */

@@ -484,7 +484,7 @@ public final class Node {
      */
     public boolean runDeferredWork() {
         applySlice.start();
-        boolean hasUnappliedEntries = followers.applyOnLoop(applySlice::isOver);
+        boolean hasUnappliedEntries = followers.applyOnLoop(applySlice::isOver, leaderPolicy::isPreferredFollower);
         if (callScheduler.startPolls()) {
             flushReplicas();
         }

@@ -104,6 +104,22 @@ class FollowerApplyScenarioTest extends Scenario {
     }
 
     @Test
+    void restartedNodeNextAppliesTheShardsWhoseMajorityItIsLikelyToComplete() {
+        startCluster(Profile.createForBacklogs(10));
+        commitPayments(600);
+        events.runFor(200);
+        crashNodes(ALL_NODE_IDS);
+        cluster.stepMicros = 300;
+        startNodes(ALL_NODE_IDS);
+        long storedBytes = countUnappliedBytesOfNode5(false);
+
+        simulation.waitUntil("entries-applied", () -> countUnappliedBytesOfNode5(true) == 0);
+
+        cluster.stepMicros = 0;
+        assertThat(countUnappliedBytesOfNode5(false)).isGreaterThan(storedBytes / 3);
+    }
+
+    @Test
     void likelyLeaderGetsAThirdOfALoopWithLongIterations() {
         startCluster(Profile.createForBacklogs(5));
         commitPayments(300);
@@ -123,6 +139,13 @@ class FollowerApplyScenarioTest extends Scenario {
         cluster.stepMicros = 0;
 
         assertThat(likelyLeader.getUnappliedBytes()).isZero();
+    }
+
+    private long countUnappliedBytesOfNode5(boolean isInFirstMajority) {
+        return cluster.getNode(5).getProcess().getNode().getReplicas().stream()
+                .filter(replica -> (cluster.getMetadata().getPlacement(replica.getShard()).indexOf(5) < 3) == isInFirstMajority)
+                .mapToLong(Replica::getUnappliedBytes)
+                .sum();
     }
 
     private Replica findReplicaOfNode5(int preferredLeaderId) {
