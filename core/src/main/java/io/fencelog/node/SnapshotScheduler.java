@@ -6,6 +6,7 @@ import io.fencelog.replica.Replica;
 import java.util.Comparator;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Starts one snapshot at a time, at random intervals, so that neither shards nor nodes write theirs together. */
 final class SnapshotScheduler {
@@ -27,6 +28,15 @@ final class SnapshotScheduler {
     private final double limitShare;
     private long nextMillis;
 
+    /** The latest attempt, if it began above the replay limit. Once it has succeeded, the next one needs no spacing. */
+    private @Nullable Attempt overdueAttempt;
+
+    private record Attempt(Replica replica, long previousIndex) {
+        boolean hasSucceeded() {
+            return replica.getSnapshots().getLatest().index() > previousIndex;
+        }
+    }
+
     SnapshotScheduler(
             MetadataStore metadataStore,
             ReplicaSet replicas,
@@ -41,22 +51,26 @@ final class SnapshotScheduler {
     }
 
     void tick() {
-        if (clock.getNowMillis() < nextMillis) {
+        if (clock.getNowMillis() < nextMillis && (overdueAttempt == null || !overdueAttempt.hasSucceeded())) {
             return;
         }
         List<Replica> allReplicas = replicas.getAll();
         if (allReplicas.stream().noneMatch(replica -> replica.getSnapshots().isSaving())) {
             nextMillis = clock.getNowMillis() + random.nextLong((long) (limitShare * MAX_SPACING_MILLIS));
+            overdueAttempt = null;
             long intervalBytes = computeIntervalBytes(allReplicas);
             allReplicas.stream()
                     .filter(replica -> isDue(replica, intervalBytes))
                     .max(Comparator.comparingLong(
                             replica -> replica.getSnapshots().getBytesSinceSnapshot()))
-                    .ifPresent(this::startSnapshot);
+                    .ifPresent(replica -> startSnapshot(replica, intervalBytes == 0));
         }
     }
 
-    private void startSnapshot(Replica replica) {
+    private void startSnapshot(Replica replica, boolean isOverdue) {
+        if (isOverdue) {
+            overdueAttempt = new Attempt(replica, replica.getSnapshots().getLatest().index());
+        }
         long fileBytes = replica.getSnapshots().getLatest().fileBytes();
         nextMillis = Math.max(nextMillis, clock.getNowMillis() + fileBytes / MAX_BYTES_PER_MILLI);
         replica.saveSnapshot();

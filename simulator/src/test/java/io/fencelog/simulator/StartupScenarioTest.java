@@ -158,6 +158,21 @@ class StartupScenarioTest extends Scenario {
                 .isBetween(3 * intervalBytes, 4 * intervalBytes);
     }
 
+    @Test
+    void snapshotsAboveTheReplayLimitAreNotSpaced() {
+        startCluster(Profile.createFixed(20));
+        simulation.operator.setSetting(Setting.SNAPSHOT_INTERVAL_BYTES, 1 << 30);
+        commitPayments(40);
+        long intervalBytes = 4 << 10;
+        simulation.operator.setSetting(Setting.SNAPSHOT_INTERVAL_BYTES, intervalBytes);
+        events.runFor(2000);
+
+        assertThat(cluster.getNode(1).getReplicas().stream()
+                        .mapToLong(replica -> replica.getSnapshots().getBytesSinceSnapshot())
+                        .sum())
+                .isLessThanOrEqualTo(4 * intervalBytes);
+    }
+
     private void crashAndRollBackNode3WithoutEvidence() {
         network.dropPackets(packet -> packet.message() instanceof PeerMessage.Heartbeat && packet.senderId() == 3);
         MemoryDisk oldDisk = cluster.getNode(3).disk.getFiles().copy(true);
