@@ -87,7 +87,8 @@ final class LeaderPolicy {
         int earlierCount = leaderId == NodeInfo.NO_NODE ? 0 : 1;
         for (int nodeId : metadataStore.getMetadata().getPlacement(replica.getShard())) {
             if (nodeId == localNodeId) {
-                return !replica.isLeading() && earlierCount < replica.getMembership().getMajority();
+                return !replica.isLeading()
+                        && earlierCount < replica.getMembership().getMajority();
             }
             earlierCount += nodeId != leaderId && peers.isAlive(nodeId) ? 1 : 0;
         }

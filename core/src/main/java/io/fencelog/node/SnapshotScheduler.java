@@ -69,7 +69,8 @@ final class SnapshotScheduler {
 
     private void startSnapshot(Replica replica, boolean isOverdue) {
         if (isOverdue) {
-            overdueAttempt = new Attempt(replica, replica.getSnapshots().getLatest().index());
+            overdueAttempt =
+                    new Attempt(replica, replica.getSnapshots().getLatest().index());
         }
         long fileBytes = replica.getSnapshots().getLatest().fileBytes();
         nextMillis = Math.max(nextMillis, clock.getNowMillis() + fileBytes / MAX_BYTES_PER_MILLI);

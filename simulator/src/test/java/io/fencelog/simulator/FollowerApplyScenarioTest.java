@@ -143,7 +143,8 @@ class FollowerApplyScenarioTest extends Scenario {
 
     private long countUnappliedBytesOfNode5(boolean isInFirstMajority) {
         return cluster.getNode(5).getProcess().getNode().getReplicas().stream()
-                .filter(replica -> (cluster.getMetadata().getPlacement(replica.getShard()).indexOf(5) < 3) == isInFirstMajority)
+                .filter(replica ->
+                        (cluster.getMetadata().getPlacement(replica.getShard()).indexOf(5) < 3) == isInFirstMajority)
                 .mapToLong(Replica::getUnappliedBytes)
                 .sum();
     }

@@ -51,6 +51,9 @@ public record ClusterSpec(
 
     /** For nodes whose compilers compete with their event loops for processors; see journal/restart-cost.md. */
     private static final List<String> SCARCE_PROCESSOR_OPTIONS = List.of(
+            // Profiling and C2 delay the first write after a restart by seconds. The options for C2 below take effect
+            // if FENCELOG_NODE_JAVA_OPTS raises the level to 4, which shortens the latency of a warm cluster.
+            "-XX:TieredStopAtLevel=1",
             // Profiled code is several times slower, so a method is profiled only while C2 has nothing else to compile.
             "-XX:Tier3DelayOn=0",
             "-XX:Tier3DelayOff=0",

@@ -30,8 +30,9 @@ class JvmOptionsTest {
     private final ClusterSpec fiveNodes = ClusterSpec.ofLedger(5, 40, 7400);
 
     @Test
-    void keepsTheOptimizingCompilerWithFewerProcessorsThanNodes() {
-        assertThat(fiveNodes.createJvmOptions(4))
+    void usesTheOptimizingCompilerFromTwoProcessorsPerNodeOn() {
+        assertThat(fiveNodes.createJvmOptions(9)).contains("-XX:TieredStopAtLevel=1");
+        assertThat(fiveNodes.createJvmOptions(10))
                 .contains("-XX:CICompilerCount=2")
                 .noneMatch(option -> option.contains("TieredStopAtLevel"));
     }
