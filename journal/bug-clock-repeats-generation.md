@@ -7,8 +7,12 @@ The second restore destroys every trace of the first in the data directories. So
 They store a set and no maximum, so that one clock in the future affects no later recovery. Each skipped generation costs a second of waiting.
 `UsedGenerationsTest` and `tools/reproductions/run clock-set-back-repeats-generation` show it.
 
-**Open** if the second command runs on another machine or that directory is restored too, and for a backup, whose generation the nodes choose. All disks and clocks are then equal in the first and the second recovery,
+**Open** if the second command runs on another machine or that directory is restored too, and for a backup, whose generation the nodes choose. If the nodes' clocks are set back too, all disks and clocks are equal in the first and the second recovery,
 so no computation from them can differ. The script's `--other-machine` is the expected failure.
 
 Random bits would make a repetition unlikely, but could not make the later generation the higher one, on which fencing relies. They also have no room: the generation's 31 bits and
 the counter's 22 fill the 53 bits that JSON parsers represent exactly. That change was therefore not built.
+
+If only the operator's clock is set back, the nodes' clocks differ. [An experiment](../experiments/node-chosen-generation.patch) lets a sole voter replace the generation of an offline command with one from its own clock at the start.
+`--other-machine` then passed in 2 of 2 runs. But the shards no longer get the generation that the command prints, and 3 of the 19 cases of `GenerationScenarioTest` timed out waiting for it.
+By the code, shards on different nodes would also get different generations from one command. It was not adopted; finishing it needs a command that promises only a lower bound.
