@@ -71,8 +71,12 @@ class GenerationRulesTest {
         assertThat(shard.apply(TestShard.createAppend(OPEN, 3, "y")).get(0)).isInstanceOf(Reply.Applied.class);
         Command grant = new Command.GrantEpoch("a", 1, "new");
         Reply expected = new Reply.Epoch(true, Generation.getBase(FIRST) + 1);
-        assertThat(shard.apply(new Command.GrantEpoch("a", 0, "old"), grant, grant))
-                .containsExactly(new Reply.Epoch(false, 1), expected, expected);
+        Command repetition = new Command.GrantEpoch("a", 0, "old");
+        assertThat(shard.apply(repetition, new Command.GrantEpoch("a", 0, "other"), grant, grant))
+                .containsExactly(new Reply.Epoch(true, 1), new Reply.Epoch(false, 1), expected, expected);
+        assertThat(shard.apply(repetition, new Command.StartGeneration(SECOND, false), grant))
+                .startsWith(new Reply.Epoch(false, Generation.getBase(FIRST) + 1))
+                .endsWith(expected);
         assertThat(shard.state.findOffsetRefusal(0, 2)).isNull();
         assertThat(Generation.getBase(Generation.MAX + 1)).isEqualTo(1L << 53);
     }

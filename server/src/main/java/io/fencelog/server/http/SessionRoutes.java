@@ -102,7 +102,7 @@ final class SessionRoutes {
         return Futures.collectShards(
                         gateway.getShardCount(),
                         shard -> gateway.call(shard, command, Reply.Done.class)
-                                .handle((done, failure) -> isConfirmed(failure)))
+                                .handle((done, failure) -> isConfirmed(command, failure)))
                 .thenApply(confirmations -> {
                     ObjectNode json =
                             Response.createObject().put("epoch", epoch).put("shardCount", confirmations.size());
@@ -113,13 +113,16 @@ final class SessionRoutes {
                 });
     }
 
-    private static boolean isConfirmed(@Nullable Throwable failure) {
+    private static boolean isConfirmed(Command command, @Nullable Throwable failure) {
         if (failure == null) {
             return true;
         }
         Throwable cause = Futures.unwrapFailure(failure);
         if (cause instanceof ApiException refusal && refusal.isRetriable()) {
             return false;
+        }
+        if (command instanceof Command.Open && cause instanceof ApiException refusal && refusal.hasCode(ErrorCode.HISTORY_LOST)) {
+            return true; // A recovery since the grant has ended this epoch and all earlier ones on that shard.
         }
         throw new CompletionException(cause);
     }

@@ -36,4 +36,23 @@ class LostGrantFenceTest {
             assertThat(Generation.of(epoch)).isEqualTo(generation);
         }
     }
+
+    @Test
+    void fenceThatIsRepeatedAfterARecoveryGetsItsFirstReply(@TempDir File copy) throws Exception {
+        try (EmbeddedCluster cluster = EmbeddedCluster.builder().nodes(1).shards(1).start()) {
+            File directory = cluster.getConfig().getNode(1).dataDirectory().toFile();
+            JsonClient node = JsonClient.of(cluster, 1);
+            node.openFirstSession("engine");
+            String fence = "POST /v1/clients/engine/fence?expectedEpoch=1";
+            node.call(fence).assertSuccess();
+            cluster.stopNode(1);
+            FileUtils.copyDirectory(directory, copy);
+            cluster.wipeNode(1);
+            FileUtils.copyDirectory(copy, directory);
+            cluster.startNode(1);
+            cluster.confirmCopy();
+
+            node.call(fence).assertBody("{'epoch':2,'shardCount':1,'pendingShards':[]}");
+        }
+    }
 }
