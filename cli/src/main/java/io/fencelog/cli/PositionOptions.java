@@ -1,7 +1,10 @@
 package io.fencelog.cli;
 
+import io.fencelog.api.ErrorCode;
+import io.fencelog.api.FencelogException;
 import io.fencelog.api.ShardDescription;
 import io.fencelog.client.LogOperations;
+import io.fencelog.protocol.ClusterMetadata;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -29,11 +32,33 @@ final class PositionOptions {
         UsageException.checkMinimum("--generation", Objects.requireNonNullElse(generation, 0L), 0);
         if (fromOffset != null) {
             UsageException.checkMinimum("--from", fromOffset, 0);
-            return new Position(fromOffset, Objects.requireNonNullElse(generation, 0L));
+            return new Position(fromOffset, findShardGeneration(log, shard, Objects.requireNonNullElse(generation, 0L)));
         }
         ShardDescription description = log.describe(shard).join();
         return new Position(
                 defaultOffset.applyAsLong(description),
-                Objects.requireNonNullElse(generation, description.generation()));
+                generation == null ? description.generation() : findShardGeneration(log, shard, generation));
+    }
+
+    /**
+     * One option serves all shards, but a shard that lost nothing in a recovery keeps its generation. It would refuse a later one
+     * with a retriable error, as a leader does that has missed its recovery.
+     */
+    private static long findShardGeneration(LogOperations log, int shard, long requestedGeneration) {
+        if (requestedGeneration <= log.getMetadata().getLostGeneration(shard)) {
+            return requestedGeneration;
+        }
+        long shardGeneration = log.describe(shard).join().generation();
+        if (requestedGeneration <= shardGeneration) {
+            return requestedGeneration;
+        }
+        ClusterMetadata metadata = log.getMetadata();
+        if (requestedGeneration > metadata.getGeneration() || shardGeneration < metadata.getLostGeneration(shard)) {
+            throw new FencelogException(
+                    ErrorCode.UNAVAILABLE,
+                    "--generation=%d is later than generation=%d of shard=%d; the cluster has generation=%d"
+                            .formatted(requestedGeneration, shardGeneration, shard, metadata.getGeneration()));
+        }
+        return shardGeneration;
     }
 }

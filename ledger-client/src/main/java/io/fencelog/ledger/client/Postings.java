@@ -87,9 +87,8 @@ final class Postings {
     static CompletableFuture<@Nullable Void> awaitCredit(LogOperations log, LedgerOutcome.Posted transfer) {
         Credit credit = transfer.credit();
         RequestId id = transfer.requestId();
-        boolean isKeyed = KeyId.isKeyEpoch(id.epoch());
         CompletableFuture<@Nullable Void> paid = credit == null
-                ? CompletableFuture.completedFuture(null)
+                ? checkTransfer(log, transfer)
                 : new ClientCreditCalls(
                                 log.withoutSession(), Generation.ofRequest(id), () -> checkTransfer(log, transfer))
                         .awaitCredit(
@@ -97,9 +96,6 @@ final class Postings {
                                 Accounts.getShard(credit.account(), log.getShardCount()),
                                 credit.pairNumber())
                         .thenAccept(status -> checkPaid(credit, status));
-        if (isKeyed && credit == null) {
-            paid = checkTransfer(log, transfer);
-        }
         return paid.exceptionally(failure -> {
             throw new CreditPendingException(transfer, Futures.unwrapFailure(failure));
         });
