@@ -4,6 +4,7 @@ import io.fencelog.api.ErrorCode;
 import io.fencelog.api.Sharding;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.FailureDetails;
 import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.SessionId;
@@ -67,7 +68,10 @@ final class SessionOpener {
         if (waiters.get(session) != callbacks) {
             return;
         }
-        if (!(reply instanceof Reply.Epoch granted)) {
+        if (reply instanceof Reply.Failure failure && failure.code().isRetriable()) {
+            // Without these details, a client would take the home shard's outage for one of this shard, and send it only probes.
+            complete(session, new Reply.Failure(failure.code(), failure.message(), new FailureDetails.ClosedShard()));
+        } else if (!(reply instanceof Reply.Epoch granted)) {
             complete(session, reply);
         } else if (granted.epoch() < session.epoch() && !mayHaveLostGrant(session)) {
             refuseCheckedCalls(

@@ -8,7 +8,7 @@ public sealed interface FailureDetails {
     /** For {@code UNAVAILABLE} of a wait for a message: the hashes of its pair differ. */
     record DifferentMessages() implements FailureDetails {}
 
-    /** For {@code UNAVAILABLE}: the shard is closed, or lacks the keys or records for this request, and still answers others. */
+    /** For a retriable code: the shard is closed, or lacks the keys, records or epoch grant for this request, and still answers others. */
     record ClosedShard() implements FailureDetails {}
 
     /** For {@code OFFSET_TRIMMED}. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fencelog.api.Sharding;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.FailureDetails;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.Reply;
@@ -93,6 +94,18 @@ class PartialPartitionScenarioTest extends Scenario {
         network.dropPackets(packet -> leaderIds.stream().allMatch(packet::hasEndpoint));
 
         assertThat(awaitReply(sendCall(leaderIds.get(SHARD), open))).isInstanceOf(Reply.Done.class);
+    }
+
+    @Test
+    void outageOfTheHomeShardIsASelectiveRefusal() {
+        startCluster(Profile.createFixed(2).withNodes(3, 1));
+        Command.Open open = createOpenWithHomeShard(1);
+        List<Integer> leaderIds = getLeaderIds();
+        network.dropPackets(packet -> packet.hasEndpoint(leaderIds.get(1)));
+
+        Reply.Failure failure = (Reply.Failure) awaitReply(sendCall(leaderIds.get(SHARD), open));
+
+        assertThat(failure.details()).isInstanceOf(FailureDetails.ClosedShard.class);
     }
 
     @Test

@@ -32,17 +32,13 @@ abstract class Attempt {
 
     /** Receives the reply, or a retriable failure after a lost connection or a timeout. A success may follow a timeout. */
     final void onReply(Reply reply) {
-        if (leavesQueueAfter(reply)) {
+        if (Replies.isSelectiveRefusal(reply) && queue.getRefusedCallQueue() != queue) {
+            // The request is retried in the queue of refused calls, so it delays no call of this one.
             queue.onLeaderReply();
         } else {
             queue.onReply(reply, live);
         }
         handleReply(reply);
-    }
-
-    /** Returns whether the request is retried in another queue, so that {@code reply} delays no call of this one. */
-    boolean leavesQueueAfter(Reply reply) {
-        return false;
     }
 
     /** Returns whether the reply is a page of records or a chunk, which may take long to transfer. */

@@ -50,16 +50,16 @@ final class JoinedResolve extends Task implements AppendListener {
     void advance(long nowMillis) {
         int shard = resolve.id().shard();
         SendQueue queue = context.router().getRoute(shard).getQueue(CallClass.FENCE);
-        Reply.Failure cause = queue.getLastCause();
+        SendQueue refusedCallQueue = queue.getRefusedCallQueue();
         long deadlineMillis = startMillis + context.options().deadlineMillis();
-        if (nowMillis < deadlineMillis && Replies.isSelectiveRefusal(cause)) {
+        if (nowMillis < deadlineMillis && Replies.isSelectiveRefusal(refusedCallQueue.getLastCause())) {
             sendOwnResolve(); // The session's range is refused for its last sequence, while this one may be settled.
         }
         if (!finished && queueEntry == null) {
-            queueEntry = queue.addJoinedResolve(this);
+            queueEntry = refusedCallQueue.addJoinedResolve(this);
         }
         if (!finished && awaitTime(deadlineMillis, nowMillis) && tryFinish()) {
-            resolve.onFailure().accept(Replies.createDeadlineFailure("Resolve", shard, nowMillis - startMillis, cause));
+            resolve.onFailure().accept(Replies.createDeadlineFailure("Resolve", shard, nowMillis - startMillis, queue.getLastCause()));
         }
     }
 

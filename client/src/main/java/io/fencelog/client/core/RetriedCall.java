@@ -126,11 +126,6 @@ final class RetriedCall extends RoutedTask {
         }
 
         @Override
-        boolean leavesQueueAfter(Reply reply) {
-            return Replies.isSelectiveRefusal(reply) && queue.getRefusedCallQueue() != queue;
-        }
-
-        @Override
         boolean isPageRead() {
             return request instanceof Request.Read || request instanceof ChunkRequest;
         }

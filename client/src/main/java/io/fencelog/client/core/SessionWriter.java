@@ -49,6 +49,9 @@ final class SessionWriter extends RoutedTask {
     /** Whether an attempt has failed or had to wait since the last successful reply. Otherwise a reply or a timeout runs this task. */
     private boolean stalled;
 
+    /** Whether an attempt has got a {@link Replies#isSelectiveRefusal selective refusal} since the last successful reply. */
+    private boolean isRefused;
+
     SessionWriter(ClientContext context, ClientEpoch epoch, int shard, long firstSequence) {
         super(context, shard);
         this.epoch = epoch;
@@ -179,7 +182,8 @@ final class SessionWriter extends RoutedTask {
     }
 
     private SendQueue getQueue(long sequence) {
-        return route.getQueue(sequence <= fenceThrough ? CallClass.FENCE : CallClass.APPEND);
+        SendQueue queue = route.getQueue(sequence <= fenceThrough ? CallClass.FENCE : CallClass.APPEND);
+        return isRefused ? queue.getRefusedCallQueue() : queue;
     }
 
     private void sendResolve(SendQueue queue, NodeLink link, long nowMillis) {
@@ -258,6 +262,7 @@ final class SessionWriter extends RoutedTask {
             batch.retire();
             recordSuccess();
             stalled = false;
+            isRefused = false;
         }
 
         inFlightLimitBytes += batch.byteCount;
@@ -288,6 +293,7 @@ final class SessionWriter extends RoutedTask {
             rewind(inFlight.getLast().firstSequence);
         }
         stalled = true;
+        isRefused |= Replies.isSelectiveRefusal(failure);
         inFlightLimitBytes = SendWindow.MAX_BATCH_BYTES;
         if (code == ErrorCode.STATE_FULL) {
             // The leader works, and accepts the records around the refused ones.

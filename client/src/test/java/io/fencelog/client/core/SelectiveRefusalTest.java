@@ -14,7 +14,10 @@ import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.SessionId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A shard that is closed or has a full disk refuses some requests of a class, and answers the others. */
 class SelectiveRefusalTest {
@@ -56,8 +59,25 @@ class SelectiveRefusalTest {
         assertThat(results).hasExactlyElementsOfTypes(Unknown.class, Unknown.class, Committed.class);
     }
 
+    /** Sessions send appends until their deadline, and Resolves after it. */
+    @ParameterizedTest
+    @ValueSource(ints = {1000, 12_100})
+    void refusedSessionsDelayNoOtherCall(int refusalMillis) {
+        List<ClientEpoch> epochs = Stream.generate(cluster::connectClient).limit(2 * SendQueue.FAILURE_BUDGET).toList();
+        epochs.forEach(this::sendTwoRecords);
+        answerOnlyTheFirstSequence(refusalMillis);
+        cluster.takeCalls();
+
+        sendTwoRecords(cluster.connectClient());
+
+        cluster.expectCall("Append 1..2");
+    }
+
     private ClientEpoch sendTwoRecords() {
-        ClientEpoch epoch = cluster.connectClient();
+        return sendTwoRecords(cluster.connectClient());
+    }
+
+    private ClientEpoch sendTwoRecords(ClientEpoch epoch) {
         for (int index = 0; index < 2; index++) {
             epoch.send(epoch.allocateRequestId(0), new byte[1], new byte[1], new AppendListener() {
                 @Override
