@@ -32,7 +32,8 @@ final class PositionOptions {
         UsageException.checkMinimum("--generation", Objects.requireNonNullElse(generation, 0L), 0);
         if (fromOffset != null) {
             UsageException.checkMinimum("--from", fromOffset, 0);
-            return new Position(fromOffset, findShardGeneration(log, shard, Objects.requireNonNullElse(generation, 0L)));
+            return new Position(
+                    fromOffset, findShardGeneration(log, shard, Objects.requireNonNullElse(generation, 0L)));
         }
         ShardDescription description = log.describe(shard).join();
         return new Position(

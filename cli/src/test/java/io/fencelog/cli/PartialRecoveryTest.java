@@ -34,19 +34,29 @@ class PartialRecoveryTest {
 
     @BeforeAll
     static void recoverOneShard(@TempDir File copy) throws Exception {
-        cluster = EmbeddedCluster.builder().nodes(2).replicas(1).shards(2).stateMachine("ledger").start();
-        transport = FencelogClient.builder().servers(cluster.getServers()).deadline(Duration.ofMinutes(1)).connectTransport();
+        cluster = EmbeddedCluster.builder()
+                .nodes(2)
+                .replicas(1)
+                .shards(2)
+                .stateMachine("ledger")
+                .start();
+        transport = FencelogClient.builder()
+                .servers(cluster.getServers())
+                .deadline(Duration.ofMinutes(1))
+                .connectTransport();
         ledger = new LedgerClient(transport.connectClient("engine").join());
         for (long account : List.of(INTACT_ACCOUNT, INTACT_ACCOUNT, RECOVERED_ACCOUNT)) {
             ledger.deposit(account, 1).join();
         }
-        survivingDeposit = (LedgerOutcome.Posted) ledger.deposit(RECOVERED_ACCOUNT, 1).join();
+        survivingDeposit =
+                (LedgerOutcome.Posted) ledger.deposit(RECOVERED_ACCOUNT, 1).join();
         int nodeId = cluster.awaitLeader(1);
         File directory = cluster.getConfig().getNode(nodeId).dataDirectory().toFile();
         cluster.stopNode(nodeId);
         FileUtils.copyDirectory(directory, copy);
         cluster.startNode(nodeId);
-        lostDeposit = (LedgerOutcome.Posted) ledger.deposit(RECOVERED_ACCOUNT, 1).join();
+        lostDeposit =
+                (LedgerOutcome.Posted) ledger.deposit(RECOVERED_ACCOUNT, 1).join();
         cluster.stopNode(nodeId);
         cluster.wipeNode(nodeId);
         FileUtils.copyDirectory(copy, directory);
@@ -64,7 +74,8 @@ class PartialRecoveryTest {
 
     @Test
     void tailWithTheNewGenerationFollowsBothShards() {
-        assertThat(runCommand("tail --from 1 --limit 2 --generation " + generation)).isZero();
+        assertThat(runCommand("tail --from 1 --limit 2 --generation " + generation))
+                .isZero();
     }
 
     @Test

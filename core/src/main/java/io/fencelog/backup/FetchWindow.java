@@ -21,7 +21,10 @@ final class FetchWindow {
     private static final long SLOW_FETCH_MILLIS = 2000;
 
     /** A smaller chunk arrives quickly on a slow link too. */
-    private static final int MIN_SAMPLE_BYTES = 512 << 10;
+    private static final int MIN_SAMPLE_BYTES = 128 << 10;
+
+    /** A smaller chunk must arrive within its share of {@link #FAST_FETCH_MILLIS}. */
+    private static final int FULL_SAMPLE_BYTES = 512 << 10;
 
     private final TimeSource time;
     private final Queue<CompletableFuture<Void>> waiters = new ArrayDeque<>();
@@ -72,7 +75,8 @@ final class FetchWindow {
     }
 
     private synchronized void resizeWindow(long fetchMillis, int chunkBytes) {
-        if (fetchMillis < FAST_FETCH_MILLIS && chunkBytes >= MIN_SAMPLE_BYTES) {
+        long maxFastMillis = FAST_FETCH_MILLIS * Math.min(chunkBytes, FULL_SAMPLE_BYTES) / FULL_SAMPLE_BYTES;
+        if (fetchMillis < maxFastMillis && chunkBytes >= MIN_SAMPLE_BYTES) {
             windowSize = Math.min(BackupJob.CONCURRENT_SHARDS, windowSize + 1);
         } else if (fetchMillis > SLOW_FETCH_MILLIS) {
             windowSize = Math.max(MIN_SIZE, windowSize / 2);

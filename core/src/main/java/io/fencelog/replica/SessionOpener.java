@@ -69,7 +69,8 @@ final class SessionOpener {
             return;
         }
         if (reply instanceof Reply.Failure failure && failure.code().isRetriable()) {
-            // Without these details, a client would take the home shard's outage for one of this shard, and send it only probes.
+            // Without these details, a client would take the home shard's outage for one of this shard, and send it
+            // only probes.
             complete(session, new Reply.Failure(failure.code(), failure.message(), new FailureDetails.ClosedShard()));
         } else if (!(reply instanceof Reply.Epoch granted)) {
             complete(session, reply);

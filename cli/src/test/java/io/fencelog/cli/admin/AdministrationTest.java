@@ -115,6 +115,15 @@ class AdministrationTest {
     }
 
     @Test
+    void moveRefusesAnotherZone() {
+        NodeInfo node = changes.readMetadata().nodes().get(0);
+        NodeInfo target = new NodeInfo(
+                node.id(), node.host(), node.clientPort(), node.httpPort(), node.peerPort(), "other", false);
+
+        assertThatThrownBy(() -> changes.moveNode(target)).hasMessageContaining("to zone='other'");
+    }
+
+    @Test
     void serverRefusesToMoveANodeOfTheLastMajority() {
         NodeInfo node = changes.readMetadata().findNode(2).orElseThrow();
         NodeInfo target =

@@ -59,7 +59,9 @@ final class JoinedResolve extends Task implements AppendListener {
             queueEntry = refusedCallQueue.addJoinedResolve(this);
         }
         if (!finished && awaitTime(deadlineMillis, nowMillis) && tryFinish()) {
-            resolve.onFailure().accept(Replies.createDeadlineFailure("Resolve", shard, nowMillis - startMillis, queue.getLastCause()));
+            resolve.onFailure()
+                    .accept(Replies.createDeadlineFailure(
+                            "Resolve", shard, nowMillis - startMillis, queue.getLastCause()));
         }
     }
 

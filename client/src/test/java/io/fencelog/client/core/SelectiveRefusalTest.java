@@ -63,7 +63,9 @@ class SelectiveRefusalTest {
     @ParameterizedTest
     @ValueSource(ints = {1000, 12_100})
     void refusedSessionsDelayNoOtherCall(int refusalMillis) {
-        List<ClientEpoch> epochs = Stream.generate(cluster::connectClient).limit(2 * SendQueue.FAILURE_BUDGET).toList();
+        List<ClientEpoch> epochs = Stream.generate(cluster::connectClient)
+                .limit(2 * SendQueue.FAILURE_BUDGET)
+                .toList();
         epochs.forEach(this::sendTwoRecords);
         answerOnlyTheFirstSequence(refusalMillis);
         cluster.takeCalls();

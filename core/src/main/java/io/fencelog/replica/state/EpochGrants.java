@@ -42,7 +42,8 @@ final class EpochGrants {
         long[] nonce = packNonce(command.nonce());
         if (epoch != command.expectedEpoch()) {
             // The first attempt may have been applied in an earlier generation.
-            return new Reply.Epoch(epoch == computeNextEpoch(command, Generation.of(epoch)) && hasNonce(row, nonce), epoch);
+            return new Reply.Epoch(
+                    epoch == computeNextEpoch(command, Generation.of(epoch)) && hasNonce(row, nonce), epoch);
         }
         if (Generation.of(nextEpoch) > generation) {
             return new Reply.Failure(

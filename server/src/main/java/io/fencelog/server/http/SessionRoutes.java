@@ -121,7 +121,9 @@ final class SessionRoutes {
         if (cause instanceof ApiException refusal && refusal.isRetriable()) {
             return false;
         }
-        if (command instanceof Command.Open && cause instanceof ApiException refusal && refusal.hasCode(ErrorCode.HISTORY_LOST)) {
+        if (command instanceof Command.Open
+                && cause instanceof ApiException refusal
+                && refusal.hasCode(ErrorCode.HISTORY_LOST)) {
             return true; // A recovery since the grant has ended this epoch and all earlier ones on that shard.
         }
         throw new CompletionException(cause);

@@ -39,7 +39,8 @@ class LostGrantFenceTest {
 
     @Test
     void fenceThatIsRepeatedAfterARecoveryGetsItsFirstReply(@TempDir File copy) throws Exception {
-        try (EmbeddedCluster cluster = EmbeddedCluster.builder().nodes(1).shards(1).start()) {
+        try (EmbeddedCluster cluster =
+                EmbeddedCluster.builder().nodes(1).shards(1).start()) {
             File directory = cluster.getConfig().getNode(1).dataDirectory().toFile();
             JsonClient node = JsonClient.of(cluster, 1);
             node.openFirstSession("engine");

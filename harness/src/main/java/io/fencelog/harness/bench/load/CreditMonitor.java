@@ -14,10 +14,10 @@ import io.fencelog.ledger.client.LedgerOutcome;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
-import java.util.concurrent.CompletableFuture;
 
 /** Measures how long payees wait for their money, and how many transfers are in transit. Thread-safe. */
 public final class CreditMonitor {
@@ -41,7 +41,9 @@ public final class CreditMonitor {
                 : null;
         LedgerOutcome.Posted posted = new LedgerOutcome.Posted(committed.requestId(), committed.offset(), credit);
         slot.getClient()
-                .thenCompose(client -> credit == null ? CompletableFuture.completedFuture(null) : new LedgerClient(client).postCredit(posted))
+                .thenCompose(client -> credit == null
+                        ? CompletableFuture.completedFuture(null)
+                        : new LedgerClient(client).postCredit(posted))
                 .whenComplete((unused, failure) -> {
                     if (failure == null) {
                         context.measurements.recordSince(
