@@ -97,6 +97,9 @@ final class ReplicaStatusCollector {
         if (replica.isLeading() && !replica.hasAllKeys()) {
             return "the leader lacks idempotency keys; if no node has them, see `fencelog keys reconcile --abandon-before`";
         }
+        if (replica.isServing() && replica.getKeyIndex().needsRestoration()) {
+            return "restoring abandoned idempotency keys from the records, once all replicas are upgraded; absent keys wait for that";
+        }
         if (replica.isServing() && replica.getState().needsSpellingScan()) {
             return "reading the idempotency keys of release 0.4.0 from the records; absent UUIDs and ULIDs wait for that";
         }

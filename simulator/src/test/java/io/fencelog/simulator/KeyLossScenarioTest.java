@@ -31,6 +31,7 @@ class KeyLossScenarioTest extends KeyScenario {
         // As release 1e01aa45 did: the leader stores empty runs, and its followers copy them.
         fillLeaderGaps(transfer -> transfer.abandonGaps(payments.size(), isComplete -> {}));
         assertThat(getReplica(1).needsRecordsForKeys()).isTrue();
+        assertThat(getReplica(1).getStatus().problem()).contains("restoring abandoned");
 
         assertDuplicates(payments);
         commitKeys(1, this::createKeyed);
