@@ -80,7 +80,7 @@ final class RequestValidator {
         } else if (request instanceof Command.GrantEpoch grant) {
             checkHomeShard(grant.clientId());
         } else if (request instanceof Request.GetEpoch get) {
-            checkHomeShard(get.clientId());
+            Limits.checkName("clientId", get.clientId());
         } else if (request instanceof Command.Administer administer) {
             Limits.checkRange("change length", administer.change().length, 1, Limits.MAX_PAYLOAD_BYTES);
         }

@@ -55,6 +55,11 @@ public final class Generation {
         return generation << COUNTER_BITS;
     }
 
+    /** Returns the epoch that a grant in {@code generation} issues after {@code epoch}. */
+    public static long computeNextEpoch(long epoch, long generation) {
+        return Math.max(epoch, getBase(generation)) + 1;
+    }
+
     /** Returns the generation of an epoch, a term or a metadata version. */
     public static long of(long counter) {
         long generation = counter >> COUNTER_BITS;

@@ -96,7 +96,7 @@ public sealed interface Request
     record LookUpKey(
             SessionId session, long sequence, @Nullable IdempotencyKey key) implements Request {}
 
-    /** A linearizable read of the last granted epoch on the client's home shard; answered with {@link Reply.Epoch}. */
+    /** A linearizable read of the last granted epoch on the client's home shard, or of the last opened one elsewhere; answered with {@link Reply.Epoch}. */
     record GetEpoch(String clientId) implements Request {}
 
     /**

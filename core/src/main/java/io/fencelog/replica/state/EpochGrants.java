@@ -36,14 +36,14 @@ final class EpochGrants {
 
     /** Grants the next epoch if the expected one is current. A retry of the latest grant succeeds without a change. */
     Reply grantEpoch(Command.GrantEpoch command, long generation, int formatVersion) {
-        long nextEpoch = computeNextEpoch(command, generation);
+        long nextEpoch = Generation.computeNextEpoch(command.expectedEpoch(), generation);
         long row = grants.findRow(key.setName(command.clientId()));
         long epoch = getEpoch(row);
         long[] nonce = packNonce(command.nonce());
         if (epoch != command.expectedEpoch()) {
             // The first attempt may have been applied in an earlier generation.
             return new Reply.Epoch(
-                    epoch == computeNextEpoch(command, Generation.of(epoch)) && hasNonce(row, nonce), epoch);
+                    epoch == Generation.computeNextEpoch(command.expectedEpoch(), Generation.of(epoch)) && hasNonce(row, nonce), epoch);
         }
         if (Generation.of(nextEpoch) > generation) {
             return new Reply.Failure(
@@ -62,10 +62,6 @@ final class EpochGrants {
         storeNonce(row, nonce, reservesSessions);
         contentHash += hashGrant(row);
         return new Reply.Epoch(true, nextEpoch);
-    }
-
-    private static long computeNextEpoch(Command.GrantEpoch command, long generation) {
-        return Math.max(command.expectedEpoch(), Generation.getBase(generation)) + 1;
     }
 
     long getGrantedEpoch(String clientId) {

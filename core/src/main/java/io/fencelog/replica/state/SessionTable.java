@@ -153,6 +153,12 @@ final class SessionTable {
         frozenThroughEpoch = lossBounds.last();
     }
 
+    /** Returns the highest epoch of {@code clientId} that was opened, or 0. */
+    long getLatestEpoch(String clientId) {
+        long row = latest.findRow(key.setName(clientId));
+        return row == RowTable.NONE ? 0 : getEpoch(row);
+    }
+
     /** Returns the sequence above which the verdicts of {@code session} are lost, or {@link Long#MAX_VALUE}. */
     long getKnownThrough(SessionId session) {
         if (session.epoch() > frozenThroughEpoch) {

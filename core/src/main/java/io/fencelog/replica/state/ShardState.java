@@ -5,6 +5,7 @@ import io.fencelog.api.MessageStream;
 import io.fencelog.api.MigrationHooks;
 import io.fencelog.api.RecordView;
 import io.fencelog.api.RequestId;
+import io.fencelog.api.Sharding;
 import io.fencelog.api.StateMachine;
 import io.fencelog.api.internal.MachineFailures;
 import io.fencelog.api.table.Hashing;
@@ -59,6 +60,7 @@ public final class ShardState {
     }
 
     private final boolean isDataShard;
+    private final int shard;
     private final int shardCount;
     private final StateMachine machine;
     private final MigrationHooks migration;
@@ -109,6 +111,7 @@ public final class ShardState {
     /** Creates the state of an empty log. {@link StateMachine#initialize} must have been called. */
     public ShardState(int shard, int shardCount, StateMachine machine) {
         isDataShard = shard != ClusterMetadata.METADATA_SHARD;
+        this.shard = shard;
         this.shardCount = shardCount;
         this.machine = machine;
         migration = MigrationHooks.of(machine);
@@ -301,9 +304,9 @@ public final class ShardState {
         return generations.findRefusal(generation, offset, endOffset);
     }
 
-    /** Returns the last epoch that this shard granted to {@code clientId}, or 0. */
+    /** Returns the last epoch that its home shard granted to {@code clientId}, or 0. Another shard knows only those that it opened. */
     public long getGrantedEpoch(String clientId) {
-        return grants.getGrantedEpoch(clientId);
+        return Sharding.getHomeShard(clientId, shardCount) == shard ? grants.getGrantedEpoch(clientId) : sessions.getLatestEpoch(clientId);
     }
 
     public ClientIdCounts getClientIdCounts() {

@@ -5,6 +5,7 @@ import io.fencelog.api.RequestId;
 import io.fencelog.api.Sharding;
 import io.fencelog.api.internal.Futures;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.SessionId;
@@ -35,7 +36,11 @@ final class SessionRoutes {
         String nonce = body.getText("nonce");
         long expectedEpoch =
                 body.hasField("expectedEpoch") ? body.getLong("expectedEpoch", 0, RequestId.MAX_NUMBER - 1) : 0;
-        return openNextEpoch(exchange.gateway(), new Command.GrantEpoch(clientId, expectedEpoch, nonce));
+        Gateway gateway = exchange.gateway();
+        Command.GrantEpoch grant = new Command.GrantEpoch(clientId, expectedEpoch, nonce);
+        return ClientEpochs.mayHaveLostGrants(gateway, clientId, expectedEpoch)
+                ? ClientEpochs.readEpochs(gateway, clientId).thenCompose(epochs -> openNextEpoch(gateway, grant, epochs))
+                : openNextEpoch(gateway, grant, new ClientEpochs(0, 0));
     }
 
     private static CompletableFuture<Response> closeSession(Exchange exchange) {
@@ -46,22 +51,22 @@ final class SessionRoutes {
 
     private static CompletableFuture<Response> describeClient(Exchange exchange) {
         String clientId = exchange.getName("clientId");
-        return callHomeShard(exchange.gateway(), clientId, new Request.GetEpoch(clientId))
+        return ClientEpochs.readEpochs(exchange.gateway(), clientId)
                 .thenApply(current -> Response.ofJson(
-                        Response.createObject().put("clientId", clientId).put("epoch", current.epoch())));
+                        Response.createObject().put("clientId", clientId).put("epoch", current.latestEpoch())));
     }
 
     /** Opens an epoch that no process holds, which closes the current one. */
     private static CompletableFuture<Response> fenceClient(Exchange exchange) {
         String clientId = exchange.getName("clientId");
-        return callHomeShard(exchange.gateway(), clientId, new Request.GetEpoch(clientId))
-                .thenCompose(current -> current.epoch() == 0
+        return ClientEpochs.readEpochs(exchange.gateway(), clientId)
+                .thenCompose(current -> current.latestEpoch() == 0
                         ? checkGrantMayBeLost(exchange.gateway(), clientId).thenApply(unused -> current)
                         : CompletableFuture.completedFuture(current))
                 .thenCompose(current -> openNextEpoch(
                         exchange.gateway(),
                         new Command.GrantEpoch(
-                                clientId, exchange.getCondition("expectedEpoch", 0, current.epoch()), FENCE_NONCE)));
+                                clientId, exchange.getCondition("expectedEpoch", 0, current.latestEpoch()), FENCE_NONCE), current));
     }
 
     /** Fails for a client without an epoch, unless its home shard has lost history: its session may then continue on other shards. */
@@ -78,23 +83,41 @@ final class SessionRoutes {
                 });
     }
 
-    private static CompletableFuture<Response> openNextEpoch(Gateway gateway, Command.GrantEpoch grant) {
-        return callHomeShard(gateway, grant.clientId(), grant).thenCompose(reply -> {
+    private static CompletableFuture<Response> openNextEpoch(Gateway gateway, Command.GrantEpoch grant, ClientEpochs epochs) {
+        long latestEpoch = epochs.latestEpoch();
+        boolean hasLostGrants = latestEpoch > epochs.grantedEpoch();
+        if (hasLostGrants && grant.expectedEpoch() != latestEpoch) {
+            return refuseAfterLostGrant(gateway, grant, latestEpoch);
+        }
+        Command.GrantEpoch homeGrant = hasLostGrants
+                ? new Command.GrantEpoch(grant.clientId(), epochs.grantedEpoch(), grant.nonce())
+                : grant;
+        int homeShard = Sharding.getHomeShard(grant.clientId(), gateway.getShardCount());
+        return gateway.call(homeShard, homeGrant, Reply.Epoch.class).thenCompose(reply -> {
             if (!reply.granted()) {
-                throw new ApiException(
-                                HttpResponseStatus.CONFLICT,
-                                "EPOCH_MISMATCH",
-                                "expectedEpoch=%d, but the epoch of clientId=%s is %d"
-                                        .formatted(grant.expectedEpoch(), grant.clientId(), reply.epoch()))
-                        .addField("currentEpoch", reply.epoch());
+                throw createMismatch(grant, reply.epoch());
             }
             return sendToEveryShard(
                     gateway, new Command.Open(new SessionId(grant.clientId(), reply.epoch())), reply.epoch());
         });
     }
 
-    private static CompletableFuture<Reply.Epoch> callHomeShard(Gateway gateway, String clientId, Request request) {
-        return gateway.call(Sharding.getHomeShard(clientId, gateway.getShardCount()), request, Reply.Epoch.class);
+    /** The nonce of {@code latestEpoch} is lost, so {@code grant} may be its repetition, which must still reach the pending shards. */
+    private static CompletableFuture<Response> refuseAfterLostGrant(Gateway gateway, Command.GrantEpoch grant, long latestEpoch) {
+        ApiException mismatch = createMismatch(grant, latestEpoch);
+        return latestEpoch == Generation.computeNextEpoch(grant.expectedEpoch(), Generation.of(latestEpoch))
+                ? sendToEveryShard(gateway, new Command.Open(new SessionId(grant.clientId(), latestEpoch)), latestEpoch)
+                        .thenCompose(unused -> CompletableFuture.failedFuture(mismatch))
+                : CompletableFuture.failedFuture(mismatch);
+    }
+
+    private static ApiException createMismatch(Command.GrantEpoch grant, long currentEpoch) {
+        return new ApiException(
+                        HttpResponseStatus.CONFLICT,
+                        "EPOCH_MISMATCH",
+                        "expectedEpoch=%d, but the epoch of clientId=%s is %d"
+                                .formatted(grant.expectedEpoch(), grant.clientId(), currentEpoch))
+                .addField("currentEpoch", currentEpoch);
     }
 
     /** Lists the unreachable shards as pending. Any other refusal fails the whole call. */
