@@ -43,7 +43,9 @@ final class EpochGrants {
         if (epoch != command.expectedEpoch()) {
             // The first attempt may have been applied in an earlier generation.
             return new Reply.Epoch(
-                    epoch == Generation.computeNextEpoch(command.expectedEpoch(), Generation.of(epoch)) && hasNonce(row, nonce), epoch);
+                    epoch == Generation.computeNextEpoch(command.expectedEpoch(), Generation.of(epoch))
+                            && hasNonce(row, nonce),
+                    epoch);
         }
         if (Generation.of(nextEpoch) > generation) {
             return new Reply.Failure(

@@ -306,7 +306,9 @@ public final class ShardState {
 
     /** Returns the last epoch that its home shard granted to {@code clientId}, or 0. Another shard knows only those that it opened. */
     public long getGrantedEpoch(String clientId) {
-        return Sharding.getHomeShard(clientId, shardCount) == shard ? grants.getGrantedEpoch(clientId) : sessions.getLatestEpoch(clientId);
+        return Sharding.getHomeShard(clientId, shardCount) == shard
+                ? grants.getGrantedEpoch(clientId)
+                : sessions.getLatestEpoch(clientId);
     }
 
     public ClientIdCounts getClientIdCounts() {

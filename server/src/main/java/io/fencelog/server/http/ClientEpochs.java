@@ -47,13 +47,15 @@ record ClientEpochs(long grantedEpoch, long latestEpoch) {
     }
 
     private static CompletableFuture<Long> fetchEpoch(Gateway gateway, int shard, String clientId) {
-        return gateway.call(shard, new Request.GetEpoch(clientId), Reply.Epoch.class).thenApply(Reply.Epoch::epoch);
+        return gateway.call(shard, new Request.GetEpoch(clientId), Reply.Epoch.class)
+                .thenApply(Reply.Epoch::epoch);
     }
 
     /** An opening needs only the home shard, so another shard's failure or silence must not end it. */
     private static CompletableFuture<Long> fetchEpochOrZero(Gateway gateway, int shard, String clientId) {
         CompletableFuture<Long> epoch = fetchEpoch(gateway, shard, clientId).exceptionally(failure -> 0L);
-        Future<?> timeout = gateway.getEventLoop().schedule(() -> epoch.complete(0L), SHARD_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+        Future<?> timeout =
+                gateway.getEventLoop().schedule(() -> epoch.complete(0L), SHARD_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
         return epoch.whenComplete((unused, failure) -> timeout.cancel(false));
     }
 }

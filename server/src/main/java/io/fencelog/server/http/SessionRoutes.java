@@ -39,7 +39,8 @@ final class SessionRoutes {
         Gateway gateway = exchange.gateway();
         Command.GrantEpoch grant = new Command.GrantEpoch(clientId, expectedEpoch, nonce);
         return ClientEpochs.mayHaveLostGrants(gateway, clientId, expectedEpoch)
-                ? ClientEpochs.readEpochs(gateway, clientId).thenCompose(epochs -> openNextEpoch(gateway, grant, epochs))
+                ? ClientEpochs.readEpochs(gateway, clientId)
+                        .thenCompose(epochs -> openNextEpoch(gateway, grant, epochs))
                 : openNextEpoch(gateway, grant, new ClientEpochs(0, 0));
     }
 
@@ -66,7 +67,10 @@ final class SessionRoutes {
                 .thenCompose(current -> openNextEpoch(
                         exchange.gateway(),
                         new Command.GrantEpoch(
-                                clientId, exchange.getCondition("expectedEpoch", 0, current.latestEpoch()), FENCE_NONCE), current));
+                                clientId,
+                                exchange.getCondition("expectedEpoch", 0, current.latestEpoch()),
+                                FENCE_NONCE),
+                        current));
     }
 
     /** Fails for a client without an epoch, unless its home shard has lost history: its session may then continue on other shards. */
@@ -83,15 +87,15 @@ final class SessionRoutes {
                 });
     }
 
-    private static CompletableFuture<Response> openNextEpoch(Gateway gateway, Command.GrantEpoch grant, ClientEpochs epochs) {
+    private static CompletableFuture<Response> openNextEpoch(
+            Gateway gateway, Command.GrantEpoch grant, ClientEpochs epochs) {
         long latestEpoch = epochs.latestEpoch();
         boolean hasLostGrants = latestEpoch > epochs.grantedEpoch();
         if (hasLostGrants && grant.expectedEpoch() != latestEpoch) {
             return refuseAfterLostGrant(gateway, grant, latestEpoch);
         }
-        Command.GrantEpoch homeGrant = hasLostGrants
-                ? new Command.GrantEpoch(grant.clientId(), epochs.grantedEpoch(), grant.nonce())
-                : grant;
+        Command.GrantEpoch homeGrant =
+                hasLostGrants ? new Command.GrantEpoch(grant.clientId(), epochs.grantedEpoch(), grant.nonce()) : grant;
         int homeShard = Sharding.getHomeShard(grant.clientId(), gateway.getShardCount());
         return gateway.call(homeShard, homeGrant, Reply.Epoch.class).thenCompose(reply -> {
             if (!reply.granted()) {
@@ -103,7 +107,8 @@ final class SessionRoutes {
     }
 
     /** The nonce of {@code latestEpoch} is lost, so {@code grant} may be its repetition, which must still reach the pending shards. */
-    private static CompletableFuture<Response> refuseAfterLostGrant(Gateway gateway, Command.GrantEpoch grant, long latestEpoch) {
+    private static CompletableFuture<Response> refuseAfterLostGrant(
+            Gateway gateway, Command.GrantEpoch grant, long latestEpoch) {
         ApiException mismatch = createMismatch(grant, latestEpoch);
         return latestEpoch == Generation.computeNextEpoch(grant.expectedEpoch(), Generation.of(latestEpoch))
                 ? sendToEveryShard(gateway, new Command.Open(new SessionId(grant.clientId(), latestEpoch)), latestEpoch)

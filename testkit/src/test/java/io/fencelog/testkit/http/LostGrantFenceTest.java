@@ -40,7 +40,8 @@ class LostGrantFenceTest {
 
     @Test
     void delayedCallsDoNotFenceAProcessWhoseGrantWasLost(@TempDir File copy) throws Exception {
-        try (EmbeddedCluster cluster = EmbeddedCluster.builder().nodes(2).replicas(1).shards(2).start()) {
+        try (EmbeddedCluster cluster =
+                EmbeddedCluster.builder().nodes(2).replicas(1).shards(2).start()) {
             int nodeId = cluster.awaitLeader(Sharding.getHomeShard("engine", 2));
             File directory = cluster.getConfig().getNode(nodeId).dataDirectory().toFile();
             JsonClient node = JsonClient.of(cluster, nodeId);
@@ -67,7 +68,8 @@ class LostGrantFenceTest {
             node.call("GET /v1/clients/engine").assertBody("{'clientId':'engine','epoch':3}");
             for (int attempt = 0; attempt < 2; attempt++) {
                 node.call("POST /v1/sessions", opening.formatted("third", 3))
-                        .assertBody("{'epoch':%d,'shardCount':2,'pendingShards':[]}".formatted(Generation.getBase(generation) + 1));
+                        .assertBody("{'epoch':%d,'shardCount':2,'pendingShards':[]}"
+                                .formatted(Generation.getBase(generation) + 1));
             }
         }
     }
