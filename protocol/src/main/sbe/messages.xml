@@ -197,6 +197,11 @@
   </sbe:message>
   <sbe:message name="Trim" id="107">
     <field name="beforeOffset" id="1" type="int64"/>
+    <field name="generation" id="21" type="readerGeneration"/>
+  </sbe:message>
+  <sbe:message name="ResumeMessages" id="190">
+    <field name="trimBeforeOffset" id="1" type="int64"/>
+    <field name="generation" id="21" type="readerGeneration"/>
   </sbe:message>
   <sbe:message name="SetCheckpoint" id="108">
     <field name="checkpointOffset" id="1" type="int64"/>

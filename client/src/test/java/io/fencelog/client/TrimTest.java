@@ -31,7 +31,7 @@ class TrimTest {
         transport.trim(0, 5).join();
 
         assertThatThrownBy(() -> transport.trim(0, 6).join()).hasMessageContainingAll("beforeOffset=6", "endOffset=5");
-        assertThat(requests).containsOnly(new Request.Describe(), new Command.Trim(5));
+        assertThat(requests).containsOnly(new Request.Describe(), new Command.Trim(5, 0));
     }
 
     @Test
@@ -39,7 +39,7 @@ class TrimTest {
         respondWithCheckpoints(Map.of("audit", 2L));
         transport.trim(0, 5).join();
 
-        assertThat(requests).containsOnly(new Request.Describe(), new Command.Trim(2));
+        assertThat(requests).containsOnly(new Request.Describe(), new Command.Trim(2, 0));
     }
 
     private void respondWithCheckpoints(Map<String, Long> checkpoints) {

@@ -5,6 +5,7 @@ import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.CommandCursor;
 import io.fencelog.protocol.CommandType;
+import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.EntryCompression;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.ReplicatedFormat;
@@ -102,7 +103,10 @@ final class ProposalQueue {
 
     /** Queues {@code command}, or completes it at once with {@link #findDiskRefusal}. */
     void addAttempt(Command command, Completion completion) {
-        Reply.Failure refusal = findDiskRefusal(command);
+        Reply.Failure refusal = findLostTrimRefusal(command);
+        if (refusal == null) {
+            refusal = findDiskRefusal(command);
+        }
         if (refusal != null) {
             completion.complete(refusal);
             return;
@@ -283,5 +287,15 @@ final class ProposalQueue {
     private void addProposedMessageBytes(long bytes) {
         proposedMessageBytes += bytes;
         context.admission().addUncommittedBytes(bytes);
+    }
+
+    /** Refuses a trim at an offset from a lost history, because other records now precede that offset. */
+    private Reply.@Nullable Failure findLostTrimRefusal(Command command) {
+        if (command instanceof Command.Trim trim && trim.generation() != Generation.UNSPECIFIED) {
+            return state.findOffsetRefusal(trim.generation(), trim.beforeOffset());
+        } else if (command instanceof Command.ResumeMessages resume && resume.generation() != Generation.UNSPECIFIED) {
+            return state.findOffsetRefusal(resume.generation(), resume.trimBeforeOffset());
+        }
+        return null;
     }
 }

@@ -116,10 +116,20 @@ public sealed interface Command extends Request {
         }
     }
 
-    /** Raises the trim offset, at most to the lowest checkpoint; answered with {@link Reply.ShardInfo}. */
-    record Trim(long beforeOffset) implements Command {
+    /**
+     * Raises the trim offset, at most to the lowest checkpoint; answered with {@link Reply.ShardInfo}.
+     *
+     * @param generation in which the sender read {@code beforeOffset}; offsets repeat after a loss of history
+     */
+    record Trim(long beforeOffset, @CommandLayout.Unlogged(Generation.UNSPECIFIED) long generation) implements Command {
+        /** Creates a trim as the log stores it. */
+        public Trim(long beforeOffset) {
+            this(beforeOffset, Generation.UNSPECIFIED);
+        }
+
         @Override
         public void checkFields() {
+            Limits.checkRange("generation", generation, Generation.UNSPECIFIED, Generation.MAX);
             Limits.checkRange("beforeOffset", beforeOffset, 0, Long.MAX_VALUE);
         }
     }
@@ -127,7 +137,7 @@ public sealed interface Command extends Request {
     /**
      * Registers, moves or deletes a consumer's checkpoint; answered with {@link Reply.ShardInfo}.
      *
-     * @param readIndex from a {@link Reply.ShardInfo} that the sender read before its first attempt. The leader answers
+     * @param readIndex {@link Reply.ShardInfo#getCheckpointCondition}, read before the first attempt. The leader answers
      *     {@code FENCED} to a change that deletes or lowers the checkpoint if it was saved since, and to a save if
      *     it was deleted or lowered since
      * @param generation from the page that ended at {@code offset}
@@ -141,7 +151,7 @@ public sealed interface Command extends Request {
         /** The {@code offset} that deletes the checkpoint. */
         public static final long DELETE = -1;
 
-        /** The {@code readIndex} of a sender that has read nothing. It may only register a name that never had a checkpoint. */
+        /** The {@code readIndex} of a sender that has read nothing. It may raise a checkpoint that was never reset. */
         public static final long NO_READ = 0;
 
         /** Creates an unconditional change, as the log stores it and as clients before 0.3.0 send it. */
@@ -206,9 +216,16 @@ public sealed interface Command extends Request {
      *
      * @param trimBeforeOffset as in {@link Trim}, except that the undelivered messages stored before it are abandoned
      */
-    record ResumeMessages(long trimBeforeOffset) implements Command {
+    record ResumeMessages(long trimBeforeOffset, @CommandLayout.Unlogged(Generation.UNSPECIFIED) long generation)
+            implements Command {
+        /** Creates a command without the {@code generation} of {@link Trim}, as the log stores it. */
+        public ResumeMessages(long trimBeforeOffset) {
+            this(trimBeforeOffset, Generation.UNSPECIFIED);
+        }
+
         @Override
         public void checkFields() {
+            Limits.checkRange("generation", generation, Generation.UNSPECIFIED, Generation.MAX);
             Limits.checkRange("trimBeforeOffset", trimBeforeOffset, 0, Long.MAX_VALUE);
         }
     }

@@ -109,7 +109,7 @@ public final class ClusterAdmin {
                 .thenCompose(reply -> {
                     Reply.ShardInfo info = (Reply.ShardInfo) reply;
                     Limits.checkRange("trimBeforeOffset", trimBeforeOffset, 0, info.endOffset());
-                    return log.call(shard, new Command.ResumeMessages(Math.min(trimBeforeOffset, info.getTrimLimit())));
+                    return log.call(shard, new Command.ResumeMessages(Math.min(trimBeforeOffset, info.getTrimLimit()), info.generation()));
                 })
                 .thenApply(reply -> ((Reply.ShardInfo) reply).toDescription(shard));
     }

@@ -59,6 +59,8 @@ import io.fencelog.protocol.codec.sbe.SetCheckpointDecoder;
 import io.fencelog.protocol.codec.sbe.SetCheckpointEncoder;
 import io.fencelog.protocol.codec.sbe.TransferLeaderDecoder;
 import io.fencelog.protocol.codec.sbe.TransferLeaderEncoder;
+import io.fencelog.protocol.codec.sbe.ResumeMessagesDecoder;
+import io.fencelog.protocol.codec.sbe.ResumeMessagesEncoder;
 import io.fencelog.protocol.codec.sbe.TrimDecoder;
 import io.fencelog.protocol.codec.sbe.TrimEncoder;
 import java.util.Objects;
@@ -76,6 +78,7 @@ final class RequestCodec {
     private final OpenEncoder openEncoder = new OpenEncoder();
     private final CloseEncoder closeEncoder = new CloseEncoder();
     private final TrimEncoder trimEncoder = new TrimEncoder();
+    private final ResumeMessagesEncoder resumeMessagesEncoder = new ResumeMessagesEncoder();
     private final SetCheckpointEncoder setCheckpointEncoder = new SetCheckpointEncoder();
     private final AdministerEncoder administerEncoder = new AdministerEncoder();
     private final EncodedCommandEncoder encodedCommandEncoder = new EncodedCommandEncoder();
@@ -102,6 +105,7 @@ final class RequestCodec {
     private final OpenDecoder openDecoder = new OpenDecoder();
     private final CloseDecoder closeDecoder = new CloseDecoder();
     private final TrimDecoder trimDecoder = new TrimDecoder();
+    private final ResumeMessagesDecoder resumeMessagesDecoder = new ResumeMessagesDecoder();
     private final SetCheckpointDecoder setCheckpointDecoder = new SetCheckpointDecoder();
     private final AdministerDecoder administerDecoder = new AdministerDecoder();
     private final EncodedCommandDecoder encodedCommandDecoder = new EncodedCommandDecoder();
@@ -163,7 +167,9 @@ final class RequestCodec {
                     .epoch(close.session().epoch())
                     .clientId(close.session().clientId());
         } else if (request instanceof Command.Trim trim) {
-            output.begin(trimEncoder).beforeOffset(trim.beforeOffset());
+            output.begin(trimEncoder).beforeOffset(trim.beforeOffset()).generation(trim.generation());
+        } else if (request instanceof Command.ResumeMessages resume) {
+            output.begin(resumeMessagesEncoder).trimBeforeOffset(resume.trimBeforeOffset()).generation(resume.generation());
         } else if (request instanceof Command.SetCheckpoint setCheckpoint) {
             output.begin(setCheckpointEncoder)
                     .checkpointOffset(setCheckpoint.offset())
@@ -272,7 +278,11 @@ final class RequestCodec {
             }
             case TrimDecoder.TEMPLATE_ID -> {
                 TrimDecoder fields = input.begin(trimDecoder);
-                yield new Command.Trim(fields.beforeOffset());
+                yield new Command.Trim(fields.beforeOffset(), fields.generation());
+            }
+            case ResumeMessagesDecoder.TEMPLATE_ID -> {
+                ResumeMessagesDecoder fields = input.begin(resumeMessagesDecoder);
+                yield new Command.ResumeMessages(fields.trimBeforeOffset(), fields.generation());
             }
             case SetCheckpointDecoder.TEMPLATE_ID -> {
                 SetCheckpointDecoder fields = input.begin(setCheckpointDecoder);

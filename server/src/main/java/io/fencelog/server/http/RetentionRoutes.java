@@ -24,7 +24,7 @@ final class RetentionRoutes {
                     "lostNodes",
                     "newKeysSinceMillis"),
             Route.of("GET /v1/shards/{shard}", exchange -> callForDescription(exchange, new Request.Describe())),
-            Route.of("POST /v1/shards/{shard}/trim?trimLimit", RetentionRoutes::trimShard, "beforeOffset"),
+            Route.of("POST /v1/shards/{shard}/trim?trimLimit&generation", RetentionRoutes::trimShard, "beforeOffset"),
             Route.of("GET /v1/shards/{shard}/consumers/{consumer}", RetentionRoutes::getCheckpoint),
             Route.of(
                     "PUT /v1/shards/{shard}/consumers/{consumer}?readIndex&generation",
@@ -38,10 +38,11 @@ final class RetentionRoutes {
 
     private static CompletableFuture<Response> trimShard(Exchange exchange) {
         long beforeOffset = exchange.body().getLong("beforeOffset", 0);
+        long generation = exchange.getOptionalLong("generation", 0, Generation.MAX, Generation.UNSPECIFIED);
         return readAndCheckOffset(exchange, "beforeOffset", beforeOffset, Generation.UNSPECIFIED)
                 .thenCompose(info -> {
                     long trimLimit = exchange.getCondition("trimLimit", 0, info.getTrimLimit());
-                    return callForDescription(exchange, new Command.Trim(Math.min(beforeOffset, trimLimit)));
+                    return callForDescription(exchange, new Command.Trim(Math.min(beforeOffset, trimLimit), generation));
                 });
     }
 

@@ -245,6 +245,7 @@ paths:
       parameters:
         - $ref: '#/components/parameters/shard'
         - $ref: '#/components/parameters/trimLimit'
+        - $ref: '#/components/parameters/trimGeneration'
       requestBody:
         required: true
         content:
@@ -1057,6 +1058,11 @@ components:
       name: readIndex
       in: query
       description: Required with abandonedCount. A 428 names the value, which every attempt must keep
+      schema: {type: integer, format: int64, minimum: 0}
+    trimGeneration:
+      name: generation
+      in: query
+      description: The shard's generation, read with trimLimit. If the shard has since lost records below the trim, 410
       schema: {type: integer, format: int64, minimum: 0}
     trimLimit:
       name: trimLimit

@@ -107,8 +107,8 @@ class AccessPolicyTest {
         Caller admin = new Caller("operator", CallerRole.ADMIN);
         Request change = new Command.Administer(new MetadataChange.DrainNode(1, 3).encode());
         assertThat(AccessPolicy.describeAdministrativeAction(admin, change)).contains("DrainNode", "nodeId=3");
-        assertThat(AccessPolicy.describeAdministrativeAction(admin, new Command.Trim(9)))
-                .isEqualTo("Trim[beforeOffset=9]");
+        assertThat(AccessPolicy.describeAdministrativeAction(admin, new Command.Trim(9, 0)))
+                .isEqualTo("Trim[beforeOffset=9, generation=0]");
         assertThat(AccessPolicy.describeAdministrativeAction(admin, new Command.GrantEpoch("engine", 1, "n")))
                 .contains("engine");
         assertThat(List.<Request>of(
@@ -126,12 +126,12 @@ class AccessPolicyTest {
         Request append = KeyedBatch.createAppend(key.getId(), key.recordKey(), new byte[] {1}, key.text());
 
         assertThat(Stream.of(
-                                new Command.ResumeMessages(4),
+                                new Command.ResumeMessages(4, 0),
                                 new Request.Replay(append),
                                 new Request.Replay(key.createResolve()))
                         .map(request -> AccessPolicy.describeAdministrativeAction(admin, request)))
                 .containsExactly(
-                        "ResumeMessages[trimBeforeOffset=4]",
+                        "ResumeMessages[trimBeforeOffset=4, generation=0]",
                         "Replay[Append[recordKeyHex=37, idempotencyKey=rent]]",
                         "Replay[Resolve[recordKeyHex=37, idempotencyKey=rent]]");
     }
