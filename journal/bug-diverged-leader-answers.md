@@ -15,18 +15,7 @@ Each write takes another round trip and the followers' apply. A bare majority wi
 | A leader that paused for its held bytes never reached the index of the followers' reports | It applies while such reports could complete a majority |
 | Seed 25: a report carried a term that was not durable | Reports carry none |
 
-## Open
-
-No hash covers the answer of a query, so `diverged-leader-returns-wrong-result --query` still fails.
-[majority-confirmed-queries.patch](../experiments/majority-confirmed-queries.patch) is an attempt. The leader sends each query with its applied index to the voters.
-They pause their apply there, run it, and report a hash of the answer. Its four directed tests pass, and the script's control does. It was not kept:
-
-- The script got no wrong answer, but no right one either: `UNAVAILABLE` until its timeout. The state hashes agree, so nothing replaces a leader whose queries alone are wrong.
-- `ReadLimitScenarioTest.largeQueryResultsDoNotWaitForTicks` fails: 1,500 large queries no longer finish in 100 ms. The followers probably drop checks beyond 256 KiB, which only a tick repeats.
-- `QueryResultScenarioTest.queriesExpireUnexecutedBehindLargeResults` fails with 1,202 ms against its limit of 1,200.
-
-None of this shows that a fix is impossible. It also needs a leader that steps down when it is outvoted at the same index, and flow control for the checks.
-Every voter would run every query. Messages are [fixed](bug-diverged-leader-delivers-messages.md).
+[Queries](bug-diverged-leader-answers-queries.md), [messages](bug-diverged-leader-delivers-messages.md) and [copied states](bug-copy-confirms-its-donor.md) have their own entries.
 
 ## Two tests that needed the wrong answer
 

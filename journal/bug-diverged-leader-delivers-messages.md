@@ -12,4 +12,4 @@ A delivery takes one more round trip between nodes, and the followers' apply. Th
 All four cases of `MessageConfirmationScenarioTest` failed without the fix. `FlippedBitTest` required the wrong credit and its repair; it now requires a clean audit.
 Data of earlier releases can still need that repair, so `DisplacedCreditScenarioTest` and the random seeds keep their assertions, and release the messages through `WrongResults.releaseUnconfirmedMessages`.
 
-As for replies, a state copied from the leader counts toward the majority. Messages that `recoverMessages` rebuilds for a destination that lost history are computed by the leader alone.
+[Rebuilt messages](bug-leader-rebuilds-messages-alone.md) and [copied states](bug-copy-confirms-its-donor.md) have their own entries.

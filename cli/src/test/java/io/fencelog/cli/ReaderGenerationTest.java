@@ -110,11 +110,17 @@ class ReaderGenerationTest {
 
     @Test
     void trimFromTheLostHistoryDeletesNothing() throws Exception {
-        assertThat(fetchStatus("POST", "trim?trimLimit=2&generation=0", "{\"beforeOffset\":2}")).isEqualTo(410);
+        assertThat(fetchStatus("POST", "trim?trimLimit=2&generation=0", "{\"beforeOffset\":2}"))
+                .isEqualTo(410);
         assertThat(transport.describe(0).join().trimOffset()).isZero();
 
-        assertThat(sendRequest("POST", "3/trim?trimLimit=1", "{\"beforeOffset\":1}").statusCode()).isEqualTo(200);
-        assertThat(fetchJson("POST", "3/trim?trimLimit=2&generation=" + generation, "{\"beforeOffset\":2}").get("trimOffset").asLong()).isEqualTo(2);
+        assertThat(sendRequest("POST", "3/trim?trimLimit=1", "{\"beforeOffset\":1}")
+                        .statusCode())
+                .isEqualTo(200);
+        assertThat(fetchJson("POST", "3/trim?trimLimit=2&generation=" + generation, "{\"beforeOffset\":2}")
+                        .get("trimOffset")
+                        .asLong())
+                .isEqualTo(2);
     }
 
     @Test

@@ -19,7 +19,10 @@ record RetentionCall(ClientCore core, int shard, Consumer<Reply> callback) {
                 beforeOffset,
                 Generation.UNSPECIFIED,
                 TimeSource.SYSTEM.getMonotonicMillis(),
-                info -> core.call(shard, new Command.Trim(Math.min(beforeOffset, info.getTrimLimit()), info.generation()), callback));
+                info -> core.call(
+                        shard,
+                        new Command.Trim(Math.min(beforeOffset, info.getTrimLimit()), info.generation()),
+                        callback));
     }
 
     /** The deadline of the read counts from {@code startMillis}. A failure goes to {@code callback}. */

@@ -25,6 +25,7 @@ final class BundleSender {
         final List<RaftMessage.Row> appends = new ArrayList<>();
         final List<RaftMessage.Row> replies = new ArrayList<>();
         long entryBytes;
+        long queryBytes;
         boolean isOpen;
 
         Destination(int nodeId) {
@@ -32,7 +33,7 @@ final class BundleSender {
         }
     }
 
-    /** A bundle is sent early once its entries reach {@code maxBundleBytes}, so that they count toward congestion. */
+    /** A bundle is sent early once its entries or queries reach {@code maxBundleBytes}, so that they count toward congestion. */
     BundleSender(PeerNetwork network, int maxBundleBytes) {
         this.network = network;
         this.maxBundleBytes = maxBundleBytes;
@@ -54,6 +55,14 @@ final class BundleSender {
             }
         } else {
             destination.replies.add(row);
+            if (row instanceof RaftMessage.QueryCheck check) {
+                destination.queryBytes += check.query().length;
+            } else if (row instanceof RaftMessage.QueryReport report) {
+                destination.queryBytes += report.answer().length;
+            }
+            if (destination.queryBytes >= maxBundleBytes) {
+                sendReplies(destination);
+            }
         }
     }
 
@@ -61,8 +70,7 @@ final class BundleSender {
         for (Destination destination : openDestinations) {
             destination.isOpen = false;
             if (!destination.replies.isEmpty()) {
-                send(destination, new PeerMessage.Bundle(new ArrayList<>(destination.replies)));
-                destination.replies.clear();
+                sendReplies(destination);
             }
             if (!destination.appends.isEmpty()) {
                 sendAppends(destination);
@@ -79,6 +87,12 @@ final class BundleSender {
         send(destination, lastBundle);
         destination.appends.clear();
         destination.entryBytes = 0;
+    }
+
+    private void sendReplies(Destination destination) {
+        send(destination, new PeerMessage.Bundle(new ArrayList<>(destination.replies)));
+        destination.replies.clear();
+        destination.queryBytes = 0;
     }
 
     private void send(Destination destination, PeerMessage.Bundle bundle) {

@@ -109,6 +109,11 @@ final class DivergenceDetector implements StateVerifier {
         }
     }
 
+    @Override
+    public boolean isStateCopied(int shard) {
+        return unconfirmedCopies.contains(shard);
+    }
+
     /** Precedes every other input. */
     void onReplicasLoaded() {
         replicas.getAll().forEach(mismatches::addReplica);

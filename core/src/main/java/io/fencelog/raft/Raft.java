@@ -69,9 +69,9 @@ public final class Raft {
                 leader.onAppendReply(senderId, reply);
             }
         } else if (message instanceof RaftMessage.ResultQuery query) {
-            if (currentTerm && roles.getRole() instanceof Follower follower && follower.getLeaderId() == senderId) {
-                follower.onCommitNotice(query.index());
-            }
+            onCommitNotice(senderId, currentTerm, query.index());
+        } else if (message instanceof RaftMessage.QueryCheck check) {
+            onCommitNotice(senderId, currentTerm, check.index());
         } else if (message instanceof RaftMessage.SnapshotRequired required) {
             Follower follower = follow(senderId, required.term());
             if (follower != null) {
@@ -286,6 +286,12 @@ public final class Raft {
             return null;
         }
         return roles.followLeader(leaderId);
+    }
+
+    private void onCommitNotice(int senderId, boolean isCurrentTerm, long commitIndex) {
+        if (isCurrentTerm && roles.getRole() instanceof Follower follower && follower.getLeaderId() == senderId) {
+            follower.onCommitNotice(commitIndex);
+        }
     }
 
     private boolean decideVote(int candidateId, RaftMessage.VoteRequest request) {

@@ -37,7 +37,8 @@ final class Applier {
     private final ReplicaContext context;
     private final ShardStore store;
     private final RaftLog log;
-    private final ApplyBatch batch = new ApplyBatch();
+    private final QueryRunner queries;
+    private final ApplyBatch batch;
     private AppliedState applied;
     private long appliedBytes;
     private long resultsHashBeforeTask;
@@ -52,7 +53,9 @@ final class Applier {
 
     private volatile boolean isRecalled;
 
-    Applier(int shard, ReplicaContext context, ShardStore store, RaftLog log) {
+    Applier(int shard, ReplicaContext context, ShardStore store, RaftLog log, QueryRunner queries) {
+        this.queries = queries;
+        batch = new ApplyBatch(queries);
         this.shard = shard;
         this.context = context;
         this.store = store;
@@ -142,6 +145,13 @@ final class Applier {
     void recallFinishedState() {
         if (task != null && task.isDone()) {
             recallState();
+        }
+    }
+
+    /** See {@link QueryRunner#synchronize}. Does nothing while the state is lent or undefined. */
+    void runQueryChecks() {
+        if (task == null && failure == null) {
+            queries.synchronize(applied.state, applied.getIndex());
         }
     }
 
@@ -261,6 +271,7 @@ final class Applier {
     }
 
     private void selectEntries() {
+        runQueryChecks();
         long endIndex = Math.min(log.getCommitIndex(), applied.getIndex() + MAX_BATCH_ENTRIES);
         batch.entries = log.getSlices(applied.getIndex(), endIndex, MAX_BATCH_BYTES);
     }

@@ -49,6 +49,12 @@ final class ApplyBatch {
     /** The size of {@link #replies} after each entry. */
     private final IntArrayList replyEndIndexes = new IntArrayList();
 
+    private final QueryRunner queries;
+
+    ApplyBatch(QueryRunner queries) {
+        this.queries = queries;
+    }
+
     /** Applies at least one entry, and further ones until {@code isOver}. */
     void applyTo(ShardState state, boolean needsReplies, BooleanSupplier isOver) {
         long excessResultBytes = 0;
@@ -73,6 +79,7 @@ final class ApplyBatch {
                 results.add(result);
                 resultsHashes.addLong(state.getOutputHash());
                 replyEndIndexes.addInt(replies.size());
+                queries.runChecks(state, entry.index());
             } while (results.size() < entries.size()
                     && excessResultBytes < MAX_EXCESS_RESULT_BYTES
                     && !isOver.getAsBoolean());

@@ -1,7 +1,6 @@
 package io.fencelog.replica;
 
 import io.fencelog.api.ErrorCode;
-import io.fencelog.api.Limits;
 import io.fencelog.api.RequestId;
 import io.fencelog.protocol.MessageReplies;
 import io.fencelog.protocol.Reply;
@@ -31,10 +30,10 @@ final class ReadQueue {
     /** The last settled sequence of a session that is closed or fenced. */
     private static final long CLOSED_SESSION = Long.MAX_VALUE;
 
-    /** No budget knows the size of a query's result in advance, so further reads wait for the next flush. */
+    /** No budget knows the size of a query's result in advance, so further queries wait for the next flush. */
     private static final int MAX_RESULT_BYTES_PER_FLUSH = 1 << 20;
 
-    /** Below a caller's timeout, so that a backlog holds no query beside its retry. */
+    /** Below a caller's timeout, so that a backlog holds no query beside its retry. Like that timeout, it includes stalls of the loop. */
     private static final long QUERY_EXPIRY_MILLIS = 1000;
 
     private static final Reply QUERY_EXPIRY = new Reply.Failure(
@@ -47,6 +46,10 @@ final class ReadQueue {
     private final RaftLog log;
     private final PageReadQueue pageReads;
     private final Queue<PendingRead> pendingReads = new ArrayDeque<>();
+
+    /** Separate, so that no other read waits for the voters' answers to queries. */
+    private final Queue<PendingRead> pendingQueries = new ArrayDeque<>();
+
     private final Queue<Poll> polls = new ArrayDeque<>();
 
     /** The lowest {@code fromOffset} in {@link #polls}, which saves scanning them while there is no new record. */
@@ -54,6 +57,7 @@ final class ReadQueue {
 
     private long nextPollNanos;
     private int flushResultBytes;
+    private boolean wasWindowFull;
 
     private record PendingRead(
             long round, long readIndex, long startMillis, Request request, Consumer<Reply> callback) {}
@@ -79,24 +83,13 @@ final class ReadQueue {
         }
     }
 
-    /** Serves reads until {@code isPaused}. Returns whether polls became due, whose round the next flush sends. */
-    boolean serveConfirmed(BooleanSupplier isPaused) {
-        boolean hadBacklog = hasBacklog();
-        flushResultBytes = 0;
-        while (!pendingReads.isEmpty()
-                && !isPaused.getAsBoolean()
-                && flushResultBytes < MAX_RESULT_BYTES_PER_FLUSH
-                && pendingReads.element().round() <= leader.getConfirmedReadRound()
-                && pendingReads.element().readIndex() <= applied.getIndex()) {
+    /** Serves reads until {@code isPaused}, and queries until {@code isWindowFull}. Returns whether polls became due, whose round the next flush sends. */
+    boolean serveConfirmed(BooleanSupplier isPaused, BooleanSupplier isWindowFull) {
+        while (isFirstDue(pendingReads) && !isPaused.getAsBoolean()) {
             PendingRead read = pendingReads.remove();
-            if (hadBacklog
-                    && read.request() instanceof Request.Query
-                    && context.getNowMillis() - read.startMillis() > QUERY_EXPIRY_MILLIS) {
-                read.callback().accept(QUERY_EXPIRY);
-            } else {
-                serve(read.request(), read.callback());
-            }
+            serve(read.request(), read.callback());
         }
+        serveQueries(isWindowFull);
         if (hasRecordsForPolls() && context.time().getMonotonicNanos() >= nextPollNanos) {
             servePolls();
             return true;
@@ -104,9 +97,9 @@ final class ReadQueue {
         return false;
     }
 
-    /** Returns whether {@link #serveConfirmed} stopped at {@link #MAX_RESULT_BYTES_PER_FLUSH} and left reads waiting. */
+    /** Returns whether {@link #serveConfirmed} stopped at {@link #MAX_RESULT_BYTES_PER_FLUSH} and left queries waiting. */
     boolean hasBacklog() {
-        return flushResultBytes >= MAX_RESULT_BYTES_PER_FLUSH && !pendingReads.isEmpty();
+        return flushResultBytes >= MAX_RESULT_BYTES_PER_FLUSH && !pendingQueries.isEmpty();
     }
 
     /** Starts a round for the polls that have records or have expired. */
@@ -129,17 +122,50 @@ final class ReadQueue {
 
     void failAll(Reply.Failure failure) {
         pendingReads.forEach(read -> read.callback().accept(failure));
+        pendingQueries.forEach(query -> query.callback().accept(failure));
         polls.forEach(poll -> poll.callback().accept(failure));
         pageReads.failAll(failure);
     }
 
     int getWaitingCount() {
-        return pendingReads.size();
+        return pendingReads.size() + pendingQueries.size();
+    }
+
+    private void serveQueries(BooleanSupplier isWindowFull) {
+        boolean hadBacklog = hasBacklog() || wasWindowFull;
+        flushResultBytes = 0;
+        wasWindowFull = false;
+        while (isFirstDue(pendingQueries) && flushResultBytes < MAX_RESULT_BYTES_PER_FLUSH) {
+            if (hadBacklog
+                    && context.time().getMonotonicMillis()
+                                    - pendingQueries.element().startMillis()
+                            > QUERY_EXPIRY_MILLIS) {
+                pendingQueries.remove().callback().accept(QUERY_EXPIRY);
+            } else if (isWindowFull.getAsBoolean()) {
+                wasWindowFull = true;
+                return;
+            } else {
+                PendingRead query = pendingQueries.remove();
+                serve(query.request(), query.callback());
+            }
+        }
+    }
+
+    private boolean isFirstDue(Queue<PendingRead> reads) {
+        PendingRead first = reads.peek();
+        return first != null
+                && first.round() <= leader.getConfirmedReadRound()
+                && first.readIndex() <= applied.getIndex();
     }
 
     private void addPendingRead(Request request, Consumer<Reply> callback) {
-        pendingReads.add(new PendingRead(
-                leader.requestReadRound(), log.getCommitIndex(), context.getNowMillis(), request, callback));
+        Queue<PendingRead> reads = request instanceof Request.Query ? pendingQueries : pendingReads;
+        reads.add(new PendingRead(
+                leader.requestReadRound(),
+                log.getCommitIndex(),
+                context.time().getMonotonicMillis(),
+                request,
+                callback));
     }
 
     private Reply.@Nullable Failure findRefusal(Request request) {
@@ -199,11 +225,9 @@ final class ReadQueue {
 
     private Reply runQuery(Request.Query query) {
         try {
-            byte[] value = applied.state.query(query.query());
-            Limits.checkRange("query result length", value.length, 0, Limits.MAX_PAYLOAD_BYTES);
+            byte[] value = QueryRunner.runQuery(applied.state, query.query());
             flushResultBytes += value.length;
-            // The machine may reuse its array before another thread has encoded the reply.
-            return new Reply.Value(value.clone());
+            return new Reply.Value(value);
         } catch (Throwable exception) {
             // A query changes no state. One that ended the process would be retried through every other node, and end
             // those too.

@@ -2,6 +2,7 @@ package io.fencelog.replica;
 
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.StateMachine;
+import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
@@ -29,6 +30,7 @@ import io.fencelog.replica.state.ShardState;
 import io.fencelog.storage.ReserveLevel;
 import io.fencelog.storage.ShardStore;
 import io.fencelog.storage.keys.KeyIndex;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -57,6 +59,9 @@ public final class Replica {
     private final CatchUp catchUp;
     private final UnconfirmedReplies unconfirmedReplies;
     private final ResultReporter resultReporter;
+    private final ConfirmationQuorum quorum;
+    private final UnconfirmedQueries unconfirmedQueries;
+    private final QueryRunner queryRunner;
 
     private @Nullable LeaderService service;
     /** Set when the state machine fails. A halted replica takes no further part in its shard. */
@@ -86,14 +91,18 @@ public final class Replica {
         this.store = store;
         log = new RaftLog(store);
         uncommitted = new UncommittedRecordCounter(log);
-        applier = new Applier(shard, context, store, log);
+        // Twice the window leaves room for repeated checks.
+        queryRunner = new QueryRunner(2 * UnconfirmedQueries.computeWindowBytes(context));
+        applier = new Applier(shard, context, store, log, queryRunner);
 
         HardState hardState = stored ? applier.recover() : HardState.EMPTY;
         raft = new Raft(
                 shard, bootId, context.raft(), new ReplicaRaftOwner(this, context, store), store, log, hardState);
         snapshots = new SnapshotSaver(shard, context, store, log, applier);
         catchUp = new CatchUp(this, context, store);
-        unconfirmedReplies = new UnconfirmedReplies(this, context, applier);
+        quorum = new ConfirmationQuorum(this, context);
+        unconfirmedQueries = new UnconfirmedQueries(this, context, quorum);
+        unconfirmedReplies = new UnconfirmedReplies(this, context, applier, quorum);
         resultReporter = new ResultReporter(this, context, applier);
         applier.setHashListener(unconfirmedReplies::onEntryApplied);
         haltReason = applier.getFailure();
@@ -112,7 +121,12 @@ public final class Replica {
                 : 0;
         boolean dropped = entryCount > 0 && (context.admission().isStorageSaturated() || isApplySaturated());
         if (message instanceof RaftMessage.ResultReport report) {
+            quorum.setCopied(senderId, report.copied());
             unconfirmedReplies.onReport(senderId, report);
+            requestFlush();
+        } else if (message instanceof RaftMessage.QueryReport report) {
+            quorum.setCopied(senderId, report.copied());
+            unconfirmedQueries.onReport(senderId, report);
             requestFlush();
         } else if (haltReason == null && !dropped) {
             if (message instanceof RaftMessage.ResultQuery query) {
@@ -120,6 +134,9 @@ public final class Replica {
             }
             raft.onMessage(senderId, message);
             onRaftInput();
+            if (message instanceof RaftMessage.QueryCheck check && senderId == getLeaderId()) {
+                addQueryCheck(check);
+            }
         }
     }
 
@@ -198,6 +215,7 @@ public final class Replica {
         onRaftInput();
         if (service != null) {
             service.reads.servePolls();
+            unconfirmedQueries.tick();
             service.deliveryWaits.serveWaits();
             service.keyExpiry.tick();
             service.keyAbandonment.tick();
@@ -252,7 +270,7 @@ public final class Replica {
 
     /** Returns false while a {@link ReplicaHost#requestApply} has entries left. */
     public boolean tryEndApplyRequest() {
-        if (applier.getFailure() != null || resultReporter.hasOpenQuery()) {
+        if (applier.getFailure() != null || isAwaitedForResults()) {
             requestFlush();
         }
         applyRequested = hasUnappliedEntries();
@@ -270,7 +288,7 @@ public final class Replica {
             unconfirmedReplies.flush();
         }
         boolean canApply = false;
-        if (resultReporter.hasOpenQuery()) {
+        if (isAwaitedForResults()) {
             applier.recallFinishedState();
         }
         if (hasUnappliedEntries()) {
@@ -285,9 +303,13 @@ public final class Replica {
             halt(applier.getFailure());
         }
 
+        if (haltReason == null && queryRunner.hasChecks()) {
+            reportQueryAnswers();
+        }
         boolean due = haltReason == null && tryStartService();
         if (service != null) {
-            due |= !unconfirmedReplies.isSaturated() && service.reads.serveConfirmed(unconfirmedReplies::isSaturated);
+            due |= !unconfirmedReplies.isSaturated()
+                    && service.reads.serveConfirmed(unconfirmedReplies::isSaturated, unconfirmedQueries::isSaturated);
             service.deliveryWaits.serveDelivered();
         }
         if (haltReason == null) {
@@ -320,7 +342,13 @@ public final class Replica {
                                     + " have different states, and no majority decides; restart the wrong ones on empty directories"));
             return;
         }
-        Objects.requireNonNull(service).serve(request, reply -> unconfirmedReplies.addReply(reply, callback));
+        Objects.requireNonNull(service).serve(request, reply -> {
+            if (request instanceof Request.Query query && reply instanceof Reply.Value answer) {
+                unconfirmedQueries.addQuery(false, query.query(), answer, callback);
+            } else {
+                unconfirmedReplies.addReply(reply, callback);
+            }
+        });
         requestFlush();
     }
 
@@ -368,6 +396,28 @@ public final class Replica {
         } else {
             callback.accept(false);
         }
+    }
+
+    /**
+     * Tells {@code callback} whether a majority has the same results as this leader, and rebuilds messages with the same
+     * {@code hash} from {@code entries}. If it rebuilds others, another voter must deliver them, so this one transfers its role.
+     */
+    public void confirmRecovery(List<AppliedEntry> entries, byte[] hash, Consumer<Boolean> callback) {
+        confirmResults(isConfirmed -> {
+            LeaderService current = service;
+            if (!isConfirmed || current == null || hasDisputedResults()) {
+                callback.accept(false);
+                return;
+            }
+            Reply.Value answer = new Reply.Value(hash);
+            unconfirmedQueries.addQuery(true, MessageRecovery.encodePage(entries), answer, reply -> {
+                boolean isMatch = reply instanceof Reply.Value value && Arrays.equals(value.bytes(), hash);
+                if (!isMatch && reply instanceof Reply.Value) {
+                    boolean unused = getMembership().voters().stream().anyMatch(current.leader::transferTo);
+                }
+                callback.accept(isMatch);
+            });
+        });
     }
 
     /** Returns the message commands that join this leader's next entry. Requires {@link #canExchangeMessages}. */
@@ -663,7 +713,10 @@ public final class Replica {
     int countWaitingRequests() {
         return service == null
                 ? 0
-                : service.proposals.getWaitingCount() + service.reads.getWaitingCount() + unconfirmedReplies.getCount();
+                : service.proposals.getWaitingCount()
+                        + service.reads.getWaitingCount()
+                        + unconfirmedReplies.getCount()
+                        + unconfirmedQueries.getCount();
     }
 
     /** As {@link ReplicaHost#callShard}. {@code callback} may use the state, also after this replica has stopped leading. */
@@ -680,6 +733,16 @@ public final class Replica {
             applier.recallState();
             callback.accept(metadata);
         });
+    }
+
+    void addQueryCheck(RaftMessage.QueryCheck check) {
+        queryRunner.addCheck(check);
+        requestFlush();
+    }
+
+    /** See {@link StateVerifier#isStateCopied}. */
+    boolean isStateCopied() {
+        return context.host().getStateVerifier().isStateCopied(shard);
     }
 
     void requestFlush() {
@@ -718,7 +781,7 @@ public final class Replica {
 
     /** Returns whether a leader's replies wait for this replica to apply its log. */
     public boolean isAwaitedForResults() {
-        return resultReporter.hasOpenQuery();
+        return resultReporter.hasOpenQuery() || queryRunner.hasChecks();
     }
 
     /** See {@link UnconfirmedReplies#getBacklogDelayMillis}. */
@@ -726,8 +789,28 @@ public final class Replica {
         return unconfirmedReplies.getBacklogDelayMillis();
     }
 
+    private void reportQueryAnswers() {
+        applier.runQueryChecks();
+        for (QueryRunner.Answer answer : queryRunner.takeAnswers()) {
+            RaftMessage.QueryReport report = new RaftMessage.QueryReport(
+                    shard,
+                    0,
+                    answer.check().term(),
+                    answer.check().checkId(),
+                    answer.index(),
+                    answer.hash(),
+                    isStateCopied(),
+                    answer.bytes());
+            if (isLeading()) {
+                unconfirmedQueries.onReport(context.raft().nodeId(), report);
+            } else if (getLeaderId() != NodeInfo.NO_NODE) {
+                context.raft().peers().send(getLeaderId(), report);
+            }
+        }
+    }
+
     private boolean canReportAtOnce(BooleanSupplier isOver) {
-        return resultReporter.hasOpenQuery()
+        return isAwaitedForResults()
                 && !isStateLent()
                 && getUnappliedBytes() <= MAX_IMMEDIATE_APPLY_BYTES
                 && !isOver.getAsBoolean();
@@ -746,6 +829,7 @@ public final class Replica {
     /** Invariant: the service never outlives its {@link Leader}, which would append to the log of a later term. */
     private void onRaftInput() {
         requestFlush();
+        queryRunner.setTerm(raft.getTerm());
         if (service != null && service.leader != raft.getLeader()) {
             stopService(
                     raft.getTerm() == reportedTerm
@@ -791,6 +875,7 @@ public final class Replica {
         service = null;
         if (stopped != null) {
             stopped.stop(failure);
+            unconfirmedQueries.failAll(failure);
         }
     }
 }

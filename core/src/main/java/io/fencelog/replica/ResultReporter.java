@@ -41,7 +41,7 @@ final class ResultReporter {
         long appliedIndex = applier.getAppliedIndex();
         int backlogMillis = (int) Math.min(Integer.MAX_VALUE, context.getNowMillis() - backlogStartMillis);
         RaftMessage report = new RaftMessage.ResultReport(
-                replica.getShard(), 0, appliedIndex, applier.getResultsHash(), backlogMillis);
+                replica.getShard(), 0, appliedIndex, applier.getResultsHash(), backlogMillis, replica.isStateCopied());
         queriedIndexesByNode.forEach((nodeId, queriedIndex) -> {
             if (appliedIndex > reportedIndex || appliedIndex >= queriedIndex) {
                 context.raft().peers().send(nodeId, report);

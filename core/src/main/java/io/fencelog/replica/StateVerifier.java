@@ -21,6 +21,9 @@ public interface StateVerifier {
     /** Stores that the state of {@code shard} derives from a peer's. Must precede the write that installs the snapshot. */
     void markStateAsCopied(int shard, long snapshotIndex);
 
+    /** Returns whether no majority has confirmed the state of {@code shard} since {@link #markStateAsCopied}. */
+    boolean isStateCopied(int shard);
+
     /** Returns whether no majority decided between the hashes of all voters for one entry, and none has confirmed a later one. */
     boolean isTied(int shard);
 

@@ -1,7 +1,6 @@
 package io.fencelog.replica;
 
 import io.fencelog.api.ErrorCode;
-import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.Reply;
 import io.fencelog.raft.Peers;
@@ -33,6 +32,7 @@ final class UnconfirmedReplies {
     private final Replica replica;
     private final ReplicaContext context;
     private final Applier applier;
+    private final ConfirmationQuorum quorum;
     private final Deque<HeldReply> replies = new ArrayDeque<>();
 
     /** The hash of this replica's results at the index of each held reply, and wherever it changed since the first. */
@@ -57,7 +57,8 @@ final class UnconfirmedReplies {
         RaftMessage.@Nullable ResultReport pendingReport;
     }
 
-    UnconfirmedReplies(Replica replica, ReplicaContext context, Applier applier) {
+    UnconfirmedReplies(Replica replica, ReplicaContext context, Applier applier, ConfirmationQuorum quorum) {
+        this.quorum = quorum;
         this.replica = replica;
         this.context = context;
         this.applier = applier;
@@ -191,9 +192,7 @@ final class UnconfirmedReplies {
     }
 
     private boolean needsConfirmation() {
-        return replica.getShard() != ClusterMetadata.METADATA_SHARD
-                && replica.getMembership().getMajority() > 1
-                && !isConfirmed(applier.getResultsHash());
+        return quorum.needsPeers() && !isConfirmed(applier.getResultsHash());
     }
 
     private boolean isConfirmedPage(Reply reply) {
@@ -230,11 +229,7 @@ final class UnconfirmedReplies {
     }
 
     private boolean hasMajority(Predicate<Voter> condition) {
-        int matchCount = 0;
-        for (int nodeId : replica.getMembership().voters()) {
-            matchCount += nodeId == context.raft().nodeId() || condition.test(getVoter(nodeId)) ? 1 : 0;
-        }
-        return matchCount >= replica.getMembership().getMajority();
+        return quorum.isMetBy(nodeId -> nodeId == context.raft().nodeId() || condition.test(getVoter(nodeId)));
     }
 
     private void compareReport(Voter voter, RaftMessage.ResultReport report) {

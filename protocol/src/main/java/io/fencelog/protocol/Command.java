@@ -121,7 +121,9 @@ public sealed interface Command extends Request {
      *
      * @param generation in which the sender read {@code beforeOffset}; offsets repeat after a loss of history
      */
-    record Trim(long beforeOffset, @CommandLayout.Unlogged(Generation.UNSPECIFIED) long generation) implements Command {
+    record Trim(
+            long beforeOffset,
+            @CommandLayout.Unlogged(Generation.UNSPECIFIED) long generation) implements Command {
         /** Creates a trim as the log stores it. */
         public Trim(long beforeOffset) {
             this(beforeOffset, Generation.UNSPECIFIED);
@@ -216,8 +218,9 @@ public sealed interface Command extends Request {
      *
      * @param trimBeforeOffset as in {@link Trim}, except that the undelivered messages stored before it are abandoned
      */
-    record ResumeMessages(long trimBeforeOffset, @CommandLayout.Unlogged(Generation.UNSPECIFIED) long generation)
-            implements Command {
+    record ResumeMessages(
+            long trimBeforeOffset,
+            @CommandLayout.Unlogged(Generation.UNSPECIFIED) long generation) implements Command {
         /** Creates a command without the {@code generation} of {@link Trim}, as the log stores it. */
         public ResumeMessages(long trimBeforeOffset) {
             this(trimBeforeOffset, Generation.UNSPECIFIED);

@@ -56,7 +56,39 @@ public sealed interface RaftMessage extends PeerMessage {
      *
      * @param backlogMillis for how long the sender has had unanswered queries without interruption
      */
-    record ResultReport(int shard, long term, long index, long resultsHash, int backlogMillis) implements Row {}
+    record ResultReport(int shard, long term, long index, long resultsHash, int backlogMillis, boolean copied)
+            implements Row {}
+
+    /**
+     * Tells a follower that {@code index} is committed, and asks it to run a client's {@code query} after that entry, or at once if it is further.
+     *
+     * @param answerHash that of the leader's answer
+     * @param recovery whether {@code query} is instead a page of stored entries, and its answer the hash of their messages
+     */
+    @SuppressWarnings("ArrayRecordComponent")
+    record QueryCheck(int shard, long term, long index, long checkId, long answerHash, boolean recovery, byte[] query)
+            implements Row {}
+
+    /**
+     * Answers the {@link QueryCheck} of {@code checkTerm} from the state at {@code index}. The sender's term may not be durable, so {@code term} is 0.
+     *
+     * @param copied whether the state derives from a peer's snapshot, and no majority has confirmed it since
+     * @param answer empty if the leader has it
+     */
+    @SuppressWarnings("ArrayRecordComponent")
+    record QueryReport(
+            int shard,
+            long term,
+            long checkTerm,
+            long checkId,
+            long index,
+            long answerHash,
+            boolean copied,
+            byte[] answer)
+            implements Row {
+        /** The {@code answerHash} of a query that threw. */
+        public static final long FAILED = 0;
+    }
 
     /** Requests a vote in {@code term}, or a PreVote for {@code term + 1}. The reply echoes {@code nonce}. */
     record VoteRequest(int shard, long term, long nonce, boolean preVote, long lastIndex, long lastTerm)

@@ -473,6 +473,38 @@ class DivergenceScenarioTest extends Scenario {
     }
 
     @Test
+    void copyOfTheLeaderConfirmsNoResultWhileAnotherVoterIsCaughtUp() {
+        startCluster(Profile.createFixed(1).withNodes(3, 3));
+        ActiveFault silence = installUnconfirmedSnapshots(List.of(3), List.of(2));
+        commitPayments(1);
+        events.runFor(1000);
+        divergeFollower(1);
+        divergeFollower(3);
+
+        CompletableFuture<Reply> reply =
+                sendCall(1, new Command.Append(RecordBatch.encode(SESSION, 1, List.of(createOddTransfer()))));
+
+        assertThat(awaitReply(reply)).isInstanceOf(Reply.Failure.class);
+        silence.heal();
+        startDefaultCluster();
+    }
+
+    @Test
+    void copyOfTheLeaderConfirmsResultsOnceNoOtherVoterRuns() {
+        startCluster(Profile.createFixed(1).withNodes(3, 3));
+        installUnconfirmedSnapshots(List.of(3), List.of(2));
+        commitPayments(1);
+        events.runFor(1000);
+
+        cluster.getNode(2).getProcess().pause();
+        CompletableFuture<Reply> reply = sendAppend(1, 1);
+        events.runFor(1000);
+
+        assertThat(reply).isCompletedWithValueMatching(Reply.Applied.class::isInstance);
+        startDefaultCluster();
+    }
+
+    @Test
     void confirmedCopiesOutvoteTheirDonor() {
         startCluster(Profile.createFixed(1).withNodes(3, 3));
         for (int nodeId : List.of(2, 3)) {

@@ -12,6 +12,7 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Wraps the ledger so that a fault can falsify its hash, its results or its memory, and adds {@link FanOut}. */
@@ -24,6 +25,7 @@ final class DivergentMachine implements InvocationHandler {
     private boolean invertsTransfers;
     private boolean corrupted;
     private boolean failsRecovery;
+    private boolean omitsRecoveredMessages;
     private Consumer<byte[]> queryResultListener = result -> {};
 
     private DivergentMachine(StateMachine delegate, Runnable applyListener) {
@@ -57,6 +59,11 @@ final class DivergentMachine implements InvocationHandler {
         of(replica).failsRecovery = failsRecovery;
     }
 
+    /** Makes {@link StateMachine#recoverMessages} find no messages. */
+    static void omitRecoveredMessages(Replica replica) {
+        of(replica).omitsRecoveredMessages = true;
+    }
+
     static void observeQueryResults(Replica replica, Consumer<byte[]> listener) {
         of(replica).queryResultListener = listener;
     }
@@ -83,6 +90,9 @@ final class DivergentMachine implements InvocationHandler {
         }
         if (failsRecovery && method.getName().equals("recoverMessages")) {
             throw new IllegalStateException("injected failure of recoverMessages");
+        }
+        if (omitsRecoveredMessages && method.getName().equals("recoverMessages")) {
+            return List.of();
         }
         if (invertsTransfers
                 && method.getName().equals("apply")

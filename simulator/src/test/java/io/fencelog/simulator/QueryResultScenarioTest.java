@@ -10,7 +10,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -41,16 +44,17 @@ class QueryResultScenarioTest extends Scenario {
         });
         Request query = new Request.Query(LedgerQuery.encodeBalances(
                 LongStream.rangeClosed(1, LedgerQuery.MAX_ACCOUNTS).toArray()));
-        List<Reply> replies = new ArrayList<>();
+        SortedMap<Integer, Reply> repliesByQuery = new TreeMap<>();
         int queryCount = 2000;
         long startMillis = events.getNowMillis();
 
-        leader.submit(node -> Collections.nCopies(queryCount, query)
-                .forEach(copy -> getReplica(1).serve(copy, replies::add)));
-        simulation.waitUntil("queries-answered", () -> replies.size() == queryCount);
+        leader.submit(node -> IntStream.range(0, queryCount)
+                .forEach(index -> getReplica(1).serve(query, reply -> repliesByQuery.put(index, reply))));
+        simulation.waitUntil("queries-answered", () -> repliesByQuery.size() == queryCount);
 
         assertThat(Collections.max(executionMillis) - startMillis).isBetween(900L, 1200L);
-        assertThat(replies.subList(executionMillis.size(), queryCount))
+        assertThat(repliesByQuery.headMap(executionMillis.size()).values()).allMatch(Reply.Value.class::isInstance);
+        assertThat(repliesByQuery.tailMap(executionMillis.size()).values())
                 .isNotEmpty()
                 .allMatch(reply -> reply instanceof Reply.Failure failure
                         && failure.code() == ErrorCode.UNAVAILABLE

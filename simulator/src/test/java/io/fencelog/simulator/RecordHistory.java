@@ -33,7 +33,6 @@ final class RecordHistory {
     private final Map<String, RequestId> lastIdByClient = new HashMap<>();
     private final Map<ByteBuffer, RequestId> idByPayload = new HashMap<>();
     private final Set<RequestId> neverIds = new HashSet<>();
-    private final List<ByteBuffer> divergedQueryResults = new ArrayList<>();
     private boolean resultsChecked = true;
 
     RecordHistory(int shard, LedgerModel ledger, Coverage coverage) {
@@ -45,19 +44,6 @@ final class RecordHistory {
     /** A diverged replica stores wrong results. Verdicts are checked regardless. */
     void setResultsChecked(boolean checked) {
         resultsChecked = checked;
-    }
-
-    void addDivergedQueryResult(byte[] result) {
-        divergedQueryResults.add(ByteBuffer.wrap(result));
-    }
-
-    int getDivergedQueryCount() {
-        return divergedQueryResults.size();
-    }
-
-    /** Returns whether the machine of a diverged leader answered a query after its first {@code skippedCount} with {@code result}. */
-    boolean isDivergedQueryResult(byte[] result, int skippedCount) {
-        return divergedQueryResults.lastIndexOf(ByteBuffer.wrap(result)) >= skippedCount;
     }
 
     LedgerModel getLedger() {

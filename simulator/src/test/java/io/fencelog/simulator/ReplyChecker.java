@@ -23,7 +23,6 @@ final class ReplyChecker {
     private final Message.Call call;
     private final Coverage coverage;
     private final long arrivalEndOffset;
-    private final int arrivalDivergedQueryCount;
     private final long arrivalMetadataVersion;
     private final boolean wasKeySettled;
 
@@ -32,7 +31,6 @@ final class ReplyChecker {
         this.call = call;
         this.coverage = coverage;
         history = log.getHistory();
-        arrivalDivergedQueryCount = history.getDivergedQueryCount();
         arrivalEndOffset = history.getEndOffset();
         arrivalMetadataVersion = isMetadataRead()
                 ? MetadataCodec.decode(log.getState().query(new byte[0])).version()
@@ -62,9 +60,7 @@ final class ReplyChecker {
             checkProperty("linearizable-read", version >= arrivalMetadataVersion, reply);
         } else if (request instanceof Request.Query) {
             byte[] result = ((Reply.Value) reply).bytes();
-            if (!history.isDivergedQueryResult(result, arrivalDivergedQueryCount)) {
-                history.getLedger().checkBalances(LedgerQuery.decodeBalances(result), arrivalEndOffset);
-            }
+            history.getLedger().checkBalances(LedgerQuery.decodeBalances(result), arrivalEndOffset);
         } else if (reply instanceof Reply.ShardInfo info) {
             checkProperty("linearizable-read", info.endOffset() >= arrivalEndOffset, reply);
         }

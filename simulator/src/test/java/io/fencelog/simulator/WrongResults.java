@@ -120,7 +120,6 @@ final class WrongResults {
         Trace.LOG.info("diverging leader={} of shard={}", leader.id, source);
         divergedReplica = leader.findReplica(source).orElseThrow();
         DivergentMachine.invertOddTransfers(divergedReplica);
-        DivergentMachine.observeQueryResults(divergedReplica, cluster.getHistory(source)::addDivergedQueryResult);
         return leader;
     }
 

@@ -109,7 +109,10 @@ public final class ClusterAdmin {
                 .thenCompose(reply -> {
                     Reply.ShardInfo info = (Reply.ShardInfo) reply;
                     Limits.checkRange("trimBeforeOffset", trimBeforeOffset, 0, info.endOffset());
-                    return log.call(shard, new Command.ResumeMessages(Math.min(trimBeforeOffset, info.getTrimLimit()), info.generation()));
+                    return log.call(
+                            shard,
+                            new Command.ResumeMessages(
+                                    Math.min(trimBeforeOffset, info.getTrimLimit()), info.generation()));
                 })
                 .thenApply(reply -> ((Reply.ShardInfo) reply).toDescription(shard));
     }

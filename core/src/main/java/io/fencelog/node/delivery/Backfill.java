@@ -5,8 +5,10 @@ import io.fencelog.api.ShardMessage;
 import io.fencelog.api.internal.MachineFailures;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.Reply;
+import io.fencelog.replica.MessageRecovery;
 import io.fencelog.replica.messages.MessageQueue;
 import io.fencelog.replica.state.ShardState;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -22,7 +24,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>All destinations share a pass over the log. The missing messages are usually recent, so the first pass reads only the
  * tail, and each further one eight times as much. Only a pass that has seen every retained record in which a message could
- * be may skip that message.
+ * be may skip that message. A page takes effect only once a majority has rebuilt the same messages from it.
  */
 final class Backfill {
     private static final Logger LOG = LoggerFactory.getLogger(Backfill.class);
@@ -110,25 +112,54 @@ final class Backfill {
 
     private void onPageRead(Reply reply) {
         reading = false;
-        removeParticipants(participant -> !participant.isCurrent());
         if (!(reply instanceof Reply.Entries page)) {
             nextOffset = Math.max(nextOffset, source.replica.getState().getTrimOffset());
             retryMillis = source.host.getNowMillis() + RETRY_MILLIS;
             return;
         }
+        List<ShardMessage> messages = new ArrayList<>();
+        byte[] hash;
         try {
-            for (AppliedEntry entry : page.entries()) {
-                source.replica.getState().createMessageFinder().recoverMessages(entry, this::onMessageRecovered);
-                nextOffset = entry.getEndOffset();
-            }
+            hash = MessageRecovery.recoverPage(source.replica.getState(), page.entries(), message -> {
+                if (participantsByDestination.containsKey(message.destinationShard())) {
+                    Limits.checkRecord(message.key().length, message.payload().length);
+                    // The machine may reuse its arrays.
+                    messages.add(new ShardMessage(
+                            message.destinationShard(),
+                            message.pairNumber(),
+                            message.key().clone(),
+                            message.payload().clone()));
+                }
+            });
         } catch (Throwable exception) {
             MachineFailures.rethrowIfFatal(exception);
-            LOG.error("shard={}: recoverMessages failed at offset={}", source.getShard(), nextOffset, exception);
+            LOG.error(
+                    "shard={}: recoverMessages failed in the page at offset={}",
+                    source.getShard(),
+                    nextOffset,
+                    exception);
             // The call changes no state, and would fail on the next leader too. So only these pairs wait, and the pass
             // is repeated.
             removeParticipants(participant -> true);
             retryMillis = source.host.getNowMillis() + FAILURE_RETRY_MILLIS;
             return;
+        }
+        reading = true;
+        source.replica.confirmRecovery(page.entries(), hash, isConfirmed -> {
+            reading = false;
+            if (isConfirmed && !source.isClosed()) {
+                transmitPage(page.entries(), messages);
+            } else {
+                retryMillis = source.host.getNowMillis() + RETRY_MILLIS;
+            }
+        });
+    }
+
+    private void transmitPage(List<AppliedEntry> entries, List<ShardMessage> messages) {
+        removeParticipants(participant -> !participant.isCurrent());
+        messages.forEach(this::onMessageRecovered);
+        if (!entries.isEmpty()) {
+            nextOffset = entries.get(entries.size() - 1).getEndOffset();
         }
         for (Participant participant : participantsByDestination.values()) {
             transmitRecovered(participant);
@@ -151,7 +182,6 @@ final class Backfill {
         }
         skipThrough(participant, Math.min(participant.lastNumber, message.pairNumber() - 1));
         if (message.pairNumber() <= participant.lastNumber) {
-            Limits.checkRecord(message.key().length, message.payload().length);
             participant.messages.add(message.key(), message.key().length, message.payload(), message.payload().length);
         }
     }

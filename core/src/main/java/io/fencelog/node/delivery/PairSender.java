@@ -253,7 +253,7 @@ final class PairSender {
         startProbing();
     }
 
-    /** Returns the last pair number that may be transmitted. Dropped messages are recovered from the records, and need no wait. */
+    /** Returns the last pair number that may be transmitted. {@link Backfill} confirms the dropped messages itself. */
     private long getConfirmedCount() {
         return Math.max(source.getConfirmedCount(route.destinationShard), pair.getDroppedCount());
     }

@@ -66,6 +66,10 @@ final class ShardSender {
         return replica.getShard();
     }
 
+    boolean isClosed() {
+        return closed;
+    }
+
     long getConfirmedCount(int destination) {
         return confirmedCounts[destination];
     }

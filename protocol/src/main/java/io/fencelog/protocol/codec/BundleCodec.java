@@ -27,7 +27,9 @@ import org.jspecify.annotations.Nullable;
  * AppendReply:   int64 bootId, int8 accepted, int64 index, int64 indexTerm, int64 readRound, int8 recovering,
  *                int8 rejoinRequested, int8 historyComplete
  * ResultQuery:   int64 index
- * ResultReport:  int64 index, int64 resultsHash, int32 backlogMillis
+ * ResultReport:  int64 index, int64 resultsHash, int32 backlogMillis, int8 copied
+ * QueryCheck:    int64 index, int64 checkId, int64 answerHash, int8 recovery, int32 length, query
+ * QueryReport:   int64 checkTerm, int64 checkId, int64 index, int64 answerHash, int8 copied, int32 length, answer
  * </pre>
  */
 final class BundleCodec {
@@ -38,6 +40,8 @@ final class BundleCodec {
     private static final byte APPEND_REPLY = 1;
     private static final byte RESULT_QUERY = 2;
     private static final byte RESULT_REPORT = 3;
+    private static final byte QUERY_CHECK = 4;
+    private static final byte QUERY_REPORT = 5;
 
     private final BundleEncoder encoder = new BundleEncoder();
     private final BundleDecoder decoder = new BundleDecoder();
@@ -90,6 +94,15 @@ final class BundleCodec {
             buffer.putLong(query.index());
         } else if (row instanceof RaftMessage.ResultReport report) {
             buffer.putLong(report.index()).putLong(report.resultsHash()).putInt(report.backlogMillis());
+            buffer.put(toFlag(report.copied()));
+        } else if (row instanceof RaftMessage.QueryCheck check) {
+            buffer.putLong(check.index()).putLong(check.checkId()).putLong(check.answerHash());
+            buffer.put(toFlag(check.recovery()));
+            encodeBytes(check.query());
+        } else if (row instanceof RaftMessage.QueryReport report) {
+            buffer.putLong(report.checkTerm()).putLong(report.checkId()).putLong(report.index());
+            buffer.putLong(report.answerHash()).put(toFlag(report.copied()));
+            encodeBytes(report.answer());
         }
     }
 
@@ -98,6 +111,10 @@ final class BundleCodec {
             return APPEND_ENTRIES;
         } else if (row instanceof RaftMessage.AppendReply) {
             return APPEND_REPLY;
+        } else if (row instanceof RaftMessage.QueryCheck) {
+            return QUERY_CHECK;
+        } else if (row instanceof RaftMessage.QueryReport) {
+            return QUERY_REPORT;
         }
         return row instanceof RaftMessage.ResultQuery ? RESULT_QUERY : RESULT_REPORT;
     }
@@ -110,9 +127,46 @@ final class BundleCodec {
             case RESULT_QUERY -> new RaftMessage.ResultQuery(bytes.getInt(), bytes.getLong(), bytes.getLong());
             case RESULT_REPORT ->
                 new RaftMessage.ResultReport(
-                        bytes.getInt(), bytes.getLong(), bytes.getLong(), bytes.getLong(), bytes.getInt());
+                        bytes.getInt(),
+                        bytes.getLong(),
+                        bytes.getLong(),
+                        bytes.getLong(),
+                        bytes.getInt(),
+                        bytes.get() != 0);
+            case QUERY_CHECK ->
+                new RaftMessage.QueryCheck(
+                        bytes.getInt(),
+                        bytes.getLong(),
+                        bytes.getLong(),
+                        bytes.getLong(),
+                        bytes.getLong(),
+                        bytes.get() != 0,
+                        decodeBytes(bytes));
+            case QUERY_REPORT ->
+                new RaftMessage.QueryReport(
+                        bytes.getInt(),
+                        bytes.getLong(),
+                        bytes.getLong(),
+                        bytes.getLong(),
+                        bytes.getLong(),
+                        bytes.getLong(),
+                        bytes.get() != 0,
+                        decodeBytes(bytes));
             default -> throw new IllegalArgumentException("a bundle has a row of unknown type=" + type);
         };
+    }
+
+    private void encodeBytes(byte[] array) {
+        reserveBytes(Integer.BYTES + array.length);
+        buffer.putInt(array.length).put(array);
+    }
+
+    private static byte[] decodeBytes(ByteBuffer bytes) {
+        int length = bytes.getInt();
+        Limits.checkRange("array length", length, 0, bytes.remaining());
+        byte[] array = new byte[length];
+        bytes.get(array);
+        return array;
     }
 
     private void reserveBytes(int byteCount) {

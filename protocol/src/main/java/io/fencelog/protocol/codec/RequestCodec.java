@@ -53,14 +53,14 @@ import io.fencelog.protocol.codec.sbe.ReplayDecoder;
 import io.fencelog.protocol.codec.sbe.ReplayEncoder;
 import io.fencelog.protocol.codec.sbe.ResolveDecoder;
 import io.fencelog.protocol.codec.sbe.ResolveEncoder;
+import io.fencelog.protocol.codec.sbe.ResumeMessagesDecoder;
+import io.fencelog.protocol.codec.sbe.ResumeMessagesEncoder;
 import io.fencelog.protocol.codec.sbe.SessionReadDecoder;
 import io.fencelog.protocol.codec.sbe.SessionReadEncoder;
 import io.fencelog.protocol.codec.sbe.SetCheckpointDecoder;
 import io.fencelog.protocol.codec.sbe.SetCheckpointEncoder;
 import io.fencelog.protocol.codec.sbe.TransferLeaderDecoder;
 import io.fencelog.protocol.codec.sbe.TransferLeaderEncoder;
-import io.fencelog.protocol.codec.sbe.ResumeMessagesDecoder;
-import io.fencelog.protocol.codec.sbe.ResumeMessagesEncoder;
 import io.fencelog.protocol.codec.sbe.TrimDecoder;
 import io.fencelog.protocol.codec.sbe.TrimEncoder;
 import java.util.Objects;
@@ -169,7 +169,9 @@ final class RequestCodec {
         } else if (request instanceof Command.Trim trim) {
             output.begin(trimEncoder).beforeOffset(trim.beforeOffset()).generation(trim.generation());
         } else if (request instanceof Command.ResumeMessages resume) {
-            output.begin(resumeMessagesEncoder).trimBeforeOffset(resume.trimBeforeOffset()).generation(resume.generation());
+            output.begin(resumeMessagesEncoder)
+                    .trimBeforeOffset(resume.trimBeforeOffset())
+                    .generation(resume.generation());
         } else if (request instanceof Command.SetCheckpoint setCheckpoint) {
             output.begin(setCheckpointEncoder)
                     .checkpointOffset(setCheckpoint.offset())

@@ -41,7 +41,11 @@ class CommandBodyTest {
                     .usingRecursiveComparison()
                     .ignoringFields("key")
                     .ignoringFieldsMatchingRegexes(
-                            command instanceof Command.SetCheckpoint || command instanceof Command.Trim || command instanceof Command.ResumeMessages ? "readIndex|generation" : "")
+                            command instanceof Command.SetCheckpoint
+                                            || command instanceof Command.Trim
+                                            || command instanceof Command.ResumeMessages
+                                    ? "readIndex|generation"
+                                    : "")
                     .isEqualTo(command);
         }
     }

@@ -42,7 +42,8 @@ final class RetentionRoutes {
         return readAndCheckOffset(exchange, "beforeOffset", beforeOffset, Generation.UNSPECIFIED)
                 .thenCompose(info -> {
                     long trimLimit = exchange.getCondition("trimLimit", 0, info.getTrimLimit());
-                    return callForDescription(exchange, new Command.Trim(Math.min(beforeOffset, trimLimit), generation));
+                    return callForDescription(
+                            exchange, new Command.Trim(Math.min(beforeOffset, trimLimit), generation));
                 });
     }
 

@@ -1,0 +1,139 @@
+package io.fencelog.replica;
+
+import io.fencelog.api.Limits;
+import io.fencelog.protocol.RaftMessage;
+import io.fencelog.replica.state.ShardState;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.zip.CRC32C;
+
+/**
+ * Runs the checks of {@link UnconfirmedQueries} between two entries, on the thread that applies them, so that no apply pauses.
+ * It drops what exceeds its memory, and the leader repeats that.
+ *
+ * <p>Invariant: the fields after {@link #maxBytes} are lent with the state, and the others belong to the event loop.
+ */
+final class QueryRunner {
+    private static final int OBJECT_BYTES = 128;
+    private static final byte[] NO_ANSWER = new byte[0];
+
+    private final List<RaftMessage.QueryCheck> receivedChecks = new ArrayList<>();
+    private List<Answer> collectedAnswers = new ArrayList<>();
+
+    /** An upper bound of the size of the checks that have not run. */
+    private long queuedBytes;
+
+    private long term;
+    private final long maxBytes;
+
+    private final NavigableSet<RaftMessage.QueryCheck> scheduledChecks = new TreeSet<>(
+            Comparator.comparingLong(RaftMessage.QueryCheck::index).thenComparingLong(RaftMessage.QueryCheck::checkId));
+    private final List<Answer> answers = new ArrayList<>();
+    private long scheduledBytes;
+    private long scheduledTerm;
+    private long answerBytes;
+
+    /** The outcome of {@code check} after the entry at {@code index}, with the fields of a {@link RaftMessage.QueryReport}. */
+    @SuppressWarnings("ArrayRecordComponent")
+    record Answer(RaftMessage.QueryCheck check, long index, long hash, byte[] bytes) {}
+
+    QueryRunner(long maxBytes) {
+        this.maxBytes = maxBytes;
+    }
+
+    /** Returns the answer in an array of its own, because the machine may reuse its array. */
+    static byte[] runQuery(ShardState state, byte[] query) {
+        byte[] answer = state.query(query);
+        Limits.checkRange("query result length", answer.length, 0, Limits.MAX_PAYLOAD_BYTES);
+        return answer.clone();
+    }
+
+    /** Never returns {@link RaftMessage.QueryReport#FAILED}. */
+    static long hashAnswer(byte[] answer) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(answer);
+        return (answer.length + 1L) << Integer.SIZE | checksum.getValue();
+    }
+
+    /** Forgets the checks of earlier terms, whose indexes a recovery may have discarded. */
+    void setTerm(long currentTerm) {
+        if (currentTerm != term) {
+            term = currentTerm;
+            receivedChecks.clear();
+            collectedAnswers.clear();
+        }
+    }
+
+    void addCheck(RaftMessage.QueryCheck check) {
+        if (check.term() == term && queuedBytes < maxBytes) {
+            receivedChecks.add(check);
+            queuedBytes += countBytes(check);
+        }
+    }
+
+    boolean hasChecks() {
+        return queuedBytes > 0 || !collectedAnswers.isEmpty();
+    }
+
+    /** Returns the answers to the checks of the current term since the last call. */
+    List<Answer> takeAnswers() {
+        List<Answer> taken = collectedAnswers;
+        collectedAnswers = new ArrayList<>();
+        return taken;
+    }
+
+    /** Schedules the received checks, and runs those that are due. Requires that {@code state} is not lent. */
+    void synchronize(ShardState state, long appliedIndex) {
+        if (queuedBytes == 0) {
+            return;
+        }
+        if (scheduledTerm != term) {
+            scheduledTerm = term;
+            scheduledChecks.clear();
+            answers.clear();
+            scheduledBytes = 0;
+        }
+        for (RaftMessage.QueryCheck check : receivedChecks) {
+            scheduledBytes += scheduledChecks.add(check) ? countBytes(check) : 0;
+        }
+        receivedChecks.clear();
+        runChecks(state, appliedIndex);
+        collectedAnswers.addAll(answers);
+        answers.clear();
+        answerBytes = 0;
+        queuedBytes = scheduledBytes;
+    }
+
+    /** Runs the scheduled checks through {@code appliedIndex}. Called by the thread that has {@code state}. */
+    void runChecks(ShardState state, long appliedIndex) {
+        while (!scheduledChecks.isEmpty() && scheduledChecks.first().index() <= appliedIndex) {
+            RaftMessage.QueryCheck check = scheduledChecks.first();
+            scheduledChecks.remove(check);
+            scheduledBytes -= countBytes(check);
+            if (answerBytes < maxBytes) {
+                answers.add(runCheck(state, appliedIndex, check));
+            }
+        }
+    }
+
+    private Answer runCheck(ShardState state, long appliedIndex, RaftMessage.QueryCheck check) {
+        try {
+            byte[] answer = check.recovery()
+                    ? MessageRecovery.recoverPage(state, MessageRecovery.decodePage(check.query()), message -> {})
+                    : runQuery(state, check.query());
+            answerBytes += answer.length;
+            long hash = hashAnswer(answer);
+            return new Answer(check, appliedIndex, hash, hash == check.answerHash() ? NO_ANSWER : answer);
+        } catch (Throwable exception) {
+            // As on the leader, a failed query halts nothing.
+            return new Answer(check, appliedIndex, RaftMessage.QueryReport.FAILED, NO_ANSWER);
+        }
+    }
+
+    private static long countBytes(RaftMessage.QueryCheck check) {
+        return (long) OBJECT_BYTES + check.query().length;
+    }
+}

@@ -1,0 +1,128 @@
+package io.fencelog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencelog.api.ErrorCode;
+import io.fencelog.ledger.LedgerOperation;
+import io.fencelog.ledger.LedgerQuery;
+import io.fencelog.protocol.RaftMessage;
+import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A leader returns the answer to a query that a majority has computed. */
+class QueryConfirmationScenarioTest extends Scenario {
+    @AfterEach
+    void checkLeaderAndRepairMachines() {
+        assertThat(getReplica(1).isServing()).isTrue();
+        for (int nodeId : ALL_NODE_IDS) {
+            cluster.getNode(nodeId).findReplica(SHARD).ifPresent(replica -> {
+                assertThat(replica.getHaltReason()).isNull();
+                DivergentMachine.observeQueryResults(replica, result -> {});
+            });
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void wrongMinorityNeitherChangesNorDelaysTheAnswer(int nodeId) {
+        long expectedBalance = getBalance(awaitReply(sendQuery()));
+        falsifyAnswers(nodeId, 1);
+        falsifyAnswers(3, 1);
+
+        CompletableFuture<Reply> reply = sendQuery();
+        events.runFor(20);
+
+        assertThat(reply).isDone();
+        assertThat(getBalance(reply.join())).isEqualTo(expectedBalance);
+    }
+
+    @Test
+    void queryWithoutAMajorityForOneAnswerFailsAtOnce() {
+        ALL_NODE_IDS.forEach(nodeId -> falsifyAnswers(nodeId, nodeId));
+
+        CompletableFuture<Reply> reply = sendQuery();
+        events.runFor(20);
+
+        assertThat(reply)
+                .isCompletedWithValueMatching(
+                        value -> value instanceof Reply.Failure failure && failure.code() == ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void lostCheckIsRepeated() {
+        ActiveFault loss = network.dropPackets(packet -> packet.message() instanceof RaftMessage.QueryCheck);
+        CompletableFuture<Reply> reply = sendQuery();
+        commitPayments(3);
+        assertThat(reply).isNotDone();
+
+        loss.heal();
+
+        assertThat(awaitReply(reply)).isInstanceOf(Reply.Value.class);
+    }
+
+    @Test
+    void bareMajorityAnswersForABalanceThatEveryEntryChanges() {
+        network.delayPackets(packet -> packet.senderId() == 4 && packet.receiverId() == 1 ? 400 : 0);
+        crashNodes(List.of(5));
+        List<CompletableFuture<Reply>> replies = new ArrayList<>();
+        for (int round = 0; round < 200; round++) {
+            engine.submitPayment(Payment.create(simulation.context, new LedgerOperation.Deposit(getAccount(), 1), 0));
+            replies.add(sendQuery());
+            events.runFor(1);
+        }
+        events.runFor(20);
+
+        replies.forEach(reply -> assertThat(reply).isCompletedWithValueMatching(Reply.Value.class::isInstance));
+    }
+
+    @Test
+    void unconfirmedQueriesAreLimitedAndDelayNoOtherCall() {
+        ActiveFault loss = network.dropPackets(packet -> packet.message() instanceof RaftMessage.QueryReport);
+        List<Integer> answerSizes = new ArrayList<>();
+        DivergentMachine.observeQueryResults(getReplica(1), result -> answerSizes.add(result.length));
+        Request query = new Request.Query(LedgerQuery.encodeBalances(
+                LongStream.rangeClosed(1, LedgerQuery.MAX_ACCOUNTS).toArray()));
+        List<CompletableFuture<Reply>> replies =
+                Stream.generate(() -> serveOnLeader(query)).limit(200).toList();
+        events.runFor(50);
+        CompletableFuture<Reply> description = sendCall(1, new Request.Describe());
+        events.runFor(10);
+
+        assertThat(description).isCompletedWithValueMatching(Reply.ShardInfo.class::isInstance);
+        assertThat(answerSizes.stream().mapToInt(size -> size).sum()).isBetween(1 << 20, 4 << 20);
+        assertThat(awaitReply(sendAppend(1, 1))).isInstanceOf(Reply.Applied.class);
+        loss.heal();
+        replies.forEach(reply -> assertThat(awaitReply(reply)).isInstanceOf(Reply.Value.class));
+    }
+
+    private void falsifyAnswers(int nodeId, int error) {
+        DivergentMachine.observeQueryResults(getReplica(nodeId), result -> result[0] += (byte) error);
+    }
+
+    private static long getBalance(Reply reply) {
+        return LedgerQuery.decodeBalances(((Reply.Value) reply).bytes())[0];
+    }
+
+    private long getAccount() {
+        return cluster.getHistory(SHARD).getLedger().getAccount(0);
+    }
+
+    private CompletableFuture<Reply> sendQuery() {
+        return serveOnLeader(new Request.Query(LedgerQuery.encodeBalance(getAccount())));
+    }
+
+    private CompletableFuture<Reply> serveOnLeader(Request request) {
+        CompletableFuture<Reply> reply = new CompletableFuture<>();
+        cluster.getNode(1).getProcess().submit(node -> getReplica(1).serve(request, reply::complete));
+        return reply;
+    }
+}
