@@ -81,7 +81,7 @@ final class KeyAbandonment {
             }
             visitedKeyCount = index == visitedIndex + 1 ? visitedKeyCount : 0;
             visitedIndex = index;
-            LoggedKeys.visitVerdicts(applied, (id, verdict) -> {
+            LoggedKeys.visitVerdicts(applied, state, (id, verdict) -> {
                 repairs.restoreVerdict(id, verdict);
                 visitedIdHash = KeyState.extendIdHash(visitedIdHash, id);
                 // A command for an expired key took no ordinal, unless it produced a record.

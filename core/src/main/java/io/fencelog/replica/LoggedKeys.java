@@ -9,6 +9,7 @@ import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.RecordBatch;
+import io.fencelog.replica.state.ShardState;
 import io.fencelog.storage.keys.KeyLookup;
 import java.util.HashMap;
 import java.util.Map;
@@ -20,11 +21,14 @@ final class LoggedKeys {
     private LoggedKeys() {}
 
     /** Passes on, in the order of the commands, each verdict that applying the entry produced, or would have produced for a key that had not expired. */
-    static void visitVerdicts(AppliedEntry applied, BiConsumer<KeyId, KeyLookup.Settled> visitor) {
+    static void visitVerdicts(AppliedEntry applied, ShardState state, BiConsumer<KeyId, KeyLookup.Settled> visitor) {
         Map<KeyId, KeyLookup.Settled> recordVerdicts = new HashMap<>();
         for (AppliedRecordCursor records = new AppliedRecordCursor(applied); records.next(); ) {
             if (KeyId.isKeyEpoch(records.getBatch().getEpoch())) {
-                recordVerdicts.put(KeyId.of(records.getBatch()), KeyLookup.Settled.ofRecord(records));
+                recordVerdicts.put(
+                        KeyId.of(records.getBatch()),
+                        KeyLookup.Settled.ofRecord(
+                                records, state.getMachineVersions().getStartOffset()));
             }
         }
         RecordBatch batch = new RecordBatch();

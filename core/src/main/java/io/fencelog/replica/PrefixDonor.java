@@ -194,7 +194,7 @@ final class PrefixDonor {
         }
 
         private void subtractKeys(AppliedEntry applied) {
-            LoggedKeys.visitVerdicts(applied, (id, verdict) -> keyCount--);
+            LoggedKeys.visitVerdicts(applied, replica.getState(), (id, verdict) -> keyCount--);
             for (CommandCursor commands = new CommandCursor(applied.entry()); commands.next(); ) {
                 if (CommandType.findById(commands.getType()) == CommandType.ABANDON_KEYS) {
                     // The empty runs would hide a loss that the surviving log has not recorded.

@@ -52,6 +52,20 @@ class KeyRestorationScenarioTest extends KeyScenario {
     }
 
     @Test
+    void paddedKeyOfFormat4KeepsItsSpelling() {
+        KeyedPayment logged = new KeyedPayment(createPayment(SHARD), "0".repeat(24) + "ab");
+        settle(logged.createAppend());
+        loseRuns(ALL_NODE_IDS);
+
+        callWithRetries(createAbandonment(1), SHARD);
+
+        // The checks of a socket's replies allow no INVALID_REQUEST.
+        CompletableFuture<Reply> reply = new CompletableFuture<>();
+        getReplica(1).serve(new KeyedPayment(logged.payment(), "0".repeat(24) + "AB").createAppend(), reply::complete);
+        assertThat(awaitAnswer(reply)).isEqualTo(ErrorCode.INVALID_REQUEST);
+    }
+
+    @Test
     void completeRestorationRefusesNoNewKey() {
         commitKeys(5, this::createKeyed);
         loseRuns(ALL_NODE_IDS);

@@ -30,8 +30,15 @@ public sealed interface KeyLookup {
 
         /** Returns the verdict of the current record of {@code records}. */
         public static Settled ofRecord(AppliedRecordCursor records) {
-            return new Settled(
-                    records.getOffset(), PayloadHash.computeStoredDigest(records.getBatch()), records.copyResult());
+            return ofRecord(records, 0);
+        }
+
+        /** As {@link #ofRecord(AppliedRecordCursor)}, on a shard that has logged format 4 from {@code format4Offset} on. */
+        public static Settled ofRecord(AppliedRecordCursor records, long format4Offset) {
+            byte[] digest = records.getOffset() < format4Offset
+                    ? PayloadHash.computeEarlierDigest(records.getBatch())
+                    : PayloadHash.computeDigest(records.getBatch());
+            return new Settled(records.getOffset(), digest, records.copyResult());
         }
 
         public boolean isFence() {

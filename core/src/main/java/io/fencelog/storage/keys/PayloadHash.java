@@ -25,8 +25,8 @@ public final class PayloadHash {
         return computeDigest(batch, PaddedSpelling::upperCaseMask);
     }
 
-    /** Like {@link #computeDigest}, for a record of any format. Format 3 logged every spelling in lower case, so that proves none. */
-    public static byte[] computeStoredDigest(RecordBatch batch) {
+    /** Like {@link #computeDigest}, for a record of an earlier format. Format 3 logged every spelling in lower case, so that proves none. */
+    public static byte[] computeEarlierDigest(RecordBatch batch) {
         return computeDigest(
                 batch,
                 spelling -> spelling.upperCaseMask() == 0 ? PaddedSpelling.UNKNOWN_MASK : spelling.upperCaseMask());
