@@ -20,6 +20,16 @@ A shard holds at most 4 MiB of queries and answers, and all shards of a node 16 
 
 Every voter runs every query, so a slow one now delays all nodes of its shard, and each query takes another round trip. A query whose answers have no majority gets `UNAVAILABLE`. A query that throws on the leader still fails without a vote.
 
+Five nodes and a Java client shared three cores of a busy machine, with one shard, the C1 compiler and no writes. The client read one balance in a closed loop for 3 s. These are two alternating runs of each version, so they show only the rough size:
+
+| | Before | After |
+| --- | --- | --- |
+| One call at a time, median | 0.46 and 0.58 ms | 0.86 and 0.91 ms |
+| One call at a time, p99 | 1.6 and 2.5 ms | 3.3 and 3.9 ms |
+| 256 at a time, queries per second | 86,000 and 38,000 | 35,000 and 28,000 |
+
+An earlier run of the old version alone had 1.3 ms, 3.8 ms and 39,000.
+
 ## Tests
 
 In `QueryConfirmationScenarioTest`, the cases of a wrong leader and of no majority failed without the fix. The simulator's `ReplyChecker` no longer exempts a diverged leader's answers.
