@@ -5,6 +5,7 @@ A model found this in the manual, which admitted it. A leader whose state machin
 `UnconfirmedReplies` now holds each reply with results until a majority has reported the same hash of all results at that index or a later one.
 The query also announces the commit, and a follower applies up to 16 KiB at once on its event loop.
 `ResultConfirmationScenarioTest`, `DivergenceTest` and `diverged-leader-returns-wrong-result` show it.
+With the confirmation switched off, four of the six cases of `ResultConfirmationScenarioTest` fail, one of them with a wrong verdict.
 
 Each write takes another round trip and the followers' apply. A bare majority with one diverged replica answers nothing. The first version had these faults:
 
