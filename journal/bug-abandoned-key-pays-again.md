@@ -1,4 +1,4 @@
-# An abandoned key paid again although its record was retained
+# Partly open: an abandoned key paid again
 
 A model found it, by independent tests of cases that the manual and a review of the code suggested. After `keys reconcile --abandon-before`, the replay that the
 manual ordered paid a retained deposit again. If a node with the keys was down during the command, the verdict afterwards depended on which node led.

@@ -1,4 +1,4 @@
-# Two ambiguities in a key's identity
+# Partly open: two ambiguities in a key's identity
 
 A model found both in the manual, which admits them. In each, the same calls require two different answers.
 

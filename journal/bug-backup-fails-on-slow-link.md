@@ -1,6 +1,6 @@
 # A backup of eight shards failed on a link of 1 MB/s
 
-A model found it as a tester. A backup of 50 MB transferred 105 MB and then failed with a timeout.
+A model found it in an independent test. A backup of 50 MB transferred 105 MB and then failed with a timeout.
 
 Eight chunks of 1 MiB were in flight whatever the bandwidth. Their calls timed out and were sent again, behind their own replies.
 `FetchWindow` now starts with four, halves that number after a fetch of over 2 s, down to two, and adds one after a large chunk that took under 1 s, up to eight.

@@ -1,4 +1,4 @@
-# A copy of the leader's state confirmed that leader's wrong results
+# Partly open: a copy of the leader's state confirmed that leader's wrong results
 
 A model suspected this from the code, and a directed simulation confirmed it. Of three voters, one had installed the leader's snapshot, which no majority had confirmed.
 Both computed the same wrong result, and the leader released it although the third voter was running and disagreed.

@@ -1,4 +1,4 @@
-# After a recovery, a delayed trim deleted new records, and a delayed checkpoint change undid a later one
+# Partly open: after a recovery, a delayed trim deleted new records, and a delayed checkpoint change undid a later one
 
 A model found this in an independent test of the clients. A caller read its condition, the shard was restored from an earlier copy, and a copy of the request arrived afterwards.
 The trim deleted 50 records that were acknowledged after the recovery. The deletion removed a checkpoint that was saved after it.

@@ -1,6 +1,6 @@
-# A delayed fence or opening ended a later session after a recovery
+# Partly open: a delayed fence or opening ended a later session after a recovery
 
-A model suspected it as a tester, and another reproduced it. A recovery rolled a client's home shard back from epoch 3 to 1. A delayed HTTP fence with
+A model suspected it in an independent test, and another reproduced it. A recovery rolled a client's home shard back from epoch 3 to 1. A delayed HTTP fence with
 `expectedEpoch=1` then matched again, and ended the session of epoch 3 on the shard that had lost nothing.
 
 The condition was compared only with the home shard. While its epoch predates its last loss of history, `ClientEpochs` now also reads the highest epoch that the

@@ -1,4 +1,4 @@
-# A delayed checkpoint raise without a condition replaces a later save
+# Open: a delayed checkpoint raise without a condition replaces a later save
 
 A model found this in an independent test of the HTTP API. A `PUT` of offset 100 without `readIndex` is delayed, the consumer resumes from offset 50 and saves that, and the first `PUT` arrives. A trim then deletes offsets 50 to 99.
 

@@ -1,4 +1,4 @@
-# An expired cancellation made `--abandon-before` log a loss although the log was complete
+# Partly open: an expired cancellation made `--abandon-before` log a loss although the log was complete
 
 A model found this in an independent test of related fixes: the shard then refused every new key. `KeyAbandonment` counts the keys in the log to see which ordinals it has restored.
 A Resolve takes no ordinal if its key has expired by then, and the scan knows only today's horizon, so it counted none that has expired since.

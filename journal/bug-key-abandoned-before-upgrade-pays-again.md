@@ -1,4 +1,4 @@
-# A key that 1e01aa45 abandoned paid again
+# Partly open: a key that 1e01aa45 abandoned paid again
 
 A model found this in an independent test of related fixes. That release filled a gap with an empty run, and restored nothing. After the upgrade, `KeyAbandonment` saw no gap, so even a repeated
 `--abandon-before` left the keys of retained records absent: a balance of 201 for 101.

@@ -1,4 +1,4 @@
-# A leader alone rebuilt the messages that a destination had lost
+# Partly open: a leader alone rebuilt the messages that a destination had lost
 
 A model suspected this from the code, and a directed simulation confirmed it. A leader whose `recoverMessages` found nothing skipped five credits that the other replicas would have rebuilt.
 

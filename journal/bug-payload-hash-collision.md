@@ -1,4 +1,4 @@
-# A chosen payload passed as a key's repetition
+# Partly open: a chosen payload passed as a key's repetition
 
 A model found it, by an independent test of keys and credits. A repeated key with another payee and amount got `ok` and `credited: true`, although nobody paid that payee.
 

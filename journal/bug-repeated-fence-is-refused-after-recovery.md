@@ -1,6 +1,6 @@
 # A repeated fence was refused after any recovery
 
-A model found it as a tester. An HTTP fence left a shard pending, an unrelated shard was recovered, and the repetition got
+A model found it in an independent test. An HTTP fence left a shard pending, an unrelated shard was recovered, and the repetition got
 `EPOCH_MISMATCH`, although no process had connected. The old process then committed on the pending shard.
 
 `EpochGrants` recognized a retry by the epoch that the command would get now, in the new generation. It now uses the generation of the

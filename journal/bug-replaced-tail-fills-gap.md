@@ -1,4 +1,4 @@
-# A replaced tail could fill a gap
+# Partly open: a replaced tail could fill a gap
 
 A model suspected it, by reading the fix for tails from before format 3. If every peer had lost the committed entries, a replica committed its own, as long as they had as many records.
 A simulated former leader did so with a replaced request, when its peers' answers were changed to report such a gap. It was not shown on processes.

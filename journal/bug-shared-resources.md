@@ -1,4 +1,4 @@
-# Three ways in which one caller affected others
+# Partly open: three ways in which one caller affected others
 
 The manual admitted these, and a model listed them as bugs.
 
@@ -13,5 +13,5 @@ many honest identities below that documented threshold too: nothing tells the tw
 
 `tools/reproductions/run dotted-client-ids-exhaust-state-limit --letters` shows that open case.
 
-IDs with a UUID, a ULID or a number before the dot now share the quota of those without a dot, also under TLS. The same script without `--letters` and
+IDs with a UUID, a ULID or a number before the dot now share the quota of those without a dot, [except under TLS](bug-dated-identities-share-client-id-quota.md). The same script without `--letters` and
 `ClientQuotaScenarioTest.generatedNamesLeaveRoomForOtherIdentities` show that.

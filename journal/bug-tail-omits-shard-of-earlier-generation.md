@@ -1,6 +1,6 @@
 # `tail --generation` omitted the shards that were not recovered
 
-A model found it as a tester. After a recovery of one shard, `tail` with the new generation printed nothing of the others, and no error.
+A model found it in an independent test. After a recovery of one shard, `tail` with the new generation printed nothing of the others, and no error.
 
 The command has one generation for all shards, but a shard that lost nothing keeps its own. It refuses a later one with the retriable
 `UNAVAILABLE`, because a leader that missed its recovery must do so, and a subscription retries without a limit.

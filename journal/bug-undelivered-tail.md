@@ -1,9 +1,9 @@
 # A donor without its BULK connection blocked a restarted majority
 
-**Found by** a tester, which was a model. `1e01aa45` has the bug too.
+**Found by** a model, in an independent test. `1e01aa45` has the bug too.
 
 **Symptom.** A leader stored one append that was never acknowledged. All nodes restarted while the fault proxy dropped that node's BULK frames.
-The other four stayed `recovering` until it was killed, in four of the tester's four runs of 20 to 25 s.
+The other four stayed `recovering` until it was killed, in four of four runs of 20 to 25 s.
 
 **Cause.** Answers to probes use the CONTROL connection, and log chunks used only BULK. So the donor never counted as a fault, and its tail never arrived.
 

@@ -1,4 +1,4 @@
-# A key of release 0.4.0 paid again after the upgrade
+# Partly open: a key of release 0.4.0 paid again after the upgrade
 
 A model found three ways, by independent tests of cases that other tests, the manual and a review of the code suggested.
 
