@@ -1,4 +1,4 @@
-# `unsafe-recover` did not return if every copy lacked keys
+# Partly open: `unsafe-recover` did not return if every copy lacked keys
 
 A model saw it once, in an independent test of the operator's procedures. The generation had started, but the command waited, by default for 30 minutes, until every running replica voted.
 A learner that lacks keys cannot vote, and the command made that exception only for missing records. It now makes it for keys too, so it may return while a leader still fetches keys.

@@ -1,4 +1,4 @@
-# The plain retry of a skipped orphan paid again
+# Partly open: the plain retry of a skipped orphan paid again
 
 A model found this by an independent test of recovery, in two drills under load. The payee's shard had trimmed an orphan, so the operator passed `--skip-orphans`. The transfer's caller had no answer, so nobody replayed it.
 After the opening, the caller's retry paid the payee a second time. A Resolve would have answered never.

@@ -1,4 +1,4 @@
-# The replay of an orphan that an earlier release skipped paid again
+# Partly open: the replay of an orphan that an earlier release skipped paid again
 
 A model found this in an independent test of recoveries.
 A cluster was upgraded from 1e01aa45 between `--skip-orphans` and the replays, and the payee got 2,500 for 1,250.
