@@ -4,7 +4,7 @@ info:
   version: '1'
   description: >-
     Every node serves every call. Only an outcome of committed or never settles a request: after an error or a timeout
-    it may still commit, so send it again under the same request ID or resolve it. A request with the header
+    it may still commit, so repeat it under the same key or request ID, or resolve it. A request with the header
     Fencelog-Instance-Id is refused by every cluster whose status has another instanceId.
 servers:
   - url: /
@@ -184,7 +184,7 @@ paths:
     get:
       operationId: readRecords
       tags: [log]
-      summary: Reads records at consecutive offsets
+      summary: Reads records at consecutive offsets, linearizably
       parameters:
         - $ref: '#/components/parameters/shard'
         - $ref: '#/components/parameters/from'
@@ -1023,7 +1023,7 @@ components:
     consumer: {name: consumer, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
     anyShard: {name: shard, in: path, required: true, description: '-1 is the metadata shard', schema: {type: integer, minimum: -1}}
     key: {name: key, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
-    replay: {name: replay, in: query, description: 'Repeats a lost request on a closed shard. Needs an idempotency key and the role admin', schema: {type: boolean}}
+    replay: {name: replay, in: query, description: 'Repeats a request that a recovery or restore has lost. Needs an idempotency key and the role admin', schema: {type: boolean}}
     idempotencyHeader: {name: Idempotency-Key, in: header, description: 'An idempotency key, quoted or not, in place of requestId', schema: {type: string}}
     idempotencyKey: {name: idempotencyKey, in: path, required: true, schema: {$ref: '#/components/schemas/IdempotencyKey'}}
     idempotencyKeyQuery: {name: idempotencyKey, in: query, required: true, schema: {$ref: '#/components/schemas/IdempotencyKey'}}
@@ -1047,7 +1047,7 @@ components:
     waitMillis:
       name: waitMillis
       in: query
-      description: How long to wait for a record. Only a read with 0 is linearizable
+      description: How long to wait for a record
       schema: {type: integer, minimum: 0, maximum: 30000, default: 0}
     readIndex:
       name: readIndex
