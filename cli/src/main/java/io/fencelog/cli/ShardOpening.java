@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,7 @@ final class ShardOpening {
     }
 
     void openShards(@Nullable Instant newKeysSince, Set<Integer> lostNodeIds, Output output) throws IOException {
-        List<Integer> unchangedShards = newKeysSince == null ? List.of() : findShardsOfOtherRecoveries();
+        List<Integer> unchangedShards = newKeysSince == null ? findReopenedShards() : findShardsOfOtherRecoveries();
         for (int shard : shards) {
             long timeMillis = newKeysSince == null || unchangedShards.contains(shard)
                     ? 0
@@ -35,18 +36,32 @@ final class ShardOpening {
             admin.openShard(shard, readGeneration(shard), timeMillis, lostNodeIds)
                     .join();
         }
-        output.printResult(
-                Map.of("shards", shards),
-                "Absent keys count as new on shards %s, except a UUIDv7 or ULID from before %s.%s"
-                        .formatted(
-                                shards.stream()
-                                        .filter(shard -> !unchangedShards.contains(shard))
-                                        .toList(),
-                                Objects.toString(newKeysSince, "the recovery"),
-                                unchangedShards.isEmpty()
-                                        ? ""
-                                        : " Shards " + unchangedShards
-                                                + " were opened after another recovery, and keep their time."));
+        List<Integer> changedShards = shards.stream()
+                .filter(shard -> !unchangedShards.contains(shard))
+                .toList();
+        StringJoiner text = new StringJoiner(" ");
+        if (!changedShards.isEmpty()) {
+            text.add("Absent keys count as new on shards %s, except a UUIDv7 or ULID from before %s."
+                    .formatted(changedShards, Objects.toString(newKeysSince, "the recovery")));
+        }
+        if (!unchangedShards.isEmpty()) {
+            text.add(
+                    "Shards " + unchangedShards + " were opened earlier, and keep any --new-keys-since that they got.");
+        }
+        output.printResult(Map.of("shards", shards), text.toString());
+    }
+
+    /** Returns the shards that have lost history, and are open again. */
+    private List<Integer> findReopenedShards() {
+        List<Integer> recoveredShards =
+                shards.stream().filter(shard -> readGeneration(shard) != 0).toList();
+        if (recoveredShards.isEmpty()) {
+            return recoveredShards;
+        }
+        ClusterMetadata metadata = admin.readMetadata().join();
+        return recoveredShards.stream()
+                .filter(shard -> !metadata.isClosed(shard))
+                .toList();
     }
 
     /** The time that follows the last lost request of one recovery may precede a lost request of another. */

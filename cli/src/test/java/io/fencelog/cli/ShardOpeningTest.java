@@ -38,6 +38,9 @@ class ShardOpeningTest {
             runCommand(cluster, ExitCode.USAGE, OPENING);
             runCommand(cluster, ExitCodes.SUCCESS, OPENING + " --shard 0");
             runCommand(cluster, ExitCodes.SUCCESS, DEPOSIT);
+            assertThat(runCommand(cluster, ExitCodes.SUCCESS, "keys reconcile --yes"))
+                    .doesNotContain("before the recovery")
+                    .contains("Shards [0, 1]");
         }
     }
 

@@ -96,8 +96,7 @@ final class StatusCollector {
         long acceptedMillis = metadataStore.getMetadata().getSetting(Setting.ACCEPTED_KEY_LOSS_MILLIS);
         List<String> problems = new ArrayList<>();
         for (Replica replica : replicas.getAll()) {
-            long lossMillis = replica.getState().getOrphans().getKeyLosses().values().stream()
-                    .reduce(0L, Math::max);
+            long lossMillis = replica.getState().getLatestKeyLossMillis();
             if (lossMillis > acceptedMillis) {
                 problems.add(
                         "shard %d has lost idempotency keys, and answers HISTORY_LOST for absent keys that may be among them; once no caller will repeat an earlier request, run `fencelog config set %s %d`"

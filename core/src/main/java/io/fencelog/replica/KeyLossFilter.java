@@ -107,7 +107,7 @@ final class KeyLossFilter {
         if (command instanceof Command.Append append && !losses.isEmpty()) {
             return findAppendLossMillis(append, losses, isReplay);
         }
-        return command instanceof Command.Resolve resolve && !isReplay ? findResolveLossMillis(resolve, losses) : 0;
+        return command instanceof Command.Resolve resolve && !isReplay ? findResolveLossMillis(resolve) : 0;
     }
 
     private long findAppendLossMillis(Command.Append append, Map<Integer, Long> losses, boolean isReplay) {
@@ -127,12 +127,9 @@ final class KeyLossFilter {
     }
 
     /** A Resolve names no destination. Unlike a message, its never cannot be disputed when an unreachable one returns. */
-    private long findResolveLossMillis(Command.Resolve resolve, Map<Integer, Long> losses) {
+    private long findResolveLossMillis(Command.Resolve resolve) {
         IdempotencyKey key = resolve.key();
-        long skipMillis = state.getOrphans().getSkippedShards().isEmpty() ? 0 : state.getLatestRecoveryMillis();
-        return key != null && isCorrection(key.text())
-                ? 0
-                : losses.values().stream().reduce(skipMillis, Math::max);
+        return key != null && isCorrection(key.text()) ? 0 : state.getLatestKeyLossMillis();
     }
 
     /** A time in the future shows that the caller's clock is wrong, or that the key holds no time. */

@@ -59,7 +59,7 @@ final class LeaderService {
         keys = new KeyRequests(replica, context, proposals, growth);
         openingReport = new OpeningReport(replica, context);
         orphans = new OrphanSearch(replica, context, proposals, keys);
-        orphanFilter = new OrphanFilter(replica, context, keys, orphans);
+        orphanFilter = new OrphanFilter(replica, context, proposals, keys, sessions, orphans);
         keyExpiry = new KeyExpiry(replica, context, proposals);
         keyAbandonment = new KeyAbandonment(replica, context, proposals);
         spellingScan = new SpellingScan(replica, context, proposals);

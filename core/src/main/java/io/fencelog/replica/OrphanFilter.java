@@ -11,14 +11,18 @@ import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.MessageRange;
 import io.fencelog.protocol.RecordBatch;
+import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.SessionId;
 import io.fencelog.replica.state.OrphanState;
 import io.fencelog.replica.state.RecoveryStage;
 import io.fencelog.replica.state.ShardState;
 import io.fencelog.storage.keys.KeyLookup;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -33,17 +37,27 @@ final class OrphanFilter {
     private static final Pattern REPAIR_GENERATION = Pattern.compile(MessageRepairs.KEY_PREFIX + "([0-9]{1,10}):");
 
     private final ShardState state;
+    private final int shard;
     private final KeyRequests keys;
+    private final SessionRequests sessions;
     private final OrphanSearch search;
     private final KeyLossFilter losses;
     private final RepairCheck repairs;
 
-    OrphanFilter(Replica replica, ReplicaContext context, KeyRequests keys, OrphanSearch search) {
+    OrphanFilter(
+            Replica replica,
+            ReplicaContext context,
+            ProposalQueue proposals,
+            KeyRequests keys,
+            SessionRequests sessions,
+            OrphanSearch search) {
+        shard = replica.getShard();
+        this.sessions = sessions;
         state = replica.getState();
         this.keys = keys;
         this.search = search;
         losses = new KeyLossFilter(state, context);
-        repairs = new RepairCheck(replica, context, keys);
+        repairs = new RepairCheck(replica, context, proposals);
     }
 
     /** As {@link KeyRequests#append}. */
@@ -73,7 +87,19 @@ final class OrphanFilter {
         } else if (isReplay && maySendTo(state.getOrphans().getSkippedShards(), append, idempotencyKey)) {
             storeLostKey(append, callback, appender);
         } else if (repairedId != null) {
-            repairs.checkRepair(append, repairedId, continueOnSuccess(callback, appender));
+            checkIfAbsent(append, consumer -> repairs.checkRepair(repairedId, consumer), callback, appender);
+        } else if (losses.isCorrection(idempotencyKey)) {
+            // A skipped destination may be unreachable, and its unpaid transfers have no other key.
+            Set<Integer> destinations = new TreeSet<>(losses.predictDestinations(append));
+            destinations.removeAll(state.getOrphans().getSkippedShards());
+            checkIfAbsent(
+                    append, consumer -> repairs.checkCorrection(destinations.iterator(), consumer), callback, appender);
+        } else if (isReplay
+                && sessionRequestId != null
+                && sessionRequestId.shard() == shard
+                && state.isCommitted(sessionRequestId)) {
+            checkIfAbsent(
+                    append, consumer -> compareWithOriginal(append, sessionRequestId, consumer), callback, appender);
         } else if (sessionRequestId == null || (!isReplay && state.getRecoveryStage() != RecoveryStage.OPEN)) {
             appender.run();
         } else {
@@ -86,20 +112,13 @@ final class OrphanFilter {
     }
 
     /**
-     * Returns a refusal if the absent key of {@code replay} shows that it may be needless: the request ID of a committed request, the
-     * key of a correction of an earlier generation, or the request ID of a message of {@code shard} that is no orphan.
+     * Returns a refusal if the absent key of {@code replay} shows that it may be needless: the key of a correction of an earlier
+     * generation, or the request ID of a message of {@code shard} that is no orphan.
      */
     static Reply.@Nullable Failure findCorrectionRefusal(ShardState state, int shard, Command.Append replay) {
         RecordBatch batch = new RecordBatch().wrap(replay.batch(), 0);
         batch.next();
         String key = KeyedBatch.decodeKey(batch).text();
-        RequestId sessionRequestId = parseSessionRequestId(key);
-        if (sessionRequestId != null && sessionRequestId.shard() == shard && state.isCommitted(sessionRequestId)) {
-            return new Reply.Failure(
-                    ErrorCode.INVALID_REQUEST,
-                    "idempotencyKey=%s names a session's request that has committed and was not lost; omit its replay, and resolve it through a new client"
-                            .formatted(key));
-        }
         Matcher repair = REPAIR_GENERATION.matcher(key);
         long repairGeneration = repair.lookingAt() ? Long.parseLong(repair.group(1)) : 0;
         if (repairGeneration >= Generation.MIN && repairGeneration < state.getLostGeneration()) {
@@ -127,6 +146,51 @@ final class OrphanFilter {
                         "idempotencyKey=%s names a message that is no orphan in generation=%d; omit this correction, and replay the original request"
                                 .formatted(key, state.getLostGeneration()));
     }
+
+    /** Runs {@code appender} if the key of {@code append} has a verdict, or if {@code check} answers without a failure. */
+    private void checkIfAbsent(
+            Command.Append append, Consumer<Consumer<Reply>> check, Consumer<Reply> callback, Runnable appender) {
+        keys.searchIndex(
+                KeySearch.ofBatch(append.batch(), state.getKeySpellings()).id(), lookup -> {
+                    if (lookup instanceof KeyLookup.Settled) {
+                        appender.run();
+                    } else if (lookup == KeyLookup.Missing.UNKNOWN) {
+                        callback.accept(new Reply.Failure(
+                                ErrorCode.UNAVAILABLE,
+                                "the leader of shard=" + shard + " cannot look up the idempotency key"));
+                    } else {
+                        check.accept(continueOnSuccess(callback, appender));
+                    }
+                });
+    }
+
+    /** Answers with {@link Reply.Done} if the committed request {@code id} has another record than {@code replay}. */
+    private void compareWithOriginal(Command.Append replay, RequestId id, Consumer<Reply> callback) {
+        RecordBatch batch = new RecordBatch().wrap(replay.batch(), 0);
+        batch.next();
+        ReplayedRecord record = new ReplayedRecord(
+                KeyedBatch.decodeKey(batch).recordKey(),
+                Arrays.copyOfRange(
+                        batch.getArray(), batch.getPayloadIndex(), batch.getPayloadIndex() + batch.getPayloadLength()));
+        // The sequence is settled, so this append only reads its verdict.
+        sessions.append(
+                new Command.Append(RecordBatch.encode(SessionId.of(id), id.sequence(), List.of(record))),
+                null,
+                reply -> {
+                    if (reply instanceof Reply.Failure) {
+                        callback.accept(reply);
+                    } else if (RecordVerdict.ofFirstRecord(reply).status() == RecordVerdict.Status.PAYLOAD_MISMATCH) {
+                        callback.accept(new Reply.Done());
+                    } else {
+                        callback.accept(new Reply.Failure(
+                                ErrorCode.INVALID_REQUEST,
+                                "idempotencyKey=%s names a session's request that has committed and was not lost, and whose record is equal or trimmed; omit its replay. If this is another request, send it without a replay once the shard is open"
+                                        .formatted(id)));
+                    }
+                });
+    }
+
+    private record ReplayedRecord(byte[] key, byte[] payload) implements RecordBatch.KeyedPayload {}
 
     private void lookUpOrphan(RequestId id, Command.Append append, Consumer<Reply> callback, Runnable appender) {
         keys.searchIndex(KeyId.ofSessionRequest(id), lookup -> {

@@ -197,6 +197,9 @@ final class PairRecovery {
         for (MessageRange range : removeExamined(other.findSkippedOrphans(own))) {
             recordExamined(range, 0, other);
         }
+        for (MessageRange range : removeExamined(other.findRepairedOrphans(own))) {
+            recordExamined(range, 0, other);
+        }
         if (isReview && !unidentifiedRanges.isEmpty() && !isKeyLossLogged) {
             return logKeyLoss();
         }

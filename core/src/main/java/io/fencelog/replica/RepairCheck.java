@@ -5,46 +5,80 @@ import io.fencelog.api.MessageStream;
 import io.fencelog.api.RequestId;
 import io.fencelog.api.internal.MessageRepairs;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.MessageRange;
 import io.fencelog.protocol.PairRanges;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
-import io.fencelog.storage.keys.KeyLookup;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 
 /**
  * Admits an append with a key of {@link MessageRepairs} only while its message is a lost orphan, and only on that message's
  * destination. A recovery that brings the orphan back then discards its repair too. The destination must also have left the
- * orphan's stream, so that a source that regains the message disputes it, and does not deliver it.
+ * orphan's stream, so that a source that regains the message disputes it, and does not deliver it. It logs the repair, so that a source
+ * that loses its record of the orphan finds it again.
  */
 final class RepairCheck {
     private final Replica replica;
     private final ReplicaContext context;
-    private final KeyRequests keys;
+    private final ProposalQueue proposals;
+    private final long term;
 
-    RepairCheck(Replica replica, ReplicaContext context, KeyRequests keys) {
+    RepairCheck(Replica replica, ReplicaContext context, ProposalQueue proposals) {
         this.replica = replica;
         this.context = context;
-        this.keys = keys;
+        this.proposals = proposals;
+        term = replica.getTerm();
     }
 
-    /** Answers with {@link Reply.Done} if the key of {@code append} is settled, or may commit. */
-    void checkRepair(Command.Append append, RequestId messageId, Consumer<Reply> callback) {
-        KeySearch search = KeySearch.ofBatch(append.batch(), replica.getState().getKeySpellings());
-        keys.searchIndex(search.id(), lookup -> {
-            if (lookup instanceof KeyLookup.Settled) {
-                callback.accept(new Reply.Done());
-            } else if (lookup == KeyLookup.Missing.UNKNOWN) {
-                callback.accept(new Reply.Failure(
-                        ErrorCode.UNAVAILABLE, "the leader cannot look up the repair of requestId=" + messageId));
-            } else if (messageId.shard() != replica.getShard()) {
-                callback.accept(new Reply.Failure(
-                        ErrorCode.INVALID_REQUEST,
-                        "the key repairs a message to shard=%d, so send it to that shard; on a ledger, as a deposit to the payee"
-                                .formatted(messageId.shard())));
+    /** Answers with {@link Reply.Done} if the repair of {@code messageId} may commit. */
+    void checkRepair(RequestId messageId, Consumer<Reply> callback) {
+        if (messageId.shard() == replica.getShard()) {
+            checkOrphanIsLost(messageId, callback);
+        } else {
+            callback.accept(new Reply.Failure(
+                    ErrorCode.INVALID_REQUEST,
+                    "the key repairs a message to shard=%d, so send it to that shard; on a ledger, as a deposit to the payee"
+                            .formatted(messageId.shard())));
+        }
+    }
+
+    /** Answers with {@link Reply.Done} unless a correction that sends to {@code destinations} may replace a lost orphan there. */
+    void checkCorrection(Iterator<Integer> destinations, Consumer<Reply> callback) {
+        if (!destinations.hasNext()) {
+            callback.accept(new Reply.Done());
+            return;
+        }
+        int shard = destinations.next();
+        describePair(shard, callback, other -> {
+            List<MessageRange> lostOrphans = MessageRange.subtractAll(
+                    other.findLostOrphans(replica.getState().describePair(shard)), other.repaired());
+            if (lostOrphans.isEmpty()) {
+                checkCorrection(destinations, callback);
+                return;
+            }
+            MessageRange first = lostOrphans.get(0);
+            callback.accept(new Reply.Failure(
+                    ErrorCode.INVALID_REQUEST,
+                    "shard=%d has lost orphans, which a later recovery could bring back beside this correction; repair them on that shard, under keys such as `%s%s`, or send any other request without this prefix"
+                            .formatted(
+                                    shard,
+                                    MessageRepairs.KEY_PREFIX,
+                                    new MessageStream(replica.getShard(), first.generation())
+                                            .getRequestId(shard, first.firstNumber()))));
+        });
+    }
+
+    private void describePair(int otherShard, Consumer<Reply> failureCallback, Consumer<PairRanges> callback) {
+        replica.callShard(otherShard, new Request.DescribePair(replica.getShard()), reply -> {
+            if (reply instanceof Reply.Failure failure) {
+                failureCallback.accept(new Reply.Failure(
+                        ErrorCode.UNAVAILABLE,
+                        "a repair needs an answer of shard=%d: %s".formatted(otherShard, failure.message())));
             } else {
-                checkOrphanIsLost(messageId, callback);
+                callback.accept(PairRanges.decode(reply));
             }
         });
     }
@@ -58,25 +92,24 @@ final class RepairCheck {
             callback.accept(refusal);
             return;
         }
-        replica.callShard(stream.sourceShard(), new Request.DescribePair(replica.getShard()), reply -> {
-            if (reply instanceof Reply.Failure failure) {
-                callback.accept(new Reply.Failure(
-                        ErrorCode.UNAVAILABLE,
-                        "a repair needs the orphans of shard=%d: %s"
-                                .formatted(stream.sourceShard(), failure.message())));
-                return;
-            }
+        describePair(stream.sourceShard(), callback, source -> {
             PairRanges own = replica.getState().describePair(stream.sourceShard());
             MessageRange message = new MessageRange(stream.generation(), messageId.sequence(), messageId.sequence());
-            if (!MessageRange.subtractAll(List.of(message), own.findLostOrphans(PairRanges.decode(reply)))
+            if (!MessageRange.subtractAll(List.of(message), own.findLostOrphans(source))
                     .isEmpty()) {
                 callback.accept(refusal);
             } else if (own.getLastReceived().generation() <= stream.generation()) {
                 callback.accept(new Reply.Failure(
                         ErrorCode.UNAVAILABLE,
                         "a repair waits until shard=%d has restarted its stream".formatted(stream.sourceShard())));
+            } else if (!replica.isServing() || replica.getTerm() != term) {
+                callback.accept(new Reply.Failure(
+                        ErrorCode.UNAVAILABLE, "the leader of shard=" + replica.getShard() + " has changed"));
+            } else if (replica.getState().supports(CommandType.RECORD_REPAIR)) {
+                proposals.add(new Command.RecordRepair(stream.sourceShard(), message), callback);
+                replica.requestFlush();
             } else {
-                callback.accept(new Reply.Done());
+                callback.accept(replica.getState().createUnsupportedFailure(CommandType.RECORD_REPAIR));
             }
         });
     }

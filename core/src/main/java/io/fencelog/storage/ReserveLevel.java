@@ -55,6 +55,7 @@ public enum ReserveLevel {
                     SKIP_ORPHANS,
                     MATCH_ORPHANS,
                     RECORD_KEY_LOSS,
+                    RECORD_REPAIR,
                     RECORD_RECOVERY_TIME,
                     ABANDON_RECORDS,
                     RECONCILE_KEYS,

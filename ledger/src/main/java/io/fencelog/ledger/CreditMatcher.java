@@ -1,5 +1,6 @@
 package io.fencelog.ledger;
 
+import io.fencelog.api.Limits;
 import io.fencelog.api.LogRecord;
 import io.fencelog.api.MessageStream;
 import io.fencelog.api.Never;
@@ -33,6 +34,7 @@ final class CreditMatcher {
     private final int sourceShard;
     private final int targetShard;
     private final NavigableMap<Long, OwedCredit> owedByOffset = new TreeMap<>();
+    private final Set<Long> correctedGenerations = new HashSet<>();
     private final Set<Long> paidOffsets = new HashSet<>();
     private final Set<RequestId> matchedCreditIds = new HashSet<>();
 
@@ -52,7 +54,7 @@ final class CreditMatcher {
     /** The number under which the credit of the transfer at {@link #coveredAfterOffset} arrived. */
     private long firstRetainedNumber = Long.MAX_VALUE;
 
-    private record OwedCredit(long transferOffset, Credit credit) {}
+    private record OwedCredit(long transferOffset, Credit credit, byte[] recordKey, String replayKey) {}
 
     CreditMatcher(CreditCalls calls, List<MissingCredits> ranges, int shardCount) {
         this.calls = calls;
@@ -92,13 +94,14 @@ final class CreditMatcher {
             return false;
         }
         if (ranges.stream().anyMatch(range -> range.contains(sourceShard, credit.pairNumber()))) {
-            OwedCredit owed = new OwedCredit(record.offset(), credit);
             String requestId = record.requestId().toString();
             String idempotencyKey = record.idempotencyKey();
+            OwedCredit owed = new OwedCredit(
+                    record.offset(), credit, record.key(), Objects.requireNonNullElse(idempotencyKey, requestId));
             owedByOffset.put(record.offset(), owed);
             owedByRequestId.put(requestId, owed);
             owedByRequestId.put(
-                    calls.getRequestId(sourceShard, record.key(), Objects.requireNonNullElse(idempotencyKey, requestId))
+                    calls.getRequestId(sourceShard, record.key(), owed.replayKey())
                             .toString(),
                     owed);
             if (idempotencyKey != null) {
@@ -128,6 +131,9 @@ final class CreditMatcher {
             unnamedOrphans.add(getPayment(credit));
             return false;
         }
+        if (isLost) {
+            addCorrectionIds(MessageStream.ofEpoch(record.requestId().epoch()).generation());
+        }
         OwedCredit owed = transferId == null
                 ? owedByOffset.get(origin.transferOffset())
                 : owedByRequestId.get(transferId.toString());
@@ -144,6 +150,21 @@ final class CreditMatcher {
             firstRetainedNumber = credit.pairNumber();
         }
         return origin.transferOffset() < owedByOffset.firstKey();
+    }
+
+    /** In a discarded {@code generation}, an operator may have replayed each transfer with the prefix of corrections before its key. */
+    private void addCorrectionIds(long generation) {
+        if (correctedGenerations.add(generation)) {
+            for (OwedCredit owed : owedByOffset.values()) {
+                String key = MessageRepairs.KEY_PREFIX + generation + ":" + owed.replayKey();
+                if (key.length() <= Limits.MAX_IDEMPOTENCY_KEY_LENGTH) {
+                    owedByRequestId.putIfAbsent(
+                            calls.getRequestId(sourceShard, owed.recordKey(), key)
+                                    .toString(),
+                            owed);
+                }
+            }
+        }
     }
 
     /** An operator's deposit has replaced a credit that both shards had lost, and the source may have regained its transfer. */

@@ -381,6 +381,9 @@ public sealed interface Command extends Request {
      */
     record RecordRecoveryTime(long generation, long wallMillis) implements Command {}
 
+    /** Proposed by leaders only. An operator may have made up for the lost orphans of {@code sourceShard} in {@code range}. */
+    record RecordRepair(int sourceShard, MessageRange range) implements Command {}
+
     /** Proposed by leaders only. Settles the absent key of a lost request whose message another shard has applied. */
     record StoreLostKey(KeyId id) implements Command {}
 

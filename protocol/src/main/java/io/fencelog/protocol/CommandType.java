@@ -41,6 +41,7 @@ public enum CommandType {
     MATCH_ORPHANS(80, Command.MatchOrphans.class, Sender.LEADER, ReplicatedFormat.V4),
     RECORD_KEY_LOSS(81, Command.RecordKeyLoss.class, Sender.LEADER, ReplicatedFormat.V4),
     RECORD_RECOVERY_TIME(85, Command.RecordRecoveryTime.class, Sender.LEADER, ReplicatedFormat.V4),
+    RECORD_REPAIR(89, Command.RecordRepair.class, Sender.LEADER, ReplicatedFormat.V4),
     ;
 
     /** Who may request a command. */

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
  * @param received the messages that the shard has applied, so without the skipped ones
  * @param skipped the skipped or disputed messages after each range of {@code received} but the last. Each has the generation of
  *     its last message, and may start in an earlier stream
+ * @param repaired the other shard's orphans that this shard has lost, and for which it has a {@link Command.RecordRepair}
  */
 public record PairRanges(
         long lostGeneration,
@@ -27,27 +28,38 @@ public record PairRanges(
         List<MessageRange> settledOrphans,
         List<MessageRange> sent,
         List<MessageRange> received,
-        List<MessageRange> skipped) {
+        List<MessageRange> skipped,
+        List<MessageRange> repaired) {
     private static final int HEADER_BYTES = Long.BYTES + Byte.BYTES + 2 * Integer.BYTES;
     private static final int RANGE_BYTES = 3 * Long.BYTES;
+
+    // The flags in the header. With the second, the repaired ranges and their count end the reply.
+    private static final int HAS_SETTLED_ORPHANS = 1;
+    private static final int HAS_REPAIRS = 2;
 
     /** Decodes the answer to {@link Request.DescribePair}, or throws {@link IllegalArgumentException}. */
     public static PairRanges decode(Reply reply) {
         ByteBuffer input = LittleEndian.wrap(((Reply.Value) reply).bytes());
+        List<MessageRange> repaired = new ArrayList<>();
+        if (input.limit() >= HEADER_BYTES && (input.get(Long.BYTES) & HAS_REPAIRS) != 0) {
+            int endIndex = input.limit() - Integer.BYTES;
+            int repairedCount = input.getInt(endIndex);
+            Limits.checkRange("repairedCount", repairedCount, 1, endIndex / RANGE_BYTES);
+            input.limit(endIndex).position(endIndex - repairedCount * RANGE_BYTES);
+            repaired = readRanges(input);
+            input.position(0).limit(endIndex - repairedCount * RANGE_BYTES);
+        }
         int rangeCount = Math.max(2, (input.remaining() - HEADER_BYTES) / RANGE_BYTES);
         int expectedBytes = HEADER_BYTES + rangeCount * RANGE_BYTES;
         Limits.checkRange("length of the pair ranges", input.remaining(), expectedBytes, expectedBytes);
         long lostGeneration = input.getLong();
-        boolean hasSettledOrphans = input.get() != 0;
+        boolean hasSettledOrphans = (input.get() & HAS_SETTLED_ORPHANS) != 0;
         int settledRangeCount = input.getInt();
         Limits.checkRange("settledRangeCount", settledRangeCount, 0, rangeCount - 2);
         rangeCount -= settledRangeCount;
         int sentRangeCount = input.getInt();
         Limits.checkRange("sentRangeCount", sentRangeCount, 1, rangeCount - 1);
-        List<MessageRange> ranges = new ArrayList<>();
-        while (input.hasRemaining()) {
-            ranges.add(new MessageRange(input.getLong(), input.getLong(), input.getLong()));
-        }
+        List<MessageRange> ranges = readRanges(input);
         Limits.checkRange("parity of the received and skipped ranges", (rangeCount - sentRangeCount) % 2, 1, 1);
         int skippedIndex = rangeCount - (rangeCount - sentRangeCount) / 2;
         return new PairRanges(
@@ -56,22 +68,37 @@ public record PairRanges(
                 ranges.subList(rangeCount, ranges.size()),
                 ranges.subList(0, sentRangeCount),
                 ranges.subList(sentRangeCount, skippedIndex),
-                ranges.subList(skippedIndex, rangeCount));
+                ranges.subList(skippedIndex, rangeCount),
+                repaired);
+    }
+
+    private static List<MessageRange> readRanges(ByteBuffer input) {
+        List<MessageRange> ranges = new ArrayList<>();
+        while (input.hasRemaining()) {
+            ranges.add(new MessageRange(input.getLong(), input.getLong(), input.getLong()));
+        }
+        return ranges;
     }
 
     public Reply encode() {
         byte[] bytes = new byte
-                [HEADER_BYTES + (sent.size() + received.size() + skipped.size() + settledOrphans.size()) * RANGE_BYTES];
+                [HEADER_BYTES
+                        + (sent.size() + received.size() + skipped.size() + settledOrphans.size() + repaired.size())
+                                * RANGE_BYTES
+                        + (repaired.isEmpty() ? 0 : Integer.BYTES)];
         ByteBuffer output = LittleEndian.wrap(bytes)
                 .putLong(lostGeneration)
-                .put((byte) (hasSettledOrphans ? 1 : 0))
+                .put((byte) ((hasSettledOrphans ? HAS_SETTLED_ORPHANS : 0) | (repaired.isEmpty() ? 0 : HAS_REPAIRS)))
                 .putInt(settledOrphans.size())
                 .putInt(sent.size());
-        Stream.of(sent, received, skipped, settledOrphans)
+        Stream.of(sent, received, skipped, settledOrphans, repaired)
                 .flatMap(List::stream)
                 .forEach(range -> output.putLong(range.generation())
                         .putLong(range.firstNumber())
                         .putLong(range.lastNumber()));
+        if (!repaired.isEmpty()) {
+            output.putInt(repaired.size());
+        }
         return new Reply.Value(bytes);
     }
 
@@ -111,6 +138,11 @@ public record PairRanges(
         MessageRange message = new MessageRange(generation, messageId.sequence(), messageId.sequence());
         return generation < lostGeneration
                 && !MessageRange.subtractAll(List.of(message), sent).isEmpty();
+    }
+
+    /** Returns the repaired messages that the source's history lacks. */
+    public List<MessageRange> findRepairedOrphans(PairRanges source) {
+        return MessageRange.subtractAll(repaired, source.sent);
     }
 
     /** Returns the skipped or disputed messages that the source's history lacks. */

@@ -510,7 +510,22 @@ class OrphanScenarioTest {
                         Reply.Failure.class,
                         failure -> assertThat(failure.code()).isEqualTo(ErrorCode.INVALID_REQUEST));
         callShard(SOURCE, new Request.Replay(createAppend(createTransfer(300), "engine:1:1:2")));
-        awaitBalance(DESTINATION, 320);
+        callShard(SOURCE, new Request.Replay(createAppend(createTransfer(1), "engine:1:1:1")));
+        awaitBalance(DESTINATION, 321);
+    }
+
+    @Test
+    void replayOfARepairOfAnUndoneOrphanIsRefused() {
+        stopSurvivor(SOURCE);
+        recoverFromSurvivors(SOURCE);
+        awaitReplays(SOURCE);
+        Payment deposit = Payment.create(simulation.context, new LedgerOperation.Deposit(getAccount(SOURCE), 20), 0);
+
+        assertThat(checker.awaitReply(
+                        SOURCE, new Request.Replay(createAppend(deposit, "repair:shard:1:900000000000000000:1"))))
+                .isInstanceOfSatisfying(
+                        Reply.Failure.class,
+                        failure -> assertThat(failure.message()).contains("is no lost orphan"));
     }
 
     @Test
@@ -562,6 +577,8 @@ class OrphanScenarioTest {
         recoverWithoutDestination();
 
         assertLost(orphan.createResolve());
+        assertThat(getSurvivor(SOURCE).getProcess().getNode().getStatus().toString())
+                .contains("acceptedKeyLossMillis");
     }
 
     @ParameterizedTest
@@ -773,7 +790,10 @@ class OrphanScenarioTest {
     }
 
     private void acceptKeyLoss() {
-        changeSetting("acceptedKeyLossMillis", getLeader(SOURCE).getState().getLatestRecoveryMillis());
+        long lossMillis = getLeader(SOURCE).getState().getLatestRecoveryMillis();
+        long startMillis = Generation.getStartMillis(getSourceGeneration());
+        assertThat(lossMillis).isBetween(startMillis, startMillis + 5000);
+        changeSetting("acceptedKeyLossMillis", lossMillis);
         simulation.context.events().runFor(1000);
     }
 

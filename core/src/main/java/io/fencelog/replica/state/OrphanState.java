@@ -33,6 +33,10 @@ public final class OrphanState {
     /** Replaces the count of skipped shards in a snapshot, if the matched ranges and the key losses precede that count. */
     private static final long EXTENSION_TAG = -1;
 
+    /** Precedes the repaired ranges, and any {@link #EXTENSION_TAG}, if there are such ranges. */
+    private static final long REPAIRS_TAG = -2;
+
+    private final SortedMap<Integer, List<MessageRange>> repairedRangesBySource = new TreeMap<>();
     private final SortedMap<Integer, List<MessageRange>> matchedRangesByShard = new TreeMap<>();
     private final SortedMap<Integer, Long> keyLossMillisByShard = new TreeMap<>();
     private final SortedMap<Integer, List<MessageRange>> settledRangesByShard = new TreeMap<>();
@@ -120,6 +124,19 @@ public final class OrphanState {
         return new Reply.Done();
     }
 
+    List<MessageRange> getRepairedRanges(int sourceShard) {
+        return List.copyOf(repairedRangesBySource.getOrDefault(sourceShard, List.of()));
+    }
+
+    Reply recordRepair(Command.RecordRepair command) {
+        for (MessageRange range :
+                MessageRange.subtractAll(List.of(command.range()), getRepairedRanges(command.sourceShard()))) {
+            addRange(repairedRangesBySource, command.sourceShard(), range);
+            contentHash = Hashing.combine(contentHash - command.sourceShard(), range.lastNumber());
+        }
+        return new Reply.Done();
+    }
+
     Reply matchOrphans(Command.MatchOrphans command) {
         addRange(matchedRangesByShard, command.destinationShard(), command.range());
         contentHash = Hashing.combine(
@@ -151,6 +168,10 @@ public final class OrphanState {
 
     StateMachine.Snapshot snapshot() {
         LongStream.Builder values = LongStream.builder().add(contentHash);
+        if (!repairedRangesBySource.isEmpty()) {
+            values.add(REPAIRS_TAG);
+            writeRanges(repairedRangesBySource, values);
+        }
         if (!matchedRangesByShard.isEmpty() || !keyLossMillisByShard.isEmpty()) {
             values.add(EXTENSION_TAG);
             writeRanges(matchedRangesByShard, values);
@@ -169,6 +190,10 @@ public final class OrphanState {
     void restore(DataInput input) throws IOException {
         contentHash = input.readLong();
         long skippedCount = input.readLong();
+        if (skippedCount == REPAIRS_TAG) {
+            readRanges(repairedRangesBySource, input);
+            skippedCount = input.readLong();
+        }
         if (skippedCount == EXTENSION_TAG) {
             readRanges(matchedRangesByShard, input);
             for (long remaining = input.readLong(); remaining > 0; remaining--) {

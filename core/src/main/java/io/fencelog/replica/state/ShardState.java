@@ -277,6 +277,12 @@ public final class ShardState {
         return generations.getRecoveryMillis(maxGeneration);
     }
 
+    /** Returns the time of the latest loss of keys, or 0. A skipped destination counts as one, also if it was only unreachable. */
+    public long getLatestKeyLossMillis() {
+        long skipMillis = getOrphans().getSkippedShards().isEmpty() ? 0 : getLatestRecoveryMillis();
+        return orphans.getKeyLosses().values().stream().reduce(skipMillis, Math::max);
+    }
+
     public long getLatestRecoveryMillis() {
         return getRecoveryMillis(getLostGeneration());
     }
@@ -447,7 +453,8 @@ public final class ShardState {
                 orphans.getUnmatchedRanges(otherShard),
                 messages.getOutbox().getPair(otherShard).getSentRanges(),
                 messages.getInbox().getReceivedRanges(otherShard),
-                messages.getInbox().getSkippedRanges(otherShard));
+                messages.getInbox().getSkippedRanges(otherShard),
+                orphans.getRepairedRanges(otherShard));
     }
 
     /** Returns the calls of the machine that find messages without applying a record. */
@@ -724,6 +731,7 @@ public final class ShardState {
             case SKIP_ORPHANS -> orphans.skipOrphans((Command.SkipOrphans) command);
             case MATCH_ORPHANS -> orphans.matchOrphans((Command.MatchOrphans) command);
             case RECORD_RECOVERY_TIME -> generations.recordRecoveryTime((Command.RecordRecoveryTime) command);
+            case RECORD_REPAIR -> orphans.recordRepair((Command.RecordRepair) command);
             case RECORD_KEY_LOSS -> orphans.recordKeyLoss((Command.RecordKeyLoss) command);
             case STORE_LOST_KEY -> keys.storeLostKey(((Command.StoreLostKey) command).id());
             case FINISH_ORPHANS -> finishOrphans(((Command.FinishOrphans) command).generation());

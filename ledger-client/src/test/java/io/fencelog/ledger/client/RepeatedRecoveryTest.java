@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fencelog.client.FencelogClient;
 import io.fencelog.client.FencelogTransport;
+import io.fencelog.client.admin.ClusterAdmin;
 import io.fencelog.ledger.Accounts;
 import io.fencelog.ledger.CreditCalls;
 import io.fencelog.ledger.CreditDecision;
@@ -389,6 +390,45 @@ class RepeatedRecoveryTest {
         restoreCopies(unrepairedCopy);
         assertThatThrownBy(new KeyedLedgerClient(log.withReplays()).deposit(repairKey, PAYEE, 1250)::join)
                 .hasMessageContaining("is no lost orphan");
+    }
+
+    @Test
+    void repairedOrphanIsNotPaidAgainAfterItsSourceHasLostItsKey() throws Exception {
+        Copy unpaidCopy = copyShard(PAYEE_SHARD);
+        Copy payerCopy = copyShard(PAYER_SHARD);
+        payTransfer("rent", PAYEE, 1250);
+        restoreCopies(payerCopy);
+        String repairKey = "repair:" + runAudit().orphanedCredits().get(0).requestId();
+        restoreCopies(unpaidCopy);
+        assertThatThrownBy(ledger.transfer(getCorrectionPrefix() + "rent", PAYER, PAYEE, 1250)::join)
+                .hasMessageContaining(repairKey);
+        ledger.deposit(repairKey, PAYEE, 1250).join();
+        copyShard(PAYEE_SHARD);
+
+        confirmCopies(payerCopy);
+        new ClusterAdmin(log)
+                .skipOrphans(PAYER_SHARD, log.describe(PAYER_SHARD).join().generation())
+                .join();
+
+        assertThatThrownBy(new KeyedLedgerClient(log.withReplays()).transfer("rent", PAYER, PAYEE, 1250)::join)
+                .hasMessageContaining("HISTORY_LOST");
+        assertThat(getBalance(PAYEE)).isEqualTo(1250);
+    }
+
+    @Test
+    void creditOfADiscardedCorrectionIsNeitherUnpaidNorOrphaned() throws Exception {
+        Copy original = loseUndeliveredTransfers(() -> postTransfer("rent", PAYEE, 1250));
+        payTransfer(getCorrectionPrefix() + "rent", PAYEE, 1250);
+
+        restoreCopies(original);
+
+        AuditReport report = runAudit();
+        assertThat(report.unpaidCredits()).isEmpty();
+        assertThat(report.orphanedCredits()).isEmpty();
+    }
+
+    private String getCorrectionPrefix() {
+        return "repair:" + log.describe(PAYER_SHARD).join().generation() + ":";
     }
 
     @Test

@@ -54,7 +54,8 @@ class ParserFuzzTest {
     static Stream<byte[]> createPairSeeds() {
         List<MessageRange> ranges = List.of(new MessageRange(0, 1, 300), new MessageRange(2, 200, 199));
         return Stream.of(((Reply.Value)
-                        new PairRanges(2, true, ranges, ranges, ranges, ranges.subList(1, ranges.size())).encode())
+                        new PairRanges(2, true, ranges, ranges, ranges, ranges.subList(1, ranges.size()), ranges)
+                                .encode())
                 .bytes());
     }
 
