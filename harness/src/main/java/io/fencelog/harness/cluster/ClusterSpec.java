@@ -51,36 +51,13 @@ public record ClusterSpec(
 
     /** For nodes whose compilers compete with their event loops for processors; see journal/restart-cost.md. */
     private static final List<String> SCARCE_PROCESSOR_OPTIONS = List.of(
-            // Profiling and C2 delay the first write after a restart by seconds. The options for C2 below take effect
-            // if FENCELOG_NODE_JAVA_OPTS raises the level to 4, which shortens the latency of a warm cluster.
+            // Profiling and C2 delay the first write after a restart by seconds, although a warm cluster is faster with
+            // them.
             "-XX:TieredStopAtLevel=1",
-            // Profiled code is several times slower, so a method is profiled only while C2 has nothing else to compile.
-            "-XX:Tier3DelayOn=0",
-            "-XX:Tier3DelayOff=0",
-            "-XX:Tier0ProfilingStartPercentage=2000",
-            "-XX:+UnlockDiagnosticVMOptions",
-            "-XX:TieredOldPercentage=" + Integer.MAX_VALUE,
-            // C1 finishes sooner with less inlining and profiling.
             "-XX:C1InlineStackLimit=10",
-            "-XX:C1MaxInlineLevel=3",
-            "-XX:C1MaxInlineSize=20",
-            "-XX:TypeProfileLevel=0",
-            // Methods that run only during the start stay interpreted.
-            "-XX:Tier3InvocationThreshold=600",
-            "-XX:Tier3CompileThreshold=5000",
-            "-XX:Tier3BackEdgeThreshold=20000",
-            // Eight times the defaults, so that C2 compiles only the code of each record before the first commit.
-            "-XX:Tier4InvocationThreshold=40000",
-            "-XX:Tier4MinInvocationThreshold=5000",
-            "-XX:Tier4CompileThreshold=120000",
-            "-XX:Tier4BackEdgeThreshold=300000",
             // At a random address, each process copies and rewrites the class archive.
-            "-XX:ArchiveRelocationMode=0",
-            // C2 finishes sooner with smaller compilation units.
-            "-XX:MaxInlineLevel=6",
-            "-XX:FreqInlineSize=50",
-            "-XX:InlineSmallCode=500",
-            "-XX:LoopOptsCount=5");
+            "-XX:+UnlockDiagnosticVMOptions",
+            "-XX:ArchiveRelocationMode=0");
 
     private static final int BASE_HEAP_MEBIBYTES = 40;
 
