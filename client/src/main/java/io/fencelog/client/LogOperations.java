@@ -149,7 +149,7 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
         return PendingCall.start(loop, createRead(shard, fromOffset, maxRecords, 0, generation));
     }
 
-    /** Like {@link #read}, but waits up to a second for a record, may miss the newest, and returns up to about 256 KiB. */
+    /** Like {@link #read}, but waits up to a second for a record, and returns up to about 256 KiB. */
     public final CompletableFuture<RecordPage> poll(int shard, long fromOffset, int maxRecords) {
         return poll(shard, fromOffset, maxRecords, 0);
     }

@@ -121,7 +121,7 @@ public final class ClusterAdmin {
      * Opens a shard after its loss of history at {@code generation}, once it has read the lost keys on each node.
      *
      * @param newKeysSinceMillis an absent UUIDv7 or ULID with an earlier time gets {@code HISTORY_LOST} until its replay; 0 for
-     *     the start of {@code generation}. A later call can lower it
+     *     the time of the recovery. A later call can lower it, but not raise it
      * @param lostNodeIds the nodes whose data is gone, and which may therefore be unreachable
      */
     public CompletableFuture<@Nullable Void> openShard(
