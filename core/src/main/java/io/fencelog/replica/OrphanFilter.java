@@ -89,9 +89,7 @@ final class OrphanFilter {
         } else if (repairedId != null) {
             checkIfAbsent(append, consumer -> repairs.checkRepair(repairedId, consumer), callback, appender);
         } else if (losses.isCorrection(idempotencyKey)) {
-            // A skipped destination may be unreachable, and its unpaid transfers have no other key.
             Set<Integer> destinations = new TreeSet<>(losses.predictDestinations(append));
-            destinations.removeAll(state.getOrphans().getSkippedShards());
             checkIfAbsent(
                     append, consumer -> repairs.checkCorrection(destinations.iterator(), consumer), callback, appender);
         } else if (isReplay

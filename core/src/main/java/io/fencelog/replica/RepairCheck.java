@@ -52,7 +52,12 @@ final class RepairCheck {
             return;
         }
         int shard = destinations.next();
-        describePair(shard, callback, other -> {
+        // An operator may have skipped the shard because it is unreachable, and its unpaid transfers have no other key.
+        Consumer<Reply> failureCallback =
+                replica.getState().getOrphans().getSkippedShards().contains(shard)
+                        ? failure -> checkCorrection(destinations, callback)
+                        : callback;
+        describePair(shard, failureCallback, other -> {
             List<MessageRange> lostOrphans = MessageRange.subtractAll(
                     other.findLostOrphans(replica.getState().describePair(shard)), other.repaired());
             if (lostOrphans.isEmpty()) {
@@ -62,7 +67,7 @@ final class RepairCheck {
             MessageRange first = lostOrphans.get(0);
             callback.accept(new Reply.Failure(
                     ErrorCode.INVALID_REQUEST,
-                    "shard=%d has lost orphans, which a later recovery could bring back beside this correction; repair them on that shard, under keys such as `%s%s`, or send any other request without this prefix"
+                    "shard=%d has lost orphans, which a later recovery could bring back beside this correction; repair them on that shard, under keys such as `%s%s`, or send any other request under a new key once the shard is open"
                             .formatted(
                                     shard,
                                     MessageRepairs.KEY_PREFIX,

@@ -427,6 +427,22 @@ class RepeatedRecoveryTest {
         assertThat(report.orphanedCredits()).isEmpty();
     }
 
+    @Test
+    void correctionIsRefusedForALostOrphanOfASkippedShard() throws Exception {
+        Copy unpaidCopy = copyShard(PAYEE_SHARD);
+        Copy payerCopy = copyShard(PAYER_SHARD);
+        payTransfer("rent", PAYEE, 1250);
+        trimShard(PAYEE_SHARD);
+        confirmCopies(payerCopy);
+        new ClusterAdmin(log)
+                .skipOrphans(PAYER_SHARD, log.describe(PAYER_SHARD).join().generation())
+                .join();
+        restoreCopies(unpaidCopy);
+
+        assertThatThrownBy(ledger.transfer(getCorrectionPrefix() + "rent", PAYER, PAYEE, 1250)::join)
+                .hasMessageContaining("has lost orphans");
+    }
+
     private String getCorrectionPrefix() {
         return "repair:" + log.describe(PAYER_SHARD).join().generation() + ":";
     }
