@@ -12,6 +12,7 @@ import io.fencelog.client.core.ClientEpoch;
 import io.fencelog.client.core.ClientOptions;
 import io.fencelog.ledger.CreditOrigin;
 import io.fencelog.ledger.LedgerOperation;
+import io.fencelog.ledger.LedgerResult;
 import io.fencelog.protocol.FailureDetails;
 import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.RecordPages;
@@ -19,10 +20,13 @@ import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.SessionId;
+import io.fencelog.replica.Replica;
+import io.fencelog.replica.state.ShardState;
 import io.fencelog.storage.segment.HistoryGap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -54,6 +58,12 @@ final class GenerationChecker {
     private final Set<RequestId> lostIds = new HashSet<>();
 
     private final List<Subscriber> subscribers;
+
+    /** The replays since the last audit that were refused for lack of funds. */
+    private final List<UnfundedReplay> unfundedReplays = new ArrayList<>();
+
+    /** The shard's end offset was at least {@code minEndOffset} at the call, and at most {@code maxEndOffset} at its reply. */
+    private record UnfundedReplay(Payment payment, long minEndOffset, long maxEndOffset) {}
 
     GenerationChecker(Simulation simulation) {
         this.simulation = simulation;
@@ -141,6 +151,8 @@ final class GenerationChecker {
 
     /** Replays every acknowledged keyed payment and cancellation, as an administrator does before {@code keys reconcile}. */
     void replayKeys() {
+        // Without an audit in between, this recovery may have discarded the records that decide the earlier refusals.
+        unfundedReplays.clear();
         List<CompletableFuture<Reply>> replies = new ArrayList<>();
         keyedPayments.stream()
                 .filter(payment -> isAcknowledged(payment.getRequestId()))
@@ -159,20 +171,70 @@ final class GenerationChecker {
     /** The ledger refuses the replay of a transfer without funds, so the operator replays a deposit and repeats it. */
     private CompletableFuture<Reply> replayPayment(KeyedPayment payment) {
         int shard = payment.payment().shard();
-        return sendCall(shard, new Request.Replay(payment.createAppend()))
-                .thenCompose(reply -> reply instanceof Reply.Failure failure
-                                && failure.code() == ErrorCode.INVALID_REQUEST
-                                && failure.message().contains("lacks amount=")
-                        ? replayFunding(payment)
-                                .thenCompose(funding -> funding instanceof Reply.Failure
-                                        ? CompletableFuture.completedFuture(funding)
-                                        : replayPayment(payment))
-                        : CompletableFuture.completedFuture(reply));
+        long minEndOffset = findEndOffset(shard);
+        return sendCall(shard, new Request.Replay(payment.createAppend())).thenCompose(reply -> {
+            if (!(reply instanceof Reply.Failure failure
+                    && failure.code() == ErrorCode.INVALID_REQUEST
+                    && failure.message().contains("lacks amount="))) {
+                return CompletableFuture.completedFuture(reply);
+            }
+            unfundedReplays.add(new UnfundedReplay(payment.payment(), minEndOffset, findEndOffset(shard)));
+            return replayFunding(payment)
+                    .thenCompose(funding -> funding instanceof Reply.Failure
+                            ? CompletableFuture.completedFuture(funding)
+                            : replayPayment(payment));
+        });
+    }
+
+    /** Returns the highest end offset among the replicas that have applied the shard's latest generation. */
+    private long findEndOffset(int shard) {
+        return simulation.cluster.getNodes().stream()
+                .flatMap(node -> node.findReplica(shard).stream())
+                .max(Comparator.comparingLong(
+                                (Replica replica) -> ReplicaChecker.readState(replica, ShardState::getLostGeneration))
+                        .thenComparingLong(replica -> ReplicaChecker.readState(replica, ShardState::getEndOffset)))
+                .map(replica -> ReplicaChecker.readState(replica, ShardState::getEndOffset))
+                .orElse(0L);
+    }
+
+    /** Requires that the records of {@code log} left the debited account without the amount during each refused replay. */
+    private void auditUnfundedReplays(Subscriber log) {
+        for (UnfundedReplay replay : unfundedReplays) {
+            if (replay.payment().shard() != log.shard) {
+                continue;
+            }
+            LedgerOperation.Transfer transfer = decodeTransfer(replay.payment());
+            long balance = 0;
+            boolean lackedAmount = false;
+            for (int endOffset = 0; endOffset <= Math.min(replay.maxEndOffset(), log.records.size()); endOffset++) {
+                balance += endOffset == 0 ? 0 : getBalanceChange(log.records.get(endOffset - 1), transfer.debitAccount());
+                lackedAmount |= endOffset >= replay.minEndOffset() && balance < transfer.amount();
+            }
+            checkProperty(
+                    "valid-request-accepted",
+                    lackedAmount,
+                    "the replay of %s was refused for lack of funds, but no endOffset in [%d, %d] lacks them"
+                            .formatted(transfer, replay.minEndOffset(), replay.maxEndOffset()));
+        }
+    }
+
+    private static long getBalanceChange(LogRecord record, long account) {
+        LedgerOperation operation = Objects.requireNonNull(LedgerOperation.decode(record.payload()));
+        if (!LedgerResult.decode(record.result()).isPosted()) {
+            return 0;
+        }
+        long keyAccountAmount = operation.getKeyAccount() == account ? operation.amount() : 0;
+        return operation instanceof LedgerOperation.Transfer transfer
+                ? (transfer.creditAccount() == account ? transfer.amount() : 0) - keyAccountAmount
+                : keyAccountAmount;
+    }
+
+    private static LedgerOperation.Transfer decodeTransfer(Payment payment) {
+        return (LedgerOperation.Transfer) Objects.requireNonNull(LedgerOperation.decode(payment.payload()));
     }
 
     private CompletableFuture<Reply> replayFunding(KeyedPayment payment) {
-        LedgerOperation.Transfer transfer = (LedgerOperation.Transfer)
-                Objects.requireNonNull(LedgerOperation.decode(payment.payment().payload()));
+        LedgerOperation.Transfer transfer = decodeTransfer(payment.payment());
         Payment deposit = Payment.create(
                 simulation.context, new LedgerOperation.Deposit(transfer.debitAccount(), transfer.amount()), 0);
         return sendCall(
@@ -285,6 +347,7 @@ final class GenerationChecker {
             Subscriber log = new Subscriber(shard);
             readToEnd(log);
             auditKeys(log);
+            auditUnfundedReplays(log);
 
             for (RequestId id : sentIds) {
                 if (id.shard() == shard) {
@@ -307,6 +370,7 @@ final class GenerationChecker {
                     Collections.indexOfSubList(log.ids, receivedIds) == 0,
                     receivedIds + "; expected " + log.ids);
         }
+        unfundedReplays.clear();
     }
 
     /** Returns a verdict or an error code for each request. */
@@ -353,7 +417,9 @@ final class GenerationChecker {
         Reply.Entries page;
         do {
             page = (Reply.Entries) awaitReply(log.shard, log.createRead(0));
-            RecordPages.decodePage(log.shard, log.ids.size(), Integer.MAX_VALUE, page).records().stream()
+            List<LogRecord> records = RecordPages.decodePage(log.shard, log.ids.size(), Integer.MAX_VALUE, page).records();
+            log.records.addAll(records);
+            records.stream()
                     .flatMap(record -> CreditOrigin.of(record).map(CreditOrigin::transferRequestId).stream())
                     .forEach(id -> checkProperty("payee-paid-once", creditedIds.add(id), id));
             log.addPage(page);
@@ -373,6 +439,9 @@ final class GenerationChecker {
 
         /** Null at each abandoned offset that was skipped. */
         final List<@Nullable RequestId> ids = new ArrayList<>();
+
+        /** Filled only by {@link #readToEnd}. */
+        final List<LogRecord> records = new ArrayList<>();
 
         long generation;
 
