@@ -1,5 +1,6 @@
 package io.fencelog.replica;
 
+import io.fencelog.api.ErrorCode;
 import io.fencelog.api.Limits;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.Command;
@@ -11,6 +12,7 @@ import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Results;
+import io.fencelog.protocol.admin.TimedChange;
 import io.fencelog.raft.Leader;
 import io.fencelog.raft.RaftLog;
 import io.fencelog.replica.messages.MessageCommands;
@@ -111,7 +113,13 @@ final class ProposalQueue {
             completion.complete(refusal);
             return;
         }
-        EncodedCommand encoded = new EncodedCommand(command);
+        Command timedCommand = addWallTime(command);
+        if (timedCommand == null) {
+            completion.complete(new Reply.Failure(
+                    ErrorCode.UNAVAILABLE, "the leader does not yet know the clocks of a majority of the voters"));
+            return;
+        }
+        EncodedCommand encoded = new EncodedCommand(timedCommand);
         int recordCount = encoded.type() == CommandType.APPEND
                 ? batch.wrap(encoded.body(), 0).getRecordCount()
                 : 0;
@@ -122,6 +130,19 @@ final class ProposalQueue {
         context.admission().addUncommittedBytes(proposal.bytes());
         queued.add(proposal);
         queuedBytes += proposal.bytes();
+    }
+
+    /** Returns {@code command}, as a {@link TimedChange} if it needs a time, or null if that time is unknown. */
+    private @Nullable Command addWallTime(Command command) {
+        if (!(command instanceof Command.Administer administer)
+                || !TimedChange.needsTime(administer.change())
+                || state.getFormatVersion() < ReplicatedFormat.V4) {
+            return command;
+        }
+        long wallMillis = context.host().getTimestampSource().findTimestampMillis(log.getMembership());
+        return wallMillis == TimestampSource.UNKNOWN
+                ? null
+                : new Command.Administer(new TimedChange(wallMillis, administer.change()).encode());
     }
 
     /** Adds a command whose application always produces a reply. */

@@ -27,6 +27,19 @@ class KeyClockStartScenarioTest extends KeyScenario {
     }
 
     @Test
+    void earlierJumpDoesNotAdvanceTheStartOfTheClock() {
+        cluster.getNodes().forEach(node -> node.clock.shiftWallClock(SimulatedClock.YEAR_MILLIS));
+        events.runFor(500);
+        simulation.operator.setSetting(Setting.ACCEPTED_KEY_LOSS_MILLIS, 1);
+        simulation.waitUntil(
+                "setting-applied", () -> cluster.getMetadata().getSetting(Setting.ACCEPTED_KEY_LOSS_MILLIS) != 0);
+        cluster.getNodes().forEach(node -> node.clock.shiftWallClock(-SimulatedClock.YEAR_MILLIS));
+        events.runFor(500);
+
+        jumpBeforeTheShardHasSeenTheRetentionExpiresNoKey();
+    }
+
+    @Test
     void clockThatWasWrongAtTheStartOfTheTermDelaysNoExpiry() {
         cluster.getNode(2).clock.shiftWallClock(-SimulatedClock.YEAR_MILLIS);
         callWithRetries(new Request.TransferLeader(2), SHARD);

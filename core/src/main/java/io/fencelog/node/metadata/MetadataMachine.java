@@ -11,6 +11,7 @@ import io.fencelog.protocol.admin.MetadataChange;
 import io.fencelog.protocol.admin.MetadataResult;
 import io.fencelog.protocol.admin.MetadataResult.Status;
 import io.fencelog.protocol.codec.MetadataCodec;
+import io.fencelog.protocol.admin.TimedChange;
 import io.fencelog.replica.state.MutableRecordView;
 import java.io.DataInput;
 import java.io.DataInputStream;
@@ -51,9 +52,12 @@ public final class MetadataMachine implements StateMachine {
     @Override
     public byte[] apply(RecordView record) {
         boolean hadKeyRetention = metadata == null || metadata.getSetting(Setting.KEY_RETENTION_MILLIS) != 0;
-        byte[] change = record.copyPayload();
         long previousVersion = metadata == null ? 0 : metadata.version();
         boolean isV4 = record instanceof MutableRecordView view && view.getFormatVersion() >= ReplicatedFormat.V4;
+        TimedChange timed = isV4
+                ? TimedChange.decode(record.copyPayload(), record.getTimestampMillis())
+                : new TimedChange(record.getTimestampMillis(), record.copyPayload());
+        byte[] change = timed.change();
         MetadataResult result = applyChange(change);
         if (!hadKeyRetention
                 && metadata != null
@@ -61,7 +65,7 @@ public final class MetadataMachine implements StateMachine {
                 && MetadataChange.decode(change) instanceof MetadataChange.SetSetting
                 && isV4) {
             SortedMap<String, Long> settings = new TreeMap<>(metadata.settings());
-            settings.put(ClusterMetadata.KEY_CLOCK_START_KEY, record.getTimestampMillis());
+            settings.put(ClusterMetadata.KEY_CLOCK_START_KEY, Math.min(timed.wallMillis(), record.getTimestampMillis()));
             setMetadata(metadata.withSettings(Collections.unmodifiableSortedMap(settings)));
         }
         // Nodes already store a reinstated version, so its content must not change.

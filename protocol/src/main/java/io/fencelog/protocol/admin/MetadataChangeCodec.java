@@ -42,10 +42,13 @@ final class MetadataChangeCodec {
     private static final int OPEN_SHARD = 22;
 
     /** Like {@link #SET_SETTING}, for a setting that release 0.3.0 would refuse. */
-    private static final int SET_LATER_SETTING = 30;
+    static final int SET_LATER_SETTING = 30;
 
     /** Like {@link #SET_SETTING}, for a setting that a release before format 4 would refuse. */
     private static final int SET_FORMAT_4_SETTING = 31;
+
+    /** Starts a {@link TimedChange}, which {@link #decode} refuses. */
+    static final int TIMED_CHANGE = 32;
 
     private MetadataChangeCodec() {}
 
