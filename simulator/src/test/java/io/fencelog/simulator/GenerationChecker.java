@@ -26,7 +26,6 @@ import io.fencelog.storage.segment.HistoryGap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,8 +34,10 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -171,14 +172,15 @@ final class GenerationChecker {
     /** The ledger refuses the replay of a transfer without funds, so the operator replays a deposit and repeats it. */
     private CompletableFuture<Reply> replayPayment(KeyedPayment payment) {
         int shard = payment.payment().shard();
-        long minEndOffset = findEndOffset(shard);
+        long minEndOffset = getEndOffsets(shard, Replica::isLeading).min().orElse(0);
         return sendCall(shard, new Request.Replay(payment.createAppend())).thenCompose(reply -> {
             if (!(reply instanceof Reply.Failure failure
                     && failure.code() == ErrorCode.INVALID_REQUEST
                     && failure.message().contains("lacks amount="))) {
                 return CompletableFuture.completedFuture(reply);
             }
-            unfundedReplays.add(new UnfundedReplay(payment.payment(), minEndOffset, findEndOffset(shard)));
+            long maxEndOffset = getEndOffsets(shard, replica -> true).max().orElse(Long.MAX_VALUE);
+            unfundedReplays.add(new UnfundedReplay(payment.payment(), minEndOffset, maxEndOffset));
             return replayFunding(payment)
                     .thenCompose(funding -> funding instanceof Reply.Failure
                             ? CompletableFuture.completedFuture(funding)
@@ -186,15 +188,11 @@ final class GenerationChecker {
         });
     }
 
-    /** Returns the highest end offset among the replicas that have applied the shard's latest generation. */
-    private long findEndOffset(int shard) {
+    private LongStream getEndOffsets(int shard, Predicate<Replica> filter) {
         return simulation.cluster.getNodes().stream()
                 .flatMap(node -> node.findReplica(shard).stream())
-                .max(Comparator.comparingLong(
-                                (Replica replica) -> ReplicaChecker.readState(replica, ShardState::getLostGeneration))
-                        .thenComparingLong(replica -> ReplicaChecker.readState(replica, ShardState::getEndOffset)))
-                .map(replica -> ReplicaChecker.readState(replica, ShardState::getEndOffset))
-                .orElse(0L);
+                .filter(filter)
+                .mapToLong(replica -> ReplicaChecker.readState(replica, ShardState::getEndOffset));
     }
 
     /** Requires that the records of {@code log} left the debited account without the amount during each refused replay. */
@@ -207,7 +205,8 @@ final class GenerationChecker {
             long balance = 0;
             boolean lackedAmount = false;
             for (int endOffset = 0; endOffset <= Math.min(replay.maxEndOffset(), log.records.size()); endOffset++) {
-                balance += endOffset == 0 ? 0 : getBalanceChange(log.records.get(endOffset - 1), transfer.debitAccount());
+                balance +=
+                        endOffset == 0 ? 0 : getBalanceChange(log.records.get(endOffset - 1), transfer.debitAccount());
                 lackedAmount |= endOffset >= replay.minEndOffset() && balance < transfer.amount();
             }
             checkProperty(
@@ -417,7 +416,8 @@ final class GenerationChecker {
         Reply.Entries page;
         do {
             page = (Reply.Entries) awaitReply(log.shard, log.createRead(0));
-            List<LogRecord> records = RecordPages.decodePage(log.shard, log.ids.size(), Integer.MAX_VALUE, page).records();
+            List<LogRecord> records = RecordPages.decodePage(log.shard, log.ids.size(), Integer.MAX_VALUE, page)
+                    .records();
             log.records.addAll(records);
             records.stream()
                     .flatMap(record -> CreditOrigin.of(record).map(CreditOrigin::transferRequestId).stream())

@@ -10,8 +10,8 @@ import io.fencelog.protocol.Setting;
 import io.fencelog.protocol.admin.MetadataChange;
 import io.fencelog.protocol.admin.MetadataResult;
 import io.fencelog.protocol.admin.MetadataResult.Status;
-import io.fencelog.protocol.codec.MetadataCodec;
 import io.fencelog.protocol.admin.TimedChange;
+import io.fencelog.protocol.codec.MetadataCodec;
 import io.fencelog.replica.state.MutableRecordView;
 import java.io.DataInput;
 import java.io.DataInputStream;
@@ -65,7 +65,8 @@ public final class MetadataMachine implements StateMachine {
                 && MetadataChange.decode(change) instanceof MetadataChange.SetSetting
                 && isV4) {
             SortedMap<String, Long> settings = new TreeMap<>(metadata.settings());
-            settings.put(ClusterMetadata.KEY_CLOCK_START_KEY, Math.min(timed.wallMillis(), record.getTimestampMillis()));
+            settings.put(
+                    ClusterMetadata.KEY_CLOCK_START_KEY, Math.min(timed.wallMillis(), record.getTimestampMillis()));
             setMetadata(metadata.withSettings(Collections.unmodifiableSortedMap(settings)));
         }
         // Nodes already store a reinstated version, so its content must not change.

@@ -19,7 +19,8 @@ public record TimedChange(long wallMillis, byte[] change) {
     public static TimedChange decode(byte[] bytes, long defaultMillis) {
         return bytes.length > HEADER_BYTES && bytes[0] == MetadataChangeCodec.TIMED_CHANGE
                 ? new TimedChange(
-                        ByteBuffer.wrap(bytes).getLong(Byte.BYTES), Arrays.copyOfRange(bytes, HEADER_BYTES, bytes.length))
+                        ByteBuffer.wrap(bytes).getLong(Byte.BYTES),
+                        Arrays.copyOfRange(bytes, HEADER_BYTES, bytes.length))
                 : new TimedChange(defaultMillis, bytes);
     }
 
