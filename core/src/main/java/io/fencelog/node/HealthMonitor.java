@@ -79,9 +79,6 @@ final class HealthMonitor {
                         diskProblem,
                         stopping ? "the node is stopping" : null,
                         admission.isMovePending() ? "the node has been moved; restart it at its new address" : null,
-                        isRegistered()
-                                ? null
-                                : "the cluster does not list this node, so it serves no call; add it with `fencelog node add`, or stop it if it was removed",
                         getIsolationMillis() > 0 ? "the node reaches no majority of its peers" : null,
                         slowness.getProblem())
                 .filter(Objects::nonNull)
@@ -133,7 +130,7 @@ final class HealthMonitor {
         if (starting) {
             return Health.STARTING;
         }
-        if (stopping || leaderless || !isRegistered() || getIsolationMillis() > 0 || slowness.getProblem() != null) {
+        if (stopping || leaderless || getIsolationMillis() > 0 || slowness.getProblem() != null) {
             return Health.UNREADY;
         }
         if (diskProblem != null || divergence.hasMinorityReplica() || admission.isMovePending()) {
@@ -144,11 +141,6 @@ final class HealthMonitor {
             faultMillis = nowMillis;
         }
         return catchingUp || nowMillis - faultMillis < tuning.warmUpMillis() ? Health.WARMING_UP : Health.NORMAL;
-    }
-
-    /** Peers exchange only metadata with a node that it does not list. */
-    private boolean isRegistered() {
-        return admission.isMember(localNodeId);
     }
 
     /** The peers include placed nodes that do not vote, so a shard can have a majority without most of them. */

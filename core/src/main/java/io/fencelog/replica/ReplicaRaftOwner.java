@@ -44,7 +44,7 @@ record ReplicaRaftOwner(Replica replica, ReplicaContext context, ShardStore stor
 
     /**
      * A snapshot counts twice, since its receiver writes and then loads it, and one chunk takes fewer round trips than any
-     * snapshot. The receiver's share of memory bounds the entries, unless this replica cannot write a snapshot.
+     * snapshot. The receiver's share of memory bounds the entries.
      */
     @Override
     public boolean isLogCheaperThanSnapshot(long previousIndex) {
@@ -53,9 +53,7 @@ record ReplicaRaftOwner(Replica replica, ReplicaContext context, ShardStore stor
                 / Math.max(1, context.host().getMetadata().shardCount());
         long maxBytes = Math.max(context.tuning().chunkBytes(), Math.min(2 * snapshotBytes, shareBytes));
         long baseIndex = replica.getRaft().getLog().getBaseIndex();
-        return previousIndex > 0
-                && (store.estimateLogBytes(previousIndex, baseIndex) < maxBytes
-                        || replica.getSnapshots().isUnableToCover(baseIndex));
+        return previousIndex > 0 && store.estimateLogBytes(previousIndex, baseIndex) < maxBytes;
     }
 
     @Override

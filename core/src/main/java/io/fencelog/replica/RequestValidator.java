@@ -40,6 +40,7 @@ final class RequestValidator {
         SessionId reader = request instanceof Request.SessionRead read ? read.session() : null;
         if (reader != null) {
             Limits.checkName("clientId", reader.clientId());
+            Limits.checkRange("epoch", reader.epoch(), 1, RequestId.MAX_NUMBER);
             checkClientEpoch(reader.epoch());
         }
         if (request instanceof Command.Append append) {

@@ -45,7 +45,6 @@ public final class SnapshotSaver {
     private long attemptEndOffset;
 
     private boolean stored;
-    private boolean hasLastAttemptFailed;
     private long retryMillis = Long.MIN_VALUE;
     private @Nullable String failure;
 
@@ -123,11 +122,6 @@ public final class SnapshotSaver {
         return isCovered;
     }
 
-    /** Returns whether no snapshot covers {@code index}, and the state machine or a lack of space ended the last attempt. */
-    boolean isUnableToCover(long index) {
-        return hasLastAttemptFailed && getLatest().index() < index;
-    }
-
     void tick() {
         stored |= store.getSnapshot() != null;
     }
@@ -165,7 +159,6 @@ public final class SnapshotSaver {
             failure = null;
             context.metrics().count(ReplicaMetrics.Event.SNAPSHOTS_SAVED, 1);
         }
-        hasLastAttemptFailed = getLatest().index() < savingIndex;
         savingIndex = NOT_SAVING;
     }
 
@@ -174,7 +167,6 @@ public final class SnapshotSaver {
             LOG.error("shard={}: the snapshot at index={} failed", shard, index, exception);
         }
         failure = "the snapshot of shard=" + shard + " at index=" + index + " failed: " + exception;
-        hasLastAttemptFailed = true;
         retryMillis = context.getNowMillis() + RETRY_MILLIS;
     }
 

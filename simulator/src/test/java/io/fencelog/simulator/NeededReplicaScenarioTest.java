@@ -121,29 +121,6 @@ class NeededReplicaScenarioTest extends Scenario {
     }
 
     @Test
-    void donorsWithoutSpaceForASnapshotSendTheirStoredEntries() {
-        crashNodes(List.of(5));
-        commitPayments(300);
-        events.runFor(200);
-        crashNodes(List.of(1, 4));
-        List<ActiveFault> faults = new ArrayList<>();
-        for (int nodeId : List.of(2, 3)) {
-            faults.add(cluster.getNode(nodeId).disk.limitFreeBytes(0));
-            cluster.getNode(nodeId)
-                    .getProcess()
-                    .submit(node ->
-                            getReplica(nodeId).evictLog(getReplica(nodeId).getCachedBytes(), true));
-        }
-        events.runFor(200);
-        assertThat(getReplica(2).getSnapshots().getLatest().index())
-                .isLessThan(getLog(2).getBaseIndex());
-
-        startAndAwaitRecovery();
-
-        faults.forEach(ActiveFault::heal);
-    }
-
-    @Test
     void recoveryLeavesADonorThatSendsNoSnapshot() {
         createBacklogBeyondSnapshot();
         List<Integer> donorIds = new ArrayList<>();

@@ -197,6 +197,12 @@ final class StatusRoutes {
                     ErrorCode.UNAVAILABLE,
                     "health=" + status.health() + ", problems=" + NodeHealth.findProblems(status));
         }
+        // Peers ignore the calls of such a node. That is a step of its addition or removal, and so no problem.
+        if (status.node().metadata().findNode(status.node().nodeId()).isEmpty()) {
+            throw new ApiException(
+                    ErrorCode.UNAVAILABLE,
+                    "the cluster does not list this node, so it serves no call; add it with `fencelog node add`, or stop it if it was removed");
+        }
         return Response.ofJson(Map.of("ready", true));
     }
 

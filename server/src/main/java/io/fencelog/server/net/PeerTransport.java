@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -37,13 +38,16 @@ public final class PeerTransport implements PeerNetwork {
     /** A longer read of the WAL counts as a hung disk, for which no peer waits. */
     private static final int MAX_WAL_READ_MILLIS = 60_000;
 
+    /** A peer that reads its WAL may hold a write that an old disk has lost, so only repeated crashes end the wait for it. */
+    static final int MAX_AWAITED_STARTS = 3;
+
     private final long startMillis = TimeSource.SYSTEM.getMonotonicMillis();
     private final Map<Integer, Long> walReadReportMillisByNode = new HashMap<>();
     private final String walReadReason = PeerConnection.WAL_READ_REASON + ", in start="
             + Long.toHexString(ThreadLocalRandom.current().nextLong());
 
-    /** The first report of each peer since it was last admitted. */
-    private final Map<Integer, String> walReadReasonsByNode = new HashMap<>();
+    /** The reports of each peer's first {@link #MAX_AWAITED_STARTS} starts since it was last admitted. */
+    private final Map<Integer, Set<String>> walReadReasonsByNode = new HashMap<>();
 
     private final Sockets sockets;
     private final NodeInput input;
@@ -139,9 +143,13 @@ public final class PeerTransport implements PeerNetwork {
         return sockets.usesTls();
     }
 
-    /** Another reason means that the peer crashed during its read. That is a fault, which a restart could repeat forever. */
+    /** Another reason means that the peer was restarted during its read, which a supervisor could repeat forever. */
     void recordWalReadReport(int nodeId, String reason) {
-        if (walReadReasonsByNode.computeIfAbsent(nodeId, unused -> reason).equals(reason)) {
+        Set<String> reasons = walReadReasonsByNode.computeIfAbsent(nodeId, unused -> new HashSet<>());
+        if (reasons.size() < MAX_AWAITED_STARTS) {
+            reasons.add(reason);
+        }
+        if (reasons.contains(reason)) {
             walReadReportMillisByNode.put(nodeId, TimeSource.SYSTEM.getMonotonicMillis());
         }
     }

@@ -34,26 +34,34 @@ class WalReadReportTest {
 
     @Test
     @Timeout(TestNode.TIMEOUT_SECONDS)
-    void peerThatCrashesDuringItsWalReadIsNotAwaitedAgain() throws Exception {
+    void peerIsAwaitedUntilItHasCrashedRepeatedlyDuringItsWalRead() throws Exception {
         try (TestNode dialer = new TestNode(1, null)) {
-            for (int bootCount = 1; bootCount <= 2; bootCount++) {
+            for (int bootCount = 1; bootCount <= PeerTransport.MAX_AWAITED_STARTS + 1; bootCount++) {
                 NodeLoop loop = new NodeLoop("starting-loop", dialer.fatalErrors::add);
                 try {
                     PeerTransport starting = new PeerTransport(
                             new Sockets(loop, TestNode.CLUSTER_ID, 2, null), dialer, dialer.peers.getOptions());
                     dialer.setPeerAddress(2, starting.listen(TestNode.ANY_PORT));
                     loop.execute(starting::startReportingWalRead);
-                    while (dialer.loop
-                                    .submit(() -> dialer.peers.isReadingWal(2))
-                                    .get()
-                            != (bootCount == 1)) {
-                        dialer.sendToPeer(2, new PeerMessage.TopologyPoll(1));
-                        Thread.sleep(20);
+                    if (bootCount <= PeerTransport.MAX_AWAITED_STARTS) {
+                        while (!isPeerAwaited(dialer)) {}
+                    } else {
+                        for (int count = 0; count < 50; count++) {
+                            assertThat(isPeerAwaited(dialer)).isFalse();
+                        }
                     }
                 } finally {
                     loop.stop();
                 }
+                // The report of one start must not stand for that of the next.
+                while (isPeerAwaited(dialer)) {}
             }
         }
+    }
+
+    private static boolean isPeerAwaited(TestNode dialer) throws Exception {
+        dialer.sendToPeer(2, new PeerMessage.TopologyPoll(1));
+        Thread.sleep(20);
+        return dialer.loop.submit(() -> dialer.peers.isReadingWal(2)).get();
     }
 }

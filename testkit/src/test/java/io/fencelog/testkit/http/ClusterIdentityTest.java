@@ -12,7 +12,6 @@ import io.fencelog.client.FencelogClient;
 import io.fencelog.client.FencelogTransport;
 import io.fencelog.client.PreparedAppend;
 import io.fencelog.client.Subscription;
-import io.fencelog.protocol.Health;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.server.ClusterInitializer;
 import io.fencelog.server.FencelogServer;
@@ -246,12 +245,13 @@ class ClusterIdentityTest {
 
     @Test
     void unregisteredNodeIsNotReady() throws Exception {
-        NodeService added = cluster.getService(cluster.startNewNode().id());
+        JsonClient added = JsonClient.of(cluster, cluster.startNewNode().id());
 
-        awaitProblem(added, "does not list this node");
+        added.callUntil(
+                "GET /v1/status", "", status -> status.body().get("healthy").asBoolean());
 
-        Polling.waitUntil(
-                TIMEOUT, () -> "health=unready", () -> added.getStatus().health() == Health.UNREADY);
+        assertThat(added.sendOnce("GET /readyz", "").join().body().toString())
+                .contains("UNAVAILABLE", "does not list this node");
     }
 
     @Test
