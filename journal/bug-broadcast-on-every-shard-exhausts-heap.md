@@ -1,4 +1,4 @@
-# One broadcast on each of several hundred shards exhausts the heap (open)
+# Open: one broadcast on each of several hundred shards exhausts the heap
 
 A model suspected this from the code, and another reproduced it. One node had 400 shards and a heap of 192 MiB. One batch had a record for each shard, which sent 980 bytes to every shard: 157 MB in all.
 The node exited with `OutOfMemoryError`. With empty messages, all were delivered. The ledger sends at most one message per record.

@@ -1,4 +1,4 @@
-# Five waits had no bound
+# Partly open: five waits had no bound
 
 Models suspected these by reading the code. Four are fixed, each with a directed test. A model also showed the first on separate processes, in an independent test:
 `crash-looping-node-blocks-restarted-majority` had no commit within 30 s.
