@@ -1,4 +1,4 @@
-# A transfer under `repair:GENERATION:` was paid beside its original
+# Partly open: a transfer under `repair:GENERATION:` was paid beside its original
 
 A model found this in an independent test of related fixes. In one run, it replaced a lost orphan, which a third recovery brought back. In another, a second recovery regained the undelivered original, and the audit listed that as unpaid and the correction as orphaned.
 
