@@ -369,6 +369,9 @@ public sealed interface Command extends Request {
     /**
      * Proposed by leaders only. Requests from before {@code lossMillis} that sent a message to {@code destinationShard} have taken
      * effect, and their idempotency keys are unknown.
+     *
+     * <p>A negative {@code destinationShard} logs no loss. {@code OrphanState} defines such values for a bound of the times in
+     * the shard's keys, and for the end of a restoration of abandoned keys.
      */
     record RecordKeyLoss(int destinationShard, long lossMillis) implements Command {
         /** The {@code destinationShard} of a loss that concerns all requests, also those without a message. */
