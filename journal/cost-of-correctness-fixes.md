@@ -53,6 +53,6 @@ Three clusters ran side by side on the same kind of machine, each on its own 8 c
 | `chaos:paused-leader` | 0.6, 0.8, 0.8 | **no result**: one run timed out after 150 s, and two failed just before that, without a violation |
 
 The backlog after a restart also drains more slowly: `old-disk` averaged 10,400 to 11,500 commits a second, against 18,900 to 25,000.
-None of this is traced. One suspect is `Admission.getMemoryUsage`, which shrinks the budget of appends by the wait for followers, also while those are only cold or behind a slow link.
+Two later entries trace [`paused-leader`](bug-slow-link-shrinks-budget.md) and [the stalls](bug-restart-stall-on-eight-cores.md).
 
 Each `bug-` file names its fix's cost in availability and formats.
