@@ -1,7 +1,7 @@
 # Restarts under load stalled writes for over 5 s on 8 cores
 
 Models found this with five nodes and the load generator on 8 cores; [restart-cost.md](restart-cost.md) has the earlier attempts.
-Confirmed results [made it worse](cost-of-correctness-fixes.md#restarts-on-8-cores). **`sessions-restart` still fails.**
+Confirmed results [made it worse](cost-of-correctness-fixes.md#restarts-on-8-cores). **`sessions-restart` still fails, and `chaos random` sometimes does.**
 
 ## Causes and changes
 
@@ -27,12 +27,15 @@ The columns did not alternate.
 | `sessions-restart` | **5.8, 5.3, 5.5** | **6.4, 5.3, 5.5** | **6.3**, 4.5, **5.4** | **6.1**, 4.8, **5.1** |
 | `production-power-loss` | 4.1, 3.6, 4.0 | | | 3.3, 3.9, 2.9 |
 | `chaos random --seed 9102` | 4.9, **5.1**, 4.7 | **5.5, 5.2, 5.6** | 4.97, 4.5, **5.5** | 4.4, 4.1, 4.6 |
-| `chaos old-disk` | 3.2, 3.6, 3.4 | | | |
-| `chaos trimmed-verdicts` | 4.0, 4.1, 3.7 | | | |
-| `chaos wiped-disk` | | 3.6, 4.4, 4.3 | | |
+| `chaos old-disk` | 3.2, 3.6, 3.4 | | | 2.9, 3.1, 3.1 |
+| `chaos trimmed-verdicts` | 4.0, 4.1, 3.7 | | | 3.9, 3.4, 3.4 |
+| `chaos wiped-disk` | | 3.6, 4.4, 4.3 | | 2.7, 2.8, 2.5 |
+| `chaos random --seed 9107` | | | | 3.3, 2.8, 3.6 |
+| `chaos random --seed 9111` | | | | 4.7, 4.7, 4.3 |
+| `chaos random --seed 273157385` | | | | 4.5, **5.04**, 4.2 |
 
 The last two columns differ only in options that should have no effect, so seed 9102 has no margin. On the busy host, the first column's build stalled for 7.9 s with that seed, and for 3.8 s in `old-disk`.
-There it also passed one run of `compaction-race`, whose replica fetched 3.1 GB in 45 s, on a disk with 76 GB free.
+There it and the kept build each passed one run of `compaction-race`, whose replica fetched 3.1 and 3.3 GB in 45 and 41 s, on a disk with about 75 GB free.
 
 ## Cost
 
@@ -43,4 +46,4 @@ Nodes that `fencelog server` starts keep C2. The effect of the additional snapsh
 
 - In `sessions-restart`, `bench` takes 2 to 4.6 of the 8 cores during the restart, 44% of that in its collector.
 - A follower that the overload had left behind loaded 78 MB of log instead of 20 to 25, and was still elected for 8 shards.
-- `old-disk` still drains slowly: it averaged 11,300, 9,400 and 15,700 commits a second in the first column. That is not traced.
+- `old-disk` still drains slowly: it averaged 11,300, 9,400 and 15,700 commits a second in the first column, and 17,100, 11,100 and 9,400 in the last. That is not traced.
