@@ -18,7 +18,7 @@ A shard holds at most 4 MiB of queries and answers, and all shards of a node 16 
 
 ## Cost
 
-Every voter runs every query, so a slow one now delays all nodes of its shard, and each query takes another round trip. A query whose answers have no majority gets `UNAVAILABLE`. A query that throws on the leader still fails without a vote.
+Every voter runs every query, so a slow one now delays all nodes of its shard, and each query takes another round trip. A query whose answers have no majority gets `UNAVAILABLE`. Later fixes [pace the checks](bug-query-checks-stall-writes.md) and [vote on exceptions](bug-leader-answers-query-alone.md).
 
 Five nodes and a Java client shared three cores of a busy machine, with one shard, the C1 compiler and no writes. The client read one balance in a closed loop for 3 s. These are two alternating runs of each version, so they show only the rough size:
 

@@ -3,16 +3,19 @@ package io.fencelog.replica;
 import io.fencelog.api.Limits;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.replica.state.ShardState;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.zip.CRC32C;
+import java.util.function.LongSupplier;
 
 /**
  * Runs the checks of {@link UnconfirmedQueries} between two entries, on the thread that applies them, so that no apply pauses.
- * It drops what exceeds its memory, and the leader repeats that.
+ * It drops what exceeds its memory or {@link #EXPIRY_MILLIS}, and the leader repeats that.
  *
  * <p>Invariant: the fields after {@link #maxBytes} are lent with the state, and the others belong to the event loop.
  */
@@ -20,7 +23,11 @@ final class QueryRunner {
     private static final int OBJECT_BYTES = 128;
     private static final byte[] NO_ANSWER = new byte[0];
 
-    private final List<RaftMessage.QueryCheck> receivedChecks = new ArrayList<>();
+    /** Counts from the receipt of a check. It also bounds how long a backlog of checks delays replication. */
+    private static final long EXPIRY_MILLIS = 750;
+
+    private final LongSupplier clockMillis;
+    private final List<ReceivedCheck> receivedChecks = new ArrayList<>();
     private List<Answer> collectedAnswers = new ArrayList<>();
 
     /** An upper bound of the size of the checks that have not run. */
@@ -29,8 +36,10 @@ final class QueryRunner {
     private long term;
     private final long maxBytes;
 
-    private final NavigableSet<RaftMessage.QueryCheck> scheduledChecks = new TreeSet<>(
-            Comparator.comparingLong(RaftMessage.QueryCheck::index).thenComparingLong(RaftMessage.QueryCheck::checkId));
+    private final NavigableSet<ReceivedCheck> scheduledChecks = new TreeSet<>(Comparator.comparing(
+            ReceivedCheck::check,
+            Comparator.comparingLong(RaftMessage.QueryCheck::index)
+                    .thenComparingLong(RaftMessage.QueryCheck::checkId)));
     private final List<Answer> answers = new ArrayList<>();
     private long scheduledBytes;
     private long scheduledTerm;
@@ -40,7 +49,11 @@ final class QueryRunner {
     @SuppressWarnings("ArrayRecordComponent")
     record Answer(RaftMessage.QueryCheck check, long index, long hash, byte[] bytes) {}
 
-    QueryRunner(long maxBytes) {
+    private record ReceivedCheck(RaftMessage.QueryCheck check, long expiryMillis) {}
+
+    /** {@code clockMillis} is monotonic, and the thread that applies calls it too. */
+    QueryRunner(long maxBytes, LongSupplier clockMillis) {
+        this.clockMillis = clockMillis;
         this.maxBytes = maxBytes;
     }
 
@@ -53,9 +66,15 @@ final class QueryRunner {
 
     /** Never returns {@link RaftMessage.QueryReport#FAILED}. */
     static long hashAnswer(byte[] answer) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(answer);
-        return (answer.length + 1L) << Integer.SIZE | checksum.getValue();
+        try {
+            // A CRC is the same for all answers of one length that end with their own CRC.
+            return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(answer))
+                                    .getLong()
+                            >>> 1
+                    | 1;
+        } catch (NoSuchAlgorithmException exception) {
+            throw new IllegalStateException("the JVM has no SHA-256", exception);
+        }
     }
 
     /** Forgets the checks of earlier terms, whose indexes a recovery may have discarded. */
@@ -69,7 +88,7 @@ final class QueryRunner {
 
     void addCheck(RaftMessage.QueryCheck check) {
         if (check.term() == term && queuedBytes < maxBytes) {
-            receivedChecks.add(check);
+            receivedChecks.add(new ReceivedCheck(check, clockMillis.getAsLong() + EXPIRY_MILLIS));
             queuedBytes += countBytes(check);
         }
     }
@@ -96,8 +115,10 @@ final class QueryRunner {
             answers.clear();
             scheduledBytes = 0;
         }
-        for (RaftMessage.QueryCheck check : receivedChecks) {
-            scheduledBytes += scheduledChecks.add(check) ? countBytes(check) : 0;
+        for (ReceivedCheck received : receivedChecks) {
+            // A repeated check replaces its earlier copy, and so renews the expiry.
+            scheduledBytes += scheduledChecks.remove(received) ? 0 : countBytes(received.check());
+            scheduledChecks.add(received);
         }
         receivedChecks.clear();
         runChecks(state, appliedIndex);
@@ -109,11 +130,12 @@ final class QueryRunner {
 
     /** Runs the scheduled checks through {@code appliedIndex}. Called by the thread that has {@code state}. */
     void runChecks(ShardState state, long appliedIndex) {
-        while (!scheduledChecks.isEmpty() && scheduledChecks.first().index() <= appliedIndex) {
-            RaftMessage.QueryCheck check = scheduledChecks.first();
-            scheduledChecks.remove(check);
+        while (!scheduledChecks.isEmpty() && scheduledChecks.first().check().index() <= appliedIndex) {
+            ReceivedCheck received = scheduledChecks.first();
+            RaftMessage.QueryCheck check = received.check();
+            scheduledChecks.remove(received);
             scheduledBytes -= countBytes(check);
-            if (answerBytes < maxBytes) {
+            if (answerBytes < maxBytes && clockMillis.getAsLong() < received.expiryMillis()) {
                 answers.add(runCheck(state, appliedIndex, check));
             }
         }

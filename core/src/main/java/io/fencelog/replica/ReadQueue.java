@@ -36,6 +36,12 @@ final class ReadQueue {
     /** Below a caller's timeout, so that a backlog holds no query beside its retry. Like that timeout, it includes stalls of the loop. */
     private static final long QUERY_EXPIRY_MILLIS = 1000;
 
+    private static final long SLOW_QUERY_MILLIS = 2;
+    private static final long MAX_QUERY_PAUSE_MILLIS = 2000;
+
+    /** The part of a pause that is deferred, so that occasional slow queries wait for no tick. */
+    private static final long QUERY_BURST_MILLIS = 100;
+
     private static final Reply QUERY_EXPIRY = new Reply.Failure(
             ErrorCode.UNAVAILABLE,
             "the query was not executed, because it waited behind large results for " + QUERY_EXPIRY_MILLIS + " ms");
@@ -58,6 +64,7 @@ final class ReadQueue {
     private long nextPollNanos;
     private int flushResultBytes;
     private boolean wasWindowFull;
+    private long queryResumeMillis = Long.MIN_VALUE;
 
     private record PendingRead(
             long round, long readIndex, long startMillis, Request request, Consumer<Reply> callback) {}
@@ -141,13 +148,26 @@ final class ReadQueue {
                                     - pendingQueries.element().startMillis()
                             > QUERY_EXPIRY_MILLIS) {
                 pendingQueries.remove().callback().accept(QUERY_EXPIRY);
-            } else if (isWindowFull.getAsBoolean()) {
+            } else if (isWindowFull.getAsBoolean() || context.time().getMonotonicMillis() < queryResumeMillis) {
                 wasWindowFull = true;
                 return;
             } else {
                 PendingRead query = pendingQueries.remove();
+                long startMillis = context.time().getMonotonicMillis();
                 serve(query.request(), query.callback());
+                pauseAfterSlowQuery(startMillis);
             }
+        }
+    }
+
+    /** Every voter runs the queries of all its shards, so a slow query is followed by a multiple of its time for replication. */
+    private void pauseAfterSlowQuery(long startMillis) {
+        long durationMillis = context.time().getMonotonicMillis() - startMillis;
+        if (durationMillis >= SLOW_QUERY_MILLIS) {
+            int factor = 2 * Math.min(4, context.host().getMetadata().shardCount());
+            queryResumeMillis = Math.max(queryResumeMillis, startMillis - QUERY_BURST_MILLIS)
+                    + durationMillis
+                    + Math.min(MAX_QUERY_PAUSE_MILLIS, (factor - 1) * durationMillis);
         }
     }
 

@@ -92,7 +92,8 @@ public final class Replica {
         log = new RaftLog(store);
         uncommitted = new UncommittedRecordCounter(log);
         // Twice the window leaves room for repeated checks.
-        queryRunner = new QueryRunner(2 * UnconfirmedQueries.computeWindowBytes(context));
+        queryRunner =
+                new QueryRunner(2 * UnconfirmedQueries.computeWindowBytes(context), context.time()::getMonotonicMillis);
         applier = new Applier(shard, context, store, log, queryRunner);
 
         HardState hardState = stored ? applier.recover() : HardState.EMPTY;
@@ -343,8 +344,8 @@ public final class Replica {
             return;
         }
         Objects.requireNonNull(service).serve(request, reply -> {
-            if (request instanceof Request.Query query && reply instanceof Reply.Value answer) {
-                unconfirmedQueries.addQuery(false, query.query(), answer, callback);
+            if (request instanceof Request.Query query && UnconfirmedQueries.isOutcome(reply)) {
+                unconfirmedQueries.addQuery(false, query.query(), reply, callback);
             } else {
                 unconfirmedReplies.addReply(reply, callback);
             }

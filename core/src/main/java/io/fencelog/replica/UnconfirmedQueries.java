@@ -23,6 +23,14 @@ final class UnconfirmedQueries {
 
     private static final long TIMEOUT_MILLIS = 3000;
     private static final long RETRY_MILLIS = 100;
+    private static final long MISSING_VOTE_RETRY_MILLIS = 750;
+
+    /** Includes the leader's own execution, so it bounds the time for which the checks in flight occupy a voter. */
+    private static final long MAX_VOTE_DELAY_MILLIS = 100;
+
+    /** The queries in flight of all shards. Appends share their connections, so this is far below a peer's congestion threshold. */
+    private static final long MAX_NODE_QUERY_BYTES = 512 << 10;
+
     private static final int OBJECT_BYTES = 512;
     private static final long MAX_NODE_BYTES = 16 << 20;
     private static final long MAX_SHARD_BYTES = 4 << 20;
@@ -31,18 +39,20 @@ final class UnconfirmedQueries {
     private final ReplicaContext context;
     private final ConfirmationQuorum quorum;
     private final long windowBytes;
+    private final long queryWindowBytes;
 
     /** In the order of their start. */
     private final Map<Long, HeldQuery> queriesById = new LinkedHashMap<>();
 
     private long heldBytes;
+    private long heldQueryBytes;
     private long lastCheckId;
     private long warnedTerm;
 
     private record Vote(int nodeId, long index, long answerHash) {}
 
     private static final class HeldQuery {
-        final Reply.Value answer;
+        final Reply answer;
         final Consumer<Reply> callback;
         final long startMillis;
 
@@ -50,9 +60,9 @@ final class UnconfirmedQueries {
         final List<Vote> votes = new ArrayList<>();
 
         RaftMessage.QueryCheck check;
-        long retryMillis;
+        long sentMillis;
 
-        HeldQuery(RaftMessage.QueryCheck check, Reply.Value answer, Consumer<Reply> callback, long startMillis) {
+        HeldQuery(RaftMessage.QueryCheck check, Reply answer, Consumer<Reply> callback, long startMillis) {
             this.check = check;
             this.answer = answer;
             this.callback = callback;
@@ -62,6 +72,15 @@ final class UnconfirmedQueries {
         boolean hasVote(int nodeId, long answerHash) {
             for (Vote vote : votes) {
                 if (vote.nodeId() == nodeId && vote.answerHash() == answerHash) {
+                    return true;
+                }
+            }
+            return false;
+        }
+
+        boolean hasAnyVote(int nodeId) {
+            for (Vote vote : votes) {
+                if (vote.nodeId() == nodeId) {
                     return true;
                 }
             }
@@ -78,7 +97,9 @@ final class UnconfirmedQueries {
         }
 
         long countBytes() {
-            return (long) OBJECT_BYTES + check.query().length + answer.bytes().length;
+            return (long) OBJECT_BYTES
+                    + check.query().length
+                    + (answer instanceof Reply.Value value ? value.bytes().length : 0);
         }
     }
 
@@ -87,6 +108,8 @@ final class UnconfirmedQueries {
         this.context = context;
         this.quorum = quorum;
         windowBytes = computeWindowBytes(context);
+        queryWindowBytes =
+                MAX_NODE_QUERY_BYTES / Math.max(1, context.host().getMetadata().shardCount());
     }
 
     /** Returns the size of the queries and answers from which a shard's leader runs no further query. */
@@ -96,23 +119,31 @@ final class UnconfirmedQueries {
                 MAX_NODE_BYTES / Math.max(1, context.host().getMetadata().shardCount()));
     }
 
+    /** Returns whether {@code reply} is the result or the exception of a query, rather than a refusal to run it. */
+    static boolean isOutcome(Reply reply) {
+        return reply instanceof Reply.Value
+                || (reply instanceof Reply.Failure failure && failure.code() == ErrorCode.INVALID_REQUEST);
+    }
+
     /** Passes a majority's answer, or else a failure, to {@code callback}. The current state has computed {@code answer}. */
-    void addQuery(boolean isRecovery, byte[] query, Reply.Value answer, Consumer<Reply> callback) {
+    void addQuery(boolean isRecovery, byte[] query, Reply answer, Consumer<Reply> callback) {
         if (!quorum.needsPeers()) {
             callback.accept(answer);
             return;
         }
-        long hash = QueryRunner.hashAnswer(answer.bytes());
+        long hash = answer instanceof Reply.Value value
+                ? QueryRunner.hashAnswer(value.bytes())
+                : RaftMessage.QueryReport.FAILED;
         HeldQuery held = new HeldQuery(
-                createCheck(++lastCheckId, hash, isRecovery, query), answer, callback, context.getNowMillis());
+                createCheck(++lastCheckId, hash, isRecovery, query),
+                answer,
+                callback,
+                context.time().getMonotonicMillis());
         held.votes.add(new Vote(context.raft().nodeId(), replica.getAppliedIndex(), hash));
         queriesById.put(lastCheckId, held);
         heldBytes += held.countBytes();
-        Peers peers = context.raft().peers();
-        sendChecks(
-                held,
-                !quorum.isMetBy(nodeId ->
-                        nodeId == context.raft().nodeId() || (peers.isAlive(nodeId) && !peers.isCongested(nodeId))));
+        heldQueryBytes += query.length;
+        sendChecks(held, true);
     }
 
     void onReport(int senderId, RaftMessage.QueryReport report) {
@@ -122,8 +153,9 @@ final class UnconfirmedQueries {
         }
         long hash = report.answerHash();
         held.votes.add(new Vote(senderId, report.index(), hash));
-        if (hash != RaftMessage.QueryReport.FAILED && quorum.isMetBy(nodeId -> held.hasVote(nodeId, hash))) {
-            boolean isOwnAnswer = hash == held.check.answerHash();
+        boolean isOwnAnswer = hash == held.check.answerHash();
+        if ((isOwnAnswer || hash != RaftMessage.QueryReport.FAILED)
+                && quorum.isMetBy(nodeId -> held.hasVote(nodeId, hash))) {
             if (!isOwnAnswer && report.index() == held.votes.get(0).index()) {
                 warnOfWrongAnswer(report.index());
             }
@@ -138,12 +170,12 @@ final class UnconfirmedQueries {
         }
     }
 
-    /** Expires queries, and repeats their checks at doubling intervals. */
+    /** Expires queries, and repeats the checks whose votes disagree or are missing. */
     void tick() {
-        long nowMillis = context.getNowMillis();
+        long nowMillis = context.time().getMonotonicMillis();
         List<HeldQuery> dueQueries = queriesById.values().stream()
                 .takeWhile(held -> nowMillis - held.startMillis >= RETRY_MILLIS)
-                .filter(held -> nowMillis >= Math.min(held.retryMillis, held.startMillis + TIMEOUT_MILLIS))
+                .filter(held -> nowMillis >= Math.min(computeRetryMillis(held), held.startMillis + TIMEOUT_MILLIS))
                 .toList();
         for (HeldQuery held : dueQueries) {
             if (nowMillis - held.startMillis >= TIMEOUT_MILLIS) {
@@ -156,7 +188,7 @@ final class UnconfirmedQueries {
             } else {
                 held.check = createCheck(
                         held.check.checkId(), held.check.answerHash(), held.check.recovery(), held.check.query());
-                sendChecks(held, true);
+                sendChecks(held, hasDisagreement(held));
             }
         }
     }
@@ -167,7 +199,15 @@ final class UnconfirmedQueries {
 
     /** Returns whether the leader must pause its queries. */
     boolean isSaturated() {
-        return heldBytes >= windowBytes;
+        if (heldBytes >= windowBytes || heldQueryBytes >= queryWindowBytes) {
+            return true;
+        }
+        for (HeldQuery held : queriesById.values()) {
+            if (!hasDisagreement(held)) {
+                return context.time().getMonotonicMillis() - held.startMillis >= MAX_VOTE_DELAY_MILLIS;
+            }
+        }
+        return false;
     }
 
     int getCount() {
@@ -186,9 +226,26 @@ final class UnconfirmedQueries {
                 query);
     }
 
-    private void sendChecks(HeldQuery held, boolean ignoresCongestion) {
+    /** Returns whether a majority has voted on {@code held}, which has no answer yet. */
+    private boolean hasDisagreement(HeldQuery held) {
+        return quorum.isMetBy(held::hasAnyVote);
+    }
+
+    private long computeRetryMillis(HeldQuery held) {
+        long minDelayMillis = hasDisagreement(held) ? RETRY_MILLIS : MISSING_VOTE_RETRY_MILLIS;
+        return held.sentMillis + Math.max(minDelayMillis, held.sentMillis - held.startMillis);
+    }
+
+    private void sendChecks(HeldQuery held, boolean includesVoted) {
         Peers peers = context.raft().peers();
+        // A delivery waits for its one page, which must not starve behind appends.
+        boolean ignoresCongestion = held.check.recovery()
+                && !quorum.isMetBy(nodeId ->
+                        nodeId == context.raft().nodeId() || (peers.isAlive(nodeId) && !peers.isCongested(nodeId)));
         for (int nodeId : replica.getMembership().voters()) {
+            if (!includesVoted && held.hasAnyVote(nodeId)) {
+                continue;
+            }
             if (nodeId == context.raft().nodeId()) {
                 if (!held.hasVoteAt(nodeId, held.check.index())) {
                     replica.addQueryCheck(held.check);
@@ -197,8 +254,7 @@ final class UnconfirmedQueries {
                 peers.send(nodeId, held.check);
             }
         }
-        long nowMillis = context.getNowMillis();
-        held.retryMillis = nowMillis + Math.max(RETRY_MILLIS, nowMillis - held.startMillis);
+        held.sentMillis = context.time().getMonotonicMillis();
     }
 
     private boolean haveLiveVotersReported(HeldQuery held) {
@@ -215,6 +271,7 @@ final class UnconfirmedQueries {
     private void completeQuery(HeldQuery held, Reply reply) {
         if (queriesById.remove(held.check.checkId()) != null) {
             heldBytes -= held.countBytes();
+            heldQueryBytes -= held.check.query().length;
             held.callback.accept(reply);
         }
     }

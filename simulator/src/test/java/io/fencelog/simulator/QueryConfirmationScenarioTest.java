@@ -70,6 +70,29 @@ class QueryConfirmationScenarioTest extends Scenario {
     }
 
     @Test
+    void voterThatHasVotedRunsNoRepeatedCheck() {
+        ActiveFault loss = network.dropPackets(
+                packet -> packet.message() instanceof RaftMessage.QueryReport && packet.senderId() != 2);
+        List<Integer> answerSizes = new ArrayList<>();
+        DivergentMachine.observeQueryResults(getReplica(2), result -> answerSizes.add(result.length));
+        CompletableFuture<Reply> reply = sendQuery();
+        events.runFor(1000);
+        loss.heal();
+
+        assertThat(awaitReply(reply)).isInstanceOf(Reply.Value.class);
+        assertThat(answerSizes).hasSize(1);
+    }
+
+    @Test
+    void exceptionOfTheLeaderAloneIsOutvoted() {
+        DivergentMachine.observeQueryResults(getReplica(1), result -> {
+            throw new IllegalStateException("the account does not exist");
+        });
+
+        assertThat(awaitReply(sendQuery())).isInstanceOf(Reply.Value.class);
+    }
+
+    @Test
     void bareMajorityAnswersForABalanceThatEveryEntryChanges() {
         network.delayPackets(packet -> packet.senderId() == 4 && packet.receiverId() == 1 ? 400 : 0);
         crashNodes(List.of(5));
@@ -98,7 +121,7 @@ class QueryConfirmationScenarioTest extends Scenario {
         events.runFor(10);
 
         assertThat(description).isCompletedWithValueMatching(Reply.ShardInfo.class::isInstance);
-        assertThat(answerSizes.stream().mapToInt(size -> size).sum()).isBetween(1 << 20, 4 << 20);
+        assertThat(answerSizes.stream().mapToInt(size -> size).sum()).isBetween(1, 512 << 10);
         assertThat(awaitReply(sendAppend(1, 1))).isInstanceOf(Reply.Applied.class);
         loss.heal();
         replies.forEach(reply -> assertThat(awaitReply(reply)).isInstanceOf(Reply.Value.class));

@@ -68,9 +68,9 @@ class ReadLimitScenarioTest extends Scenario {
     @Test
     void errorInAQueryFailsOnlyThatCall() {
         for (Error error : List.of(new Error("not implemented"), new OutOfMemoryError("array length too large"))) {
-            DivergentMachine.observeQueryResults(getReplica(1), result -> {
+            ALL_NODE_IDS.forEach(nodeId -> DivergentMachine.observeQueryResults(getReplica(nodeId), result -> {
                 throw error;
-            });
+            }));
 
             CompletableFuture<Reply> reply = new CompletableFuture<>();
             cluster.getNode(1).getProcess().submit(node -> getReplica(1).serve(QUERY, reply::complete));
@@ -78,7 +78,7 @@ class ReadLimitScenarioTest extends Scenario {
             assertThat(awaitReply(reply))
                     .isEqualTo(new Reply.Failure(ErrorCode.INVALID_REQUEST, "the query failed: " + error.getMessage()));
         }
-        DivergentMachine.observeQueryResults(getReplica(1), result -> {});
+        ALL_NODE_IDS.forEach(nodeId -> DivergentMachine.observeQueryResults(getReplica(nodeId), result -> {}));
         assertThatNoException().isThrownBy(() -> MachineFailures.rethrowIfFatal(new Error("not implemented")));
     }
 
