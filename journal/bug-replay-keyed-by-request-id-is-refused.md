@@ -4,7 +4,8 @@ A model found this in an independent test of related fixes. A fee had the reques
 
 **Cause.** It checked only the key's text.
 
-**Fix.** `OrphanFilter` compares the replay with the session's record, and refuses it only if they are equal or that record is trimmed. The error says how to send another request.
+**Fix.** `OrphanFilter` compares the replay with the session's record, and refuses it only if they have the same record key, or that record is trimmed. The error says how to send another request.
+A first fix compared the payloads too. A second model then paid a surviving transfer again, by a replay without its memo: `replay-without-memo-repeats-surviving-transfer`.
 An application's key such as `repair:20270109:x` still reads as a correction of an earlier generation, and its replay needs the current prefix.
 
 **Tests.** `OrphanScenarioTest.replayOfASurvivingSessionRequestIsRefused` and `replay-keyed-by-request-id-is-refused`.

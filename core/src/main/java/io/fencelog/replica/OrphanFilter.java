@@ -4,6 +4,8 @@ import io.fencelog.api.ErrorCode;
 import io.fencelog.api.MessageStream;
 import io.fencelog.api.RequestId;
 import io.fencelog.api.internal.MessageRepairs;
+import io.fencelog.protocol.AppliedEntry;
+import io.fencelog.protocol.AppliedRecordCursor;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.Generation;
@@ -13,6 +15,7 @@ import io.fencelog.protocol.MessageRange;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.Request;
 import io.fencelog.protocol.SessionId;
 import io.fencelog.replica.state.OrphanState;
 import io.fencelog.replica.state.RecoveryStage;
@@ -36,6 +39,7 @@ final class OrphanFilter {
 
     private static final Pattern REPAIR_GENERATION = Pattern.compile(MessageRepairs.KEY_PREFIX + "([0-9]{1,10}):");
 
+    private final Replica replica;
     private final ShardState state;
     private final int shard;
     private final KeyRequests keys;
@@ -51,6 +55,7 @@ final class OrphanFilter {
             KeyRequests keys,
             SessionRequests sessions,
             OrphanSearch search) {
+        this.replica = replica;
         shard = replica.getShard();
         this.sessions = sessions;
         state = replica.getState();
@@ -162,33 +167,55 @@ final class OrphanFilter {
                 });
     }
 
-    /** Answers with {@link Reply.Done} if the committed request {@code id} has another record than {@code replay}. */
+    /** Answers with {@link Reply.Done} if the committed request {@code id} has another record key. A payload may differ by a mere memo. */
     private void compareWithOriginal(Command.Append replay, RequestId id, Consumer<Reply> callback) {
         RecordBatch batch = new RecordBatch().wrap(replay.batch(), 0);
         batch.next();
-        ReplayedRecord record = new ReplayedRecord(
-                KeyedBatch.decodeKey(batch).recordKey(),
-                Arrays.copyOfRange(
-                        batch.getArray(), batch.getPayloadIndex(), batch.getPayloadIndex() + batch.getPayloadLength()));
-        // The sequence is settled, so this append only reads its verdict.
-        sessions.append(
-                new Command.Append(RecordBatch.encode(SessionId.of(id), id.sequence(), List.of(record))),
-                null,
-                reply -> {
-                    if (reply instanceof Reply.Failure) {
-                        callback.accept(reply);
-                    } else if (RecordVerdict.ofFirstRecord(reply).status() == RecordVerdict.Status.PAYLOAD_MISMATCH) {
-                        callback.accept(new Reply.Done());
-                    } else {
-                        callback.accept(new Reply.Failure(
-                                ErrorCode.INVALID_REQUEST,
-                                "idempotencyKey=%s names a session's request that has committed and was not lost, and whose record is equal or trimmed; omit its replay. If this is another request, send it without a replay once the shard is open"
-                                        .formatted(id)));
-                    }
-                });
+        byte[] recordKey = KeyedBatch.decodeKey(batch).recordKey();
+        Reply refusal = new Reply.Failure(
+                ErrorCode.INVALID_REQUEST,
+                "idempotencyKey=%s names a session's request that has committed and was not lost, and whose record has the same key or is trimmed; omit its replay. If this is another request, send it without a replay once the shard is open"
+                        .formatted(id));
+        // The sequence is settled, so this Resolve only reads its verdict.
+        sessions.resolve(new Command.Resolve(SessionId.of(id), id.sequence(), 1), reply -> {
+            if (reply instanceof Reply.Failure) {
+                callback.accept(reply);
+                return;
+            }
+            RecordVerdict verdict = RecordVerdict.ofFirstRecord(reply);
+            if (verdict.status() != RecordVerdict.Status.DUPLICATE) {
+                callback.accept(refusal);
+                return;
+            }
+            replica.callShard(shard, new Request.Read(verdict.offset(), 1, 1, 0, state.getLostGeneration()), page -> {
+                if (page instanceof Reply.Entries entries) {
+                    callback.accept(
+                            hasOtherKey(entries.entries(), verdict.offset(), recordKey) ? new Reply.Done() : refusal);
+                } else {
+                    callback.accept(new Reply.Failure(
+                            ErrorCode.UNAVAILABLE, "the leader cannot read the record of requestId=" + id));
+                }
+            });
+        });
     }
 
-    private record ReplayedRecord(byte[] key, byte[] payload) implements RecordBatch.KeyedPayload {}
+    private static boolean hasOtherKey(List<AppliedEntry> entries, long offset, byte[] recordKey) {
+        for (AppliedEntry entry : entries) {
+            for (AppliedRecordCursor records = new AppliedRecordCursor(entry); records.next(); ) {
+                RecordBatch batch = records.getBatch();
+                if (records.getOffset() == offset) {
+                    return !Arrays.equals(
+                            batch.getArray(),
+                            batch.getKeyIndex(),
+                            batch.getPayloadIndex(),
+                            recordKey,
+                            0,
+                            recordKey.length);
+                }
+            }
+        }
+        return false;
+    }
 
     private void lookUpOrphan(RequestId id, Command.Append append, Consumer<Reply> callback, Runnable appender) {
         keys.searchIndex(KeyId.ofSessionRequest(id), lookup -> {

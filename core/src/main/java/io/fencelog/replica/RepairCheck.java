@@ -58,8 +58,9 @@ final class RepairCheck {
                         ? failure -> checkCorrection(destinations, callback)
                         : callback;
         describePair(shard, failureCallback, other -> {
-            List<MessageRange> lostOrphans = MessageRange.subtractAll(
-                    other.findLostOrphans(replica.getState().describePair(shard)), other.repaired());
+            // A logged repair may have been refused, so it does not exempt its orphan.
+            List<MessageRange> lostOrphans =
+                    other.findLostOrphans(replica.getState().describePair(shard));
             if (lostOrphans.isEmpty()) {
                 checkCorrection(destinations, callback);
                 return;

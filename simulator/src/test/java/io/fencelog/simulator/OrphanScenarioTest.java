@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -510,8 +511,17 @@ class OrphanScenarioTest {
                         Reply.Failure.class,
                         failure -> assertThat(failure.code()).isEqualTo(ErrorCode.INVALID_REQUEST));
         callShard(SOURCE, new Request.Replay(createAppend(createTransfer(300), "engine:1:1:2")));
-        callShard(SOURCE, new Request.Replay(createAppend(createTransfer(1), "engine:1:1:1")));
-        awaitBalance(DESTINATION, 321);
+        assertThat(checker.awaitReply(SOURCE, new Request.Replay(createAppend(createTransfer(1), "engine:1:1:1"))))
+                .isInstanceOf(Reply.Failure.class);
+        long otherAccount = LongStream.iterate(getAccount(SOURCE) + 1, account -> account + 1)
+                .filter(account -> Payment.create(simulation.context, new LedgerOperation.Deposit(account, 1), 0)
+                                .shard()
+                        == SOURCE)
+                .findFirst()
+                .orElseThrow();
+        Payment fee = Payment.create(simulation.context, new LedgerOperation.Deposit(otherAccount, 1), 0);
+        callShard(SOURCE, new Request.Replay(createAppend(fee, "engine:1:1:1")));
+        awaitBalance(DESTINATION, 320);
     }
 
     @Test

@@ -403,6 +403,8 @@ class RepeatedRecoveryTest {
         assertThatThrownBy(ledger.transfer(getCorrectionPrefix() + "rent", PAYER, PAYEE, 1250)::join)
                 .hasMessageContaining(repairKey);
         ledger.deposit(repairKey, PAYEE, 1250).join();
+        assertThatThrownBy(ledger.transfer(getCorrectionPrefix() + "rent", PAYER, PAYEE, 1250)::join)
+                .hasMessageContaining(repairKey);
         copyShard(PAYEE_SHARD);
 
         confirmCopies(payerCopy);
