@@ -29,13 +29,18 @@ The median p99 of `production` is 14% higher. No run attributes that to one fix.
 
 ## Confirmed results at peak
 
-1e01aa45 and c116dceb ran the peak workload in the same way, for 42 s and without a violation.
+1e01aa45 and f0bcd9f9 ran in the same way: the peak workload for 42 s, and `production` with TLS for 35 s. Replies, messages and queries now wait for a majority's results.
 
-| measure | 1e01aa45 | c116dceb |
+| measure | 1e01aa45 | f0bcd9f9 |
 | --- | --- | --- |
-| commit p50, ms | 0.99, 1.02, 0.98 | 1.48, 1.32, 1.46 |
-| commit p99, ms | 2.08, 2.23, 2.10 | 3.16, 2.84, 3.04 |
-| credit p99, ms | 4.3, 4.5, 4.2 | 6.5, 5.9, 6.3 |
+| peak p50, ms | 1.08, 1.18, 1.04 | 1.60, 1.70, 1.50 |
+| peak p99, ms | 2.25, 2.75, 2.38 | 3.61, 3.72, 3.17 |
+| peak credit p99, ms | 4.5, 5.2, 4.7 | 7.7, 7.8, 6.5 |
+| `production` p50, ms | 2.6, 3.4, 3.5 | 11.1, 15.0, 12.9 |
+| `production` p99, ms | 7.1, 9.7, 8.5 | 30.4, 35.2, 36.4 |
+| `production` credit p99, ms | 14.0, 19.0, 16.5 | 48.6, 55.6, 57.9 |
+
+The keyed `production` workload takes four times as long, which no run attributes to one fix. Before queries were confirmed, c116dceb had a peak p50 of 1.48, 1.32 and 1.46 ms, against 0.99, 1.02 and 0.98.
 
 ## Restarts on 8 cores
 
