@@ -87,8 +87,11 @@ final class CallHandler {
         return waitingPeers.keySet();
     }
 
-    private void dispatchCall(int shard, Request request, boolean forwarded, Consumer<Reply> callback) {
-        if (request instanceof Request.Relay relay) {
+    private void dispatchCall(int shard, Request request, boolean forwarded, CallRouter.CallerCheck callerCheck, Consumer<Reply> callback) {
+        Reply refusal = callerCheck.findRefusal();
+        if (refusal != null) {
+            callback.accept(refusal);
+        } else if (request instanceof Request.Relay relay) {
             if (forwarded) {
                 shardCalls.relayCall(shard, relay, callback);
             } else {
@@ -98,7 +101,7 @@ final class CallHandler {
         } else if (request instanceof Request.ForceRecovery recovery) {
             generations.forceRecovery(shard, recovery, callback);
         } else {
-            router.route(shard, request, forwarded, callback);
+            router.route(shard, request, forwarded, callerCheck, callback);
         }
     }
 
@@ -128,8 +131,8 @@ final class CallHandler {
         }
 
         @Override
-        public void executeCall(int shard, Request request, Consumer<Reply> callback) {
-            dispatchCall(shard, request, false, callback);
+        public void executeCall(long callId, int shard, Request request, Consumer<Reply> callback) {
+            dispatchCall(shard, request, false, () -> connection.findRefusal(callId), callback);
         }
 
         @Override
@@ -151,8 +154,8 @@ final class CallHandler {
         }
 
         @Override
-        public void executeCall(int shard, Request request, Consumer<Reply> callback) {
-            dispatchCall(shard, request, true, callback);
+        public void executeCall(long callId, int shard, Request request, Consumer<Reply> callback) {
+            dispatchCall(shard, request, true, CallRouter.CallerCheck.NONE, callback);
         }
 
         @Override

@@ -13,6 +13,7 @@ import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Delivers each call to its shard's leader, here or on another node, and holds it briefly while there is none. */
 final class CallRouter {
@@ -29,7 +30,15 @@ final class CallRouter {
     /** In arrival order per shard, which keeps each session's sequences in order. */
     private final SortedMap<Integer, Queue<HeldCall>> heldCalls = new TreeMap<>();
 
-    private record HeldCall(Request request, boolean forwarded, long deadlineMillis, Consumer<Reply> callback) {}
+    /** Returns why the caller is no longer authorized, or null. Its certificate may be revoked while its call waits. */
+    @FunctionalInterface
+    interface CallerCheck {
+        CallerCheck NONE = () -> null;
+
+        Reply.@Nullable Failure findRefusal();
+    }
+
+    private record HeldCall(Request request, boolean forwarded, CallerCheck callerCheck, long deadlineMillis, Consumer<Reply> callback) {}
 
     CallRouter(
             int localNodeId,
@@ -50,6 +59,11 @@ final class CallRouter {
 
     /** Runs {@code callback} exactly once. A call that was {@code forwarded} to this node is not forwarded again. */
     void route(int shard, Request request, boolean forwarded, Consumer<Reply> callback) {
+        route(shard, request, forwarded, CallerCheck.NONE, callback);
+    }
+
+    /** A call that was held is delivered only if it still passes {@code callerCheck}. */
+    void route(int shard, Request request, boolean forwarded, CallerCheck callerCheck, Consumer<Reply> callback) {
         int shardCount = metadataStore.getMetadata().shardCount();
         if (shard < ClusterMetadata.METADATA_SHARD || shard >= shardCount) {
             callback.accept(new Reply.Failure(
@@ -58,7 +72,7 @@ final class CallRouter {
         } else if (heldCalls.containsKey(shard) || !tryDeliver(shard, request, forwarded, callback)) {
             heldCalls
                     .computeIfAbsent(shard, unused -> new ArrayDeque<>())
-                    .add(new HeldCall(request, forwarded, clock.getNowMillis() + LEADER_WAIT_MILLIS, callback));
+                    .add(new HeldCall(request, forwarded, callerCheck, clock.getNowMillis() + LEADER_WAIT_MILLIS, callback));
         }
     }
 
@@ -70,7 +84,10 @@ final class CallRouter {
         }
         while (!calls.isEmpty()) {
             HeldCall call = calls.element();
-            if (!tryDeliver(shard, call.request(), call.forwarded(), call.callback())) {
+            Reply refusal = call.callerCheck().findRefusal();
+            if (refusal != null) {
+                call.callback().accept(refusal);
+            } else if (!tryDeliver(shard, call.request(), call.forwarded(), call.callback())) {
                 // An isolated node learns of no election, and its caller may reach a node that does.
                 if (clock.getNowMillis() < call.deadlineMillis() && health.getIsolationMillis() < LEADER_WAIT_MILLIS) {
                     return;

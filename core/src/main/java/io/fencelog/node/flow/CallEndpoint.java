@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 /** Executes the calls of one {@link CallSource}, and carries what the node sends back to it. */
 public interface CallEndpoint {
     /** Runs {@code callback} exactly once, possibly before it returns. */
-    void executeCall(int shard, Request request, Consumer<Reply> callback);
+    void executeCall(long callId, int shard, Request request, Consumer<Reply> callback);
 
     void sendReply(Message.Call call, Reply reply);
 

@@ -430,7 +430,7 @@ class CallSchedulerTest {
         }
 
         @Override
-        public void executeCall(int shard, Request request, Consumer<Reply> callback) {
+        public void executeCall(long callId, int shard, Request request, Consumer<Reply> callback) {
             nowNanos += nanosPerCall;
             started.add(request);
             callbacks.add(callback);

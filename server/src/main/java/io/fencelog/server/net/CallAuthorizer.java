@@ -60,7 +60,7 @@ public final class CallAuthorizer {
         moveCheck = check;
     }
 
-    /** Passes the call to {@code target}, or answers it with a failure. Forwarding happens later, so it needs no check. */
+    /** Passes the call to {@code target}, or answers it with a failure. The node repeats only {@link #findRevocation}. */
     void authorizeCall(Caller caller, Message.Call call, ClientConnection connection, Consumer<Message.Call> target) {
         Reply.Failure refusal;
         String action = null;
@@ -105,12 +105,17 @@ public final class CallAuthorizer {
         return new Reply.Failure(ErrorCode.OVERLOADED, subject + " reached limits." + limit.getKey() + "=" + value);
     }
 
-    private Reply.@Nullable Failure findRefusal(Caller caller, int shard, Request request) {
-        // The connection's own check does not cover a call that was queued while the revocation arrived.
-        if (mayBeRevoked.test(caller)) {
-            return new Reply.Failure(
+    /** The connection's own check does not cover a call that was queued while the revocation arrived. */
+    Reply.@Nullable Failure findRevocation(Caller caller) {
+        return mayBeRevoked.test(caller) ? new Reply.Failure(
                     ErrorCode.UNAVAILABLE,
-                    "this node has yet to learn the revoked certificates from its peers, or the caller's is among them");
+                    "this node has yet to learn the revoked certificates from its peers, or the caller's is among them") : null;
+    }
+
+    private Reply.@Nullable Failure findRefusal(Caller caller, int shard, Request request) {
+        Reply.Failure revocation = findRevocation(caller);
+        if (revocation != null) {
+            return revocation;
         }
         String denial = AccessPolicy.findDenial(caller, request);
         if (denial != null) {

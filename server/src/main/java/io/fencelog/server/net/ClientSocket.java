@@ -116,6 +116,11 @@ final class ClientSocket extends Connection implements ClientConnection {
     }
 
     @Override
+    public Reply.@Nullable Failure findRefusal(long callId) {
+        return authorizer.findRevocation(Objects.requireNonNull(caller));
+    }
+
+    @Override
     void flush() {
         super.flush();
         iterationCallCount = 0;

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Carries calls from other threads to the event loop. Together they have the limits of one connection. Thread-safe. */
 public final class InProcessCalls {
@@ -23,9 +24,11 @@ public final class InProcessCalls {
     private final AtomicInteger callCount = new AtomicInteger();
 
     // These belong to the event loop.
-    private final ClientConnection connection = this::onMessage;
-    private final Long2ObjectHashMap<Consumer<Reply>> callbacks = new Long2ObjectHashMap<>();
+    private final ClientConnection connection = new LocalConnection();
+    private final Long2ObjectHashMap<PendingCall> pendingCalls = new Long2ObjectHashMap<>();
     private long lastCallId;
+
+    private record PendingCall(Caller caller, Consumer<Reply> callback) {}
 
     public InProcessCalls(NodeLoop loop, NodeInput input, CallAuthorizer authorizer, ClusterConfig config) {
         this.loop = loop;
@@ -46,7 +49,7 @@ public final class InProcessCalls {
     }
 
     private void passCall(NodeService.Submission submission, Caller caller) {
-        callbacks.put(++lastCallId, submission.callback());
+        pendingCalls.put(++lastCallId, new PendingCall(caller, submission.callback()));
         authorizer.authorizeCall(
                 caller,
                 new Message.Call(lastCallId, submission.shard(), submission.request()),
@@ -54,10 +57,18 @@ public final class InProcessCalls {
                 call -> input.onClientMessage(connection, call));
     }
 
-    private void onMessage(ClientMessage message) {
+    private final class LocalConnection implements ClientConnection {
+@Override
+public void send(ClientMessage message) {
         if (message instanceof Message.CallReply reply) {
             callCount.decrementAndGet();
-            Objects.requireNonNull(callbacks.remove(reply.callId())).accept(reply.reply());
+            Objects.requireNonNull(pendingCalls.remove(reply.callId())).callback().accept(reply.reply());
+        }
+    }
+
+        @Override
+        public Reply.@Nullable Failure findRefusal(long callId) {
+            return authorizer.findRevocation(Objects.requireNonNull(pendingCalls.get(callId)).caller());
         }
     }
 }

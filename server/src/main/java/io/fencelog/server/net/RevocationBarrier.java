@@ -65,6 +65,14 @@ final class RevocationBarrier {
         return !isOpen && (!isTimedOut() || !peerIdsByUnfinishedExchange.isEmpty());
     }
 
+    /**
+     * A call that only the timeout admitted must not wait in the buffer of a new connection, because it would leave before
+     * the peer's revocations arrive.
+     */
+    boolean blocksForwarding(int peerId) {
+        return !isOpen && isTimedOut() && !completePeerIds.contains(peerId);
+    }
+
     private boolean isTimedOut() {
         return time.getMonotonicMillis() >= deadlineMillis;
     }

@@ -10,7 +10,9 @@ import io.fencelog.protocol.Message;
 import io.fencelog.protocol.NodeIdentity;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.PeerMessage;
+import io.fencelog.protocol.Request;
 import io.fencelog.protocol.TimeSource;
+import io.fencelog.protocol.TrafficClass;
 import io.fencelog.protocol.transport.TlsContexts;
 import io.fencelog.server.config.Endpoints;
 import io.fencelog.server.config.NodeConfig;
@@ -121,6 +123,25 @@ class RevocationExchangeTest {
         assertThat(countReceivedEntries()).isEqualTo(ENTRY_COUNT);
         assertThat(isRefused(new Caller("stolen", CallerRole.CLIENT, List.of("7 issuer"))))
                 .isTrue();
+    }
+
+    @Test
+    void callIsNotForwardedAheadOfThePeersRevocations() throws Exception {
+        Message.Call earlyCall = new Message.Call(1, 0, new Request.Describe());
+        Message.Call laterCall = new Message.Call(2, 0, new Request.Describe());
+        NodeIdentity identity = new NodeIdentity(ClusterIdentity.UNKNOWN, 1, 1, false);
+        while (receiver.loop.submit(() -> isRefused(CALLER)).get()) {
+            Thread.sleep(5);
+        }
+
+        receiver.runOnLoop(() -> {
+            receiver.peers.setAdmission(new PeerAdmission(1, identity, createMetadata(0, sender), TimeSource.SYSTEM));
+            receiver.peers.send(2, TrafficClass.REPLICATION, earlyCall);
+        });
+        awaitAcceptance();
+        receiver.runOnLoop(() -> receiver.peers.send(2, TrafficClass.REPLICATION, laterCall));
+
+        assertThat(takeNext(sender.peerMessages)).isEqualTo(laterCall);
     }
 
     @Test
