@@ -1,4 +1,4 @@
-# Partly open: one node's revocation list stopped a majority, and a starting node executed revoked calls
+# One node's revocation list stopped a majority, and a starting node executed revoked calls
 
 A model found the first in an independent test, and suspected the second. No release had either.
 
@@ -16,5 +16,4 @@ A starting node in a bare majority still waits for the whole set of a slow peer,
 
 Test: `RevocationExchangeTest`. Scripts: `revocations-of-one-node-stop-majority` and `restarted-node-accepts-revoked-certificate`, also with `--early-calls`.
 
-**Open: a held call.** A model found this in an independent test of that fix. A node that has missed a revocation, and reaches no peer for 1 s after its start, authorizes calls and holds them for a leader.
-By the code, `CallRouter` forwards them without another check once a peer's messages have brought both the revocation and the leader. `queued-call-of-revoked-certificate-commits` showed it in three of five runs.
+A [queued call](bug-queued-call-of-revoked-certificate-commits.md) still passed this fix.

@@ -87,7 +87,12 @@ final class CallHandler {
         return waitingPeers.keySet();
     }
 
-    private void dispatchCall(int shard, Request request, boolean forwarded, CallRouter.CallerCheck callerCheck, Consumer<Reply> callback) {
+    private void dispatchCall(
+            int shard,
+            Request request,
+            boolean forwarded,
+            CallRouter.CallerCheck callerCheck,
+            Consumer<Reply> callback) {
         Reply refusal = callerCheck.findRefusal();
         if (refusal != null) {
             callback.accept(refusal);

@@ -38,7 +38,12 @@ final class CallRouter {
         Reply.@Nullable Failure findRefusal();
     }
 
-    private record HeldCall(Request request, boolean forwarded, CallerCheck callerCheck, long deadlineMillis, Consumer<Reply> callback) {}
+    private record HeldCall(
+            Request request,
+            boolean forwarded,
+            CallerCheck callerCheck,
+            long deadlineMillis,
+            Consumer<Reply> callback) {}
 
     CallRouter(
             int localNodeId,
@@ -72,7 +77,8 @@ final class CallRouter {
         } else if (heldCalls.containsKey(shard) || !tryDeliver(shard, request, forwarded, callback)) {
             heldCalls
                     .computeIfAbsent(shard, unused -> new ArrayDeque<>())
-                    .add(new HeldCall(request, forwarded, callerCheck, clock.getNowMillis() + LEADER_WAIT_MILLIS, callback));
+                    .add(new HeldCall(
+                            request, forwarded, callerCheck, clock.getNowMillis() + LEADER_WAIT_MILLIS, callback));
         }
     }
 

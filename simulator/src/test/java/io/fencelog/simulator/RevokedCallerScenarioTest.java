@@ -63,6 +63,9 @@ class RevokedCallerScenarioTest extends Scenario {
                 return isRevoked ? REVOCATION : null;
             }
         };
-        cluster.getNode(nodeId).getProcess().getNode().onClientMessage(connection, new Message.Call(1, SHARD, createAppend(1)));
+        cluster.getNode(nodeId)
+                .getProcess()
+                .getNode()
+                .onClientMessage(connection, new Message.Call(1, SHARD, createAppend(1)));
     }
 }

@@ -80,7 +80,8 @@ final class CallQueue {
                 finishCall(call, EXPIRY);
                 return CallClass.CALL_BYTES;
             }
-            source.endpoint.executeCall(call.message.callId(), call.message.shard(), limitPage(call.message.request()), call);
+            source.endpoint.executeCall(
+                    call.message.callId(), call.message.shard(), limitPage(call.message.request()), call);
             return Math.max(call.costBytes, CallClass.CALL_BYTES + call.payloadBytes);
         }
         return 0;

@@ -107,9 +107,11 @@ public final class CallAuthorizer {
 
     /** The connection's own check does not cover a call that was queued while the revocation arrived. */
     Reply.@Nullable Failure findRevocation(Caller caller) {
-        return mayBeRevoked.test(caller) ? new Reply.Failure(
-                    ErrorCode.UNAVAILABLE,
-                    "this node has yet to learn the revoked certificates from its peers, or the caller's is among them") : null;
+        return mayBeRevoked.test(caller)
+                ? new Reply.Failure(
+                        ErrorCode.UNAVAILABLE,
+                        "this node has yet to learn the revoked certificates from its peers, or the caller's is among them")
+                : null;
     }
 
     private Reply.@Nullable Failure findRefusal(Caller caller, int shard, Request request) {

@@ -58,17 +58,20 @@ public final class InProcessCalls {
     }
 
     private final class LocalConnection implements ClientConnection {
-@Override
-public void send(ClientMessage message) {
-        if (message instanceof Message.CallReply reply) {
-            callCount.decrementAndGet();
-            Objects.requireNonNull(pendingCalls.remove(reply.callId())).callback().accept(reply.reply());
+        @Override
+        public void send(ClientMessage message) {
+            if (message instanceof Message.CallReply reply) {
+                callCount.decrementAndGet();
+                Objects.requireNonNull(pendingCalls.remove(reply.callId()))
+                        .callback()
+                        .accept(reply.reply());
+            }
         }
-    }
 
         @Override
         public Reply.@Nullable Failure findRefusal(long callId) {
-            return authorizer.findRevocation(Objects.requireNonNull(pendingCalls.get(callId)).caller());
+            return authorizer.findRevocation(
+                    Objects.requireNonNull(pendingCalls.get(callId)).caller());
         }
     }
 }

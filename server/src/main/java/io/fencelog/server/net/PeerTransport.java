@@ -115,7 +115,9 @@ public final class PeerTransport implements PeerNetwork {
 
     @Override
     public void send(int nodeId, TrafficClass trafficClass, PeerMessage message) {
-        if (message instanceof Message.Call && sockets.usesTls() && sockets.getRevocationBarrier().blocksForwarding(nodeId)) {
+        if (message instanceof Message.Call
+                && sockets.usesTls()
+                && sockets.getRevocationBarrier().blocksForwarding(nodeId)) {
             // As for any unreachable peer, the call times out. The barrier's probes dial the peer.
             return;
         }
