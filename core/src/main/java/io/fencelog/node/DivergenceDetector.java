@@ -16,6 +16,7 @@ import io.fencelog.storage.Storage;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -124,7 +125,8 @@ final class DivergenceDetector implements StateVerifier {
         report.votesByShard().forEach((shard, vote) -> {
             Replica replica = replicas.find(shard);
             if (replica != null) {
-                getChecks(replica).addVote(senderId, vote);
+                getChecks(replica)
+                        .addVote(senderId, vote, replica.getMembership().voters());
             }
         });
     }
@@ -160,7 +162,7 @@ final class DivergenceDetector implements StateVerifier {
                 }
                 votesByShard.put(replica.getShard(), vote);
                 OpenHashChecks checks = getChecks(replica);
-                checks.addVote(ownId, vote);
+                checks.addVote(ownId, vote, replica.getMembership().voters());
                 compareWithVoters(replica, checks);
             }
             reportStoredProblem(replica);
@@ -254,19 +256,18 @@ final class DivergenceDetector implements StateVerifier {
         int shard = replica.getShard();
         Membership membership = replica.getMembership();
         SortedMap<Integer, String> otherHashesByNode = new TreeMap<>();
-        HashVoteCounter votes = new HashVoteCounter(membership.voters().size());
+        List<Integer> countedIds =
+                selectCountedVoters(membership.voters(), checks.getInitialVoters(digest), votesByNode);
+        HashVoteCounter votes = new HashVoteCounter(countedIds, votesByNode);
         int consistentCount = 0;
         int mismatchCount = 0;
-        for (int voterId : membership.voters()) {
+        for (int voterId : countedIds) {
             HashVote vote = votesByNode.get(voterId);
-            if (vote != null) {
-                votes.addVote(vote);
-                consistentCount += digest.equals(vote.digest()) && !vote.replayMismatch() ? 1 : 0;
-                mismatchCount += digest.equals(vote.digest()) && vote.replayMismatch() ? 1 : 0;
-                if (!digest.equals(vote.digest())) {
-                    otherHashesByNode.put(
-                            voterId, "%016x".formatted(vote.digest().stateHash()));
-                }
+            if (vote != null && !digest.equals(vote.digest())) {
+                otherHashesByNode.put(voterId, "%016x".formatted(vote.digest().stateHash()));
+            } else if (vote != null && membership.voters().contains(voterId)) {
+                consistentCount += vote.replayMismatch() ? 0 : 1;
+                mismatchCount += vote.replayMismatch() ? 1 : 0;
             }
         }
         if (votes.isOutvoted(ownVote)) {
@@ -304,6 +305,20 @@ final class DivergenceDetector implements StateVerifier {
             return false;
         }
         return true;
+    }
+
+    /**
+     * Returns {@code voterIds}, unless only {@code initialVoterIds} decide between different hashes. A peer may have halted by
+     * their votes just before a membership change, and would otherwise keep the remaining voters in a tie.
+     */
+    private static List<Integer> selectCountedVoters(
+            List<Integer> voterIds, List<Integer> initialVoterIds, Map<Integer, HashVote> votesByNode) {
+        boolean isUndecided =
+                votesByNode.values().stream().map(HashVote::digest).distinct().count() > 1
+                        && !new HashVoteCounter(voterIds, votesByNode).isAnyHashConfirmed();
+        return isUndecided && new HashVoteCounter(initialVoterIds, votesByNode).hasIndependentMajority()
+                ? initialVoterIds
+                : voterIds;
     }
 
     private void haltReplica(Replica replica, StateDigest digest, Map<Integer, String> otherHashesByNode) {

@@ -2,7 +2,9 @@ package io.fencelog.node;
 
 import io.fencelog.protocol.HashVote;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Counts the voters' state hashes for one entry. A state from an unconfirmed snapshot may repeat its donor's error, so it adds
@@ -12,11 +14,12 @@ final class HashVoteCounter {
     private final Map<Long, Integer> independentCountsByHash = new HashMap<>();
     private int unreportedCount;
 
-    HashVoteCounter(int voterCount) {
-        unreportedCount = voterCount;
+    HashVoteCounter(List<Integer> voterIds, Map<Integer, HashVote> votesByNode) {
+        unreportedCount = voterIds.size();
+        voterIds.stream().map(votesByNode::get).filter(Objects::nonNull).forEach(this::addVote);
     }
 
-    void addVote(HashVote vote) {
+    private void addVote(HashVote vote) {
         unreportedCount--;
         independentCountsByHash.merge(vote.digest().stateHash(), vote.copied() ? 0 : 1, Integer::sum);
     }
@@ -38,6 +41,11 @@ final class HashVoteCounter {
 
     boolean isAnyHashConfirmed() {
         return independentCountsByHash.keySet().stream().anyMatch(this::isConfirmed);
+    }
+
+    /** Returns whether a hash is confirmed that two or more replicas have computed. */
+    boolean hasIndependentMajority() {
+        return independentCountsByHash.values().stream().anyMatch(count -> count > 1 && isMajority(count));
     }
 
     private boolean isMajority(int voteCount) {

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -28,14 +29,16 @@ final class OpenHashChecks {
     boolean rejected;
 
     private final NavigableMap<StateDigest, Map<Integer, HashVote>> votesByCheck = new TreeMap<>(LOG_ORDER);
+    private final Map<StateDigest, List<Integer>> initialVotersByCheck = new TreeMap<>(LOG_ORDER);
     private StateDigest confirmed = new StateDigest(0, 0, 0, 0);
 
     OpenHashChecks(HashCheck ownCheck) {
         this.ownCheck = ownCheck;
     }
 
-    void addVote(int nodeId, HashVote vote) {
+    void addVote(int nodeId, HashVote vote, List<Integer> voterIds) {
         if (LOG_ORDER.compare(vote.digest(), confirmed) > 0) {
+            initialVotersByCheck.putIfAbsent(vote.digest(), voterIds);
             votesByCheck
                     .computeIfAbsent(vote.digest(), unused -> new HashMap<>())
                     .put(nodeId, vote);
@@ -43,6 +46,12 @@ final class OpenHashChecks {
         if (votesByCheck.size() > MAX_CHECKS) {
             evictCheck();
         }
+        initialVotersByCheck.keySet().retainAll(votesByCheck.keySet());
+    }
+
+    /** Returns the shard's voters at the first vote for the open check of {@code digest}. */
+    List<Integer> getInitialVoters(StateDigest digest) {
+        return Objects.requireNonNull(initialVotersByCheck.get(digest));
     }
 
     void removeVotes(int nodeId) {

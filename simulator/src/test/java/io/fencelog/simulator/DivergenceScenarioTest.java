@@ -17,8 +17,11 @@ import io.fencelog.protocol.StateDigest;
 import io.fencelog.replica.ReplicaMetrics;
 import io.fencelog.storage.disk.MemoryDisk;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -469,6 +472,33 @@ class DivergenceScenarioTest extends Scenario {
                         Reply.Failure.class,
                         failure -> assertThat(failure.message()).contains("no majority decides"));
         assertThat(getStatus(1).problems()).anyMatch(problem -> problem.contains("have different states"));
+        wipeNodes(List.of(2));
+    }
+
+    @Test
+    void hashesFromBeforeAMembershipChangeDecideTheirCheck() {
+        startCluster(Profile.createFixed(1).withNodes(3, 3));
+        Map<Integer, PeerMessage.HashReport> reportsBySender = new HashMap<>();
+        network.dropPackets(packet -> {
+            if (packet.message() instanceof PeerMessage.HashReport report && packet.receiverId() == 2) {
+                reportsBySender.put(packet.senderId(), report);
+                return true;
+            }
+            return false;
+        });
+        DivergentMachine.injectError(getReplica(2), 1);
+        writeAndCompareHashes();
+        Map<Integer, PeerMessage.HashReport> delayedReports = new TreeMap<>(reportsBySender);
+        simulation.operator.replaceNode(3);
+        simulation.waitUntil(
+                "voter-replaced", () -> !getReplica(2).getMembership().voters().contains(3));
+        assertThat(getReplica(2).getHaltReason()).isNull();
+
+        delayedReports.forEach(cluster.getNode(2).getProcess().getNode()::onPeerMessage);
+        events.runFor(500);
+
+        assertThat(getReplica(2).getHaltReason()).contains("differs from the majority's");
+        assertThat(List.of(1, 4)).noneMatch(nodeId -> getReplica(nodeId).isTied());
         wipeNodes(List.of(2));
     }
 
