@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fencelog.client.FencelogClient;
 import io.fencelog.client.FencelogTransport;
+import io.fencelog.client.Subscription;
 import io.fencelog.ledger.client.LedgerClient;
 import io.fencelog.ledger.client.LedgerOutcome;
 import io.fencelog.testkit.EmbeddedCluster;
@@ -12,6 +13,7 @@ import java.io.File;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -81,6 +83,30 @@ class PartialRecoveryTest {
     @Test
     void tailWithAnUnknownGenerationFails() {
         assertThat(runCommand("tail --from 1 --generation " + (generation + 1))).isNotZero();
+    }
+
+    @Test
+    void subscriptionFailsWithAGenerationThatItsShardNeverHad() {
+        try (FencelogTransport reader = FencelogClient.builder()
+                .servers(cluster.getServers())
+                .requestTimeout(Duration.ofMillis(500))
+                .deadline(Duration.ofSeconds(2))
+                .connectTransport()) {
+            for (Subscription subscription : List.of(reader.subscribe(0, 1, generation, page -> {}), reader.subscribe(1, 1, generation + 1, page -> {}))) {
+                assertThat(subscription.getCompletion())
+                        .failsWithin(Duration.ofSeconds(20))
+                        .withThrowableOfType(ExecutionException.class)
+                        .withMessageContaining("INVALID_REQUEST: generation=");
+            }
+        }
+    }
+
+    @Test
+    void postCreditOfADepositOutlivesItsSession() {
+        FencelogClient client = transport.connectClient("closed").join();
+        client.close();
+
+        assertThat(new LedgerClient(client).postCredit(survivingDeposit)).succeedsWithin(Duration.ofSeconds(20));
     }
 
     @Test

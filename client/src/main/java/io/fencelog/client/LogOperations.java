@@ -172,12 +172,35 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
     public final Subscription subscribe(int shard, long fromOffset, long generation, Consumer<RecordPage> listener) {
         Subscription subscription = new Subscription(
                 loop,
-                (offset, pageGeneration) -> poll(shard, offset, MAX_PAGE_RECORDS, pageGeneration),
+                (offset, pageGeneration) -> fetchSubscriptionPage(shard, offset, pageGeneration),
                 fromOffset,
                 generation,
                 listener);
         subscription.fetchPage();
         return subscription;
+    }
+
+    /**
+     * A leader refuses a later generation with a retriable error, because it may have missed its recovery. If the metadata knows of
+     * no such recovery either, the subscription would retry without end.
+     */
+    private CompletableFuture<RecordPage> fetchSubscriptionPage(int shard, long fromOffset, long generation) {
+        CompletableFuture<RecordPage> page = poll(shard, fromOffset, MAX_PAGE_RECORDS, generation);
+        if (fromOffset == 0 || generation <= getMetadata().getLostGeneration(shard)) {
+            return page;
+        }
+        return page.exceptionallyCompose(failure -> !Futures.isRetriable(failure)
+                ? page
+                : describe(shard).thenCompose(description -> {
+                    long shardGeneration = description.generation();
+                    if (generation > shardGeneration && shardGeneration >= getMetadata().getLostGeneration(shard)) {
+                        throw new FencelogException(
+                                ErrorCode.INVALID_REQUEST,
+                                "generation=%d is later than generation=%d of shard=%d; pass the generation of that shard's own page or description"
+                                        .formatted(generation, shardGeneration, shard));
+                    }
+                    return page;
+                }));
     }
 
     /** Sends a linearizable query to a shard's state machine. */

@@ -30,7 +30,7 @@ public final class Subscription implements AutoCloseable {
 
     /**
      * Returns a future that completes on {@link #close}. It fails, and the subscription ends, if the listener throws,
-     * the next offset is trimmed, delivered records are lost, or the client is fenced or closed.
+     * the next offset is trimmed, delivered records are lost, the shard never had the generation, or the client is fenced or closed.
      */
     public CompletableFuture<@Nullable Void> getCompletion() {
         return completion.copy();

@@ -33,13 +33,6 @@ public final class NodeChanges {
 
     /** Registers another address for a node, unless a shard depends on that node for its majority. Its zone cannot change. */
     public void moveNode(NodeInfo node) throws InterruptedException {
-        String registeredZone =
-                ClusterWatcher.getNode(readMetadata(), node.id()).zone();
-        if (!node.zone().isEmpty() && !node.zone().equals(registeredZone)) {
-            throw new OperationException(
-                    "cannot move node %d from zone='%s' to zone='%s'; keep its registered zone in the configuration, or use `fencelog node replace`"
-                            .formatted(node.id(), registeredZone, node.zone()));
-        }
         Futures.await(admin.moveNode(node));
     }
 

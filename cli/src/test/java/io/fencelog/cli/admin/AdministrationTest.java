@@ -121,6 +121,7 @@ class AdministrationTest {
                 node.id(), node.host(), node.clientPort(), node.httpPort(), node.peerPort(), "other", false);
 
         assertThatThrownBy(() -> changes.moveNode(target)).hasMessageContaining("to zone='other'");
+        assertThatThrownBy(admin.moveNode(target)::join).hasMessageContaining("to zone='other'");
     }
 
     @Test

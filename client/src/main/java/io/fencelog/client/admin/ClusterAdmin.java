@@ -46,9 +46,21 @@ public final class ClusterAdmin {
         return applyChange(version -> new MetadataChange.AddNode(version, node));
     }
 
-    /** Registers another host or other ports for a node, which then restarts there with its data directory. */
+    /**
+     * Registers another host or other ports for a node, which then restarts there with its data directory. The zone of {@code
+     * node} must be empty or the registered one.
+     */
     public CompletableFuture<Long> moveNode(NodeInfo node) {
-        return applyChange(version -> new MetadataChange.MoveNode(version, node));
+        return readMetadata().thenCompose(metadata -> {
+            String registeredZone = metadata.findNode(node.id()).map(NodeInfo::zone).orElse(node.zone());
+            if (!node.zone().isEmpty() && !node.zone().equals(registeredZone)) {
+                throw new FencelogException(
+                    ErrorCode.INVALID_REQUEST,
+                    "cannot move node %d from zone='%s' to zone='%s'; keep its registered zone, or use `fencelog node replace`"
+                            .formatted(node.id(), registeredZone, node.zone()));
+            }
+            return applyChange(version -> new MetadataChange.MoveNode(version, node));
+        });
     }
 
     /** Moves every replica off a node. */

@@ -102,10 +102,10 @@ final class GenerationHistory {
         long survivingOffset = Collections.min(
                 survivingOffsetByGeneration.tailMap(readerGeneration, false).values());
         if (readerGeneration != 0 && !survivingOffsetByGeneration.containsKey(readerGeneration)) {
-            // The offset at which that generation began was lost with it.
+            // The offset at which that generation began was lost with it, and so was the fact that this shard had it.
             return createLoss(
                     0,
-                    "generation=%d was discarded with every record that was appended in it"
+                    "generation=%d belongs to another shard, or was discarded with every record that was appended in it"
                             .formatted(readerGeneration));
         }
         return offset <= survivingOffset
