@@ -5,6 +5,12 @@ A model found it in an independent test. After a recovery of one shard, `tail` w
 The command has one generation for all shards, but a shard that lost nothing keeps its own. It refuses a later one with the retriable
 `UNAVAILABLE`, because a leader that missed its recovery must do so, and a subscription retries without a limit.
 `PositionOptions` now uses the shard's generation if the metadata knows the requested one and lists no later loss of that shard. Otherwise the command fails.
-The cost is one `describe` for each such shard. A Java subscription with a generation that its shard never had still waits.
+The cost is one `describe` for each such shard.
 
-Tests: `PartialRecoveryTest.tailWith*` and the script `tail-omits-shard-of-earlier-generation`.
+A Java subscription with such a generation still waited. After a failed poll with a generation that the metadata does not list for its shard, it now describes the shard,
+and fails with `INVALID_REQUEST` if the shard is current and its generation is earlier. Other subscriptions make no further call.
+
+A model suspected a false loss from the code: if shard 1 is recovered in generation A and then shard 0 in B, `tail --generation A` reports A as discarded on shard 0. That stays.
+If shard 0 was recovered in A too, and its recovery in B started from a copy that predates A, the shard and the metadata end in the same state, and the loss is real. The message now names both causes.
+
+Tests: `PartialRecoveryTest.tailWith*`, `subscriptionFailsWithAGenerationThatItsShardNeverHad` and the script `tail-omits-shard-of-earlier-generation`.

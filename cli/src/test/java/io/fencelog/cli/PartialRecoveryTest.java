@@ -92,7 +92,9 @@ class PartialRecoveryTest {
                 .requestTimeout(Duration.ofMillis(500))
                 .deadline(Duration.ofSeconds(2))
                 .connectTransport()) {
-            for (Subscription subscription : List.of(reader.subscribe(0, 1, generation, page -> {}), reader.subscribe(1, 1, generation + 1, page -> {}))) {
+            for (Subscription subscription : List.of(
+                    reader.subscribe(0, 1, generation, page -> {}),
+                    reader.subscribe(1, 1, generation + 1, page -> {}))) {
                 assertThat(subscription.getCompletion())
                         .failsWithin(Duration.ofSeconds(20))
                         .withThrowableOfType(ExecutionException.class)

@@ -193,7 +193,8 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
                 ? page
                 : describe(shard).thenCompose(description -> {
                     long shardGeneration = description.generation();
-                    if (generation > shardGeneration && shardGeneration >= getMetadata().getLostGeneration(shard)) {
+                    if (generation > shardGeneration
+                            && shardGeneration >= getMetadata().getLostGeneration(shard)) {
                         throw new FencelogException(
                                 ErrorCode.INVALID_REQUEST,
                                 "generation=%d is later than generation=%d of shard=%d; pass the generation of that shard's own page or description"

@@ -52,12 +52,13 @@ public final class ClusterAdmin {
      */
     public CompletableFuture<Long> moveNode(NodeInfo node) {
         return readMetadata().thenCompose(metadata -> {
-            String registeredZone = metadata.findNode(node.id()).map(NodeInfo::zone).orElse(node.zone());
+            String registeredZone =
+                    metadata.findNode(node.id()).map(NodeInfo::zone).orElse(node.zone());
             if (!node.zone().isEmpty() && !node.zone().equals(registeredZone)) {
                 throw new FencelogException(
-                    ErrorCode.INVALID_REQUEST,
-                    "cannot move node %d from zone='%s' to zone='%s'; keep its registered zone, or use `fencelog node replace`"
-                            .formatted(node.id(), registeredZone, node.zone()));
+                        ErrorCode.INVALID_REQUEST,
+                        "cannot move node %d from zone='%s' to zone='%s'; keep its registered zone, or use `fencelog node replace`"
+                                .formatted(node.id(), registeredZone, node.zone()));
             }
             return applyChange(version -> new MetadataChange.MoveNode(version, node));
         });
