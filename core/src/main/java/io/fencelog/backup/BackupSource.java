@@ -32,6 +32,11 @@ public record BackupSource(
     /** A large snapshot, or the repair of a gap, can outlast the deadline of one call. */
     private static final int MAX_CALLS = 6;
 
+    /** Returns a source whose replies do not queue behind blocking writes. Their callbacks must not block. */
+    BackupSource withoutExecutor() {
+        return new BackupSource(metadata, calls, Runnable::run, time, random);
+    }
+
     CompletableFuture<Reply> call(int shard, Request request) {
         return call(shard, request, MAX_CALLS);
     }

@@ -65,21 +65,17 @@ final class ShardBackup {
     @SuppressWarnings("FutureReturnValueIgnored") // checkRecordsRetained detects the effect of failures.
     void renewCheckpoint() {
         if (isRenewing.compareAndSet(false, true)) {
-            context.source()
-                    .describeShard(files.shard)
+            BackupSource source = context.source().withoutExecutor();
+            source.describeShard(files.shard)
                     .thenCompose(info -> {
                         long offset = savedOffset;
                         return offset == Command.SetCheckpoint.DELETE
                                 ? CompletableFuture.<Reply>completedFuture(info)
-                                : context.source()
-                                        .call(
-                                                files.shard,
-                                                new Command.SetCheckpoint(
-                                                        consumerName,
-                                                        offset,
-                                                        info.getCheckpointCondition(),
-                                                        files.generation),
-                                                1);
+                                : source.call(
+                                        files.shard,
+                                        new Command.SetCheckpoint(
+                                                consumerName, offset, info.getCheckpointCondition(), files.generation),
+                                        1);
                     })
                     .whenComplete((reply, failure) -> isRenewing.set(false));
         }

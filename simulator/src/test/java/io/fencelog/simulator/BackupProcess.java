@@ -34,6 +34,7 @@ final class BackupProcess {
     private final CompletableFuture<BackupManifest> result;
     private final List<Long> startIndexes;
     private ToLongBiFunction<Integer, Request> callDelays = (shard, request) -> 0;
+    private long blockedUntilMillis;
     private boolean alive = true;
 
     BackupProcess(Simulation simulation, MemoryDisk directory, BackupOptions options) throws IOException {
@@ -50,7 +51,10 @@ final class BackupProcess {
                 new BackupSource(
                         metadata,
                         this::sendCall,
-                        this::scheduleTask,
+                        task -> scheduleTask(
+                                Math.max(
+                                        0, blockedUntilMillis - context.events().getNowMillis()),
+                                task),
                         new SimulatedClock(context.events()),
                         context.random().split()),
                 directory,
@@ -69,6 +73,11 @@ final class BackupProcess {
     /** Sets the milliseconds by which a call to a shard starts late. */
     void setCallDelays(ToLongBiFunction<Integer, Request> callDelays) {
         this.callDelays = callDelays;
+    }
+
+    /** Delays the job's tasks, as slow writes in all of its threads do. */
+    void blockExecutor(long durationMillis) {
+        blockedUntilMillis = simulation.context.events().getNowMillis() + durationMillis;
     }
 
     boolean isRunning() {

@@ -262,6 +262,19 @@ class BackupScenarioTest extends MessageScenario {
     }
 
     @Test
+    void backupRenewsItsCheckpointDuringSlowWrites() throws IOException {
+        BackupProcess process = startSlowBackup(false);
+        process.blockExecutor(25_000);
+
+        events.runFor(20_000);
+        trimBefore(getEndOffset());
+
+        assertThat(getSourceState().getTrimOffset()).isZero();
+        assertThat(process.awaitBackup().getManifest().cuts().get(SHARD).archivedRecordCount())
+                .isEqualTo(getEndOffset());
+    }
+
+    @Test
     void slowBackupRenewsItsCheckpointOnFullDisks() throws IOException {
         BackupProcess process = startSlowBackup(false);
         List<ActiveFault> limits = ALL_NODE_IDS.stream()
