@@ -30,6 +30,10 @@ class SkipCluster(Cluster):
         self.post_transfer(transfer)
         self.wait_until_acknowledged(PAYER_SHARD)
         self.trim_shard(PAYEE_SHARD)
+        return self.restore_and_skip()
+
+    def restore_and_skip(self):
+        """Returns the payer's shard to the copy of fund_payer, and skips its orphans. Returns the generation of the closed shard."""
         self.restore_directory(self.payer_node, "copy")
         command = ("keys", "reconcile", "--skip-orphans", "--yes")
         require(wait_until(lambda: self.run_command(*command, check=False).returncode == 0, 60), f"{command} failed for 60 s")

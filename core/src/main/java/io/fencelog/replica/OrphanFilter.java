@@ -47,6 +47,7 @@ final class OrphanFilter {
     private final OrphanSearch search;
     private final KeyLossFilter losses;
     private final RepairCheck repairs;
+    private final CorrectionCheck corrections;
 
     OrphanFilter(
             Replica replica,
@@ -63,6 +64,7 @@ final class OrphanFilter {
         this.search = search;
         losses = new KeyLossFilter(state, context);
         repairs = new RepairCheck(replica, context, proposals);
+        corrections = new CorrectionCheck(replica, context, keys);
     }
 
     /** As {@link KeyRequests#append}. */
@@ -96,7 +98,14 @@ final class OrphanFilter {
         } else if (losses.isCorrection(idempotencyKey)) {
             Set<Integer> destinations = new TreeSet<>(losses.predictDestinations(append));
             checkIfAbsent(
-                    append, consumer -> repairs.checkCorrection(destinations.iterator(), consumer), callback, appender);
+                    append,
+                    consumer -> repairs.checkCorrection(
+                            destinations.iterator(),
+                            continueOnSuccess(consumer, () -> corrections.checkAppend(append, isReplay, consumer))),
+                    callback,
+                    appender);
+        } else if (findLostMessageId(state, shard, idempotencyKey) != null) {
+            checkIfAbsent(append, consumer -> corrections.checkAppend(append, isReplay, consumer), callback, appender);
         } else if (isReplay
                 && sessionRequestId != null
                 && sessionRequestId.shard() == shard
@@ -130,12 +139,12 @@ final class OrphanFilter {
                     "idempotencyKey=%s corrects an orphan that a later recovery may have undone; replay the original request, and only if the correction is still due, send it under the prefix `repair:%d:`"
                             .formatted(key, state.getLostGeneration()));
         }
-        RequestId id = key.startsWith(MessageStream.CLIENT_ID + ":") ? parseRequestId(key) : null;
-        MessageStream stream = id == null ? null : MessageStream.of(id).orElse(null);
-        if (id == null || stream == null || stream.sourceShard() != shard) {
+        RequestId id = parseMessageId(shard, key);
+        if (id == null) {
             return null;
         }
-        MessageRange message = new MessageRange(stream.generation(), id.sequence(), id.sequence());
+        MessageRange message =
+                new MessageRange(MessageStream.ofEpoch(id.epoch()).generation(), id.sequence(), id.sequence());
         OrphanState orphans = state.getOrphans();
         boolean mayBeOrphan = MessageRange.subtractAll(List.of(message), orphans.getUnmatchedRanges(id.shard()))
                         .isEmpty()
@@ -148,6 +157,22 @@ final class OrphanFilter {
                         ErrorCode.INVALID_REQUEST,
                         "idempotencyKey=%s names a message that is no orphan in generation=%d; omit this correction, and replay the original request"
                                 .formatted(key, state.getLostGeneration()));
+    }
+
+    /** Returns the request ID that {@code key} spells, if it is that of a message that {@code shard} has lost with its history. */
+    static @Nullable RequestId findLostMessageId(ShardState state, int shard, String key) {
+        RequestId id = parseMessageId(shard, key);
+        return id != null
+                        && state.supports(CommandType.SETTLE_ORPHANS)
+                        && state.describePair(id.shard()).hasLostMessage(id)
+                ? id
+                : null;
+    }
+
+    private static @Nullable RequestId parseMessageId(int sourceShard, String key) {
+        RequestId id = key.startsWith(MessageStream.CLIENT_ID + ":") ? parseRequestId(key) : null;
+        MessageStream stream = id == null ? null : MessageStream.of(id).orElse(null);
+        return stream != null && stream.sourceShard() == sourceShard ? id : null;
     }
 
     /** Runs {@code appender} if the key of {@code append} has a verdict, or if {@code check} answers without a failure. */
@@ -234,7 +259,7 @@ final class OrphanFilter {
         keys.storeLostKey(append, continueOnSuccess(callback, appender));
     }
 
-    private static Consumer<Reply> continueOnSuccess(Consumer<Reply> failureCallback, Runnable action) {
+    static Consumer<Reply> continueOnSuccess(Consumer<Reply> failureCallback, Runnable action) {
         return reply -> {
             if (reply instanceof Reply.Failure) {
                 failureCallback.accept(reply);

@@ -41,6 +41,9 @@ final class CreditMatcher {
     /** By the transfer's request ID, and by that of the replay or the original of a session's transfer. */
     private final Map<String, OwedCredit> owedByRequestId = new HashMap<>();
 
+    /** The transfers under {@code repair:GENERATION:KEY}, by the request IDs that the lost transfer {@code KEY} may have had. */
+    private final Map<String, OwedCredit> correctionsByRequestId = new HashMap<>();
+
     /** The arrived credits that name no transfer: those that an administrator has posted, and orphans of release 0.4.0. */
     private final Set<Credit> postedCredits = new HashSet<>();
 
@@ -106,6 +109,13 @@ final class CreditMatcher {
                     owed);
             if (idempotencyKey != null) {
                 owedByRequestId.putIfAbsent(idempotencyKey, owed);
+                MessageRepairs.findCorrectedKey(idempotencyKey).ifPresent(correctedKey -> {
+                    correctionsByRequestId.put(correctedKey, owed);
+                    correctionsByRequestId.put(
+                            calls.getRequestId(sourceShard, record.key(), correctedKey)
+                                    .toString(),
+                            owed);
+                });
             }
         }
         return ranges.stream().allMatch(range -> credit.pairNumber() <= range.firstPairNumber());
@@ -137,6 +147,9 @@ final class CreditMatcher {
         OwedCredit owed = transferId == null
                 ? owedByOffset.get(origin.transferOffset())
                 : owedByRequestId.get(transferId.toString());
+        if (owed == null && isLost) {
+            owed = correctionsByRequestId.get(String.valueOf(transferId));
+        }
         if (owed != null && getPayment(owed.credit()).equals(getPayment(credit))) {
             paidOffsets.add(owed.transferOffset());
             matchedCreditIds.add(record.requestId());

@@ -56,6 +56,11 @@ public record KeyId(long timeMillis, long highBits, long lowBits) implements Com
         return ofSessionMarker(id + ":replay");
     }
 
+    /** Returns the ID under which a shard stores the fact {@code text} about an operator's correction of an orphan. */
+    public static KeyId ofCorrectionMarker(String text) {
+        return ofSessionMarker("correction " + text);
+    }
+
     /** No idempotency key has such an ID, since none is empty. */
     private static KeyId ofSessionMarker(String text) {
         MessageDigest digest = SHA_256.get();

@@ -39,6 +39,7 @@ class RepeatedRecoveryTest {
     private static final int PAYEE_SHARD = 0;
     private static final int PAYER_SHARD = 1;
     private static final long PAYER = 1;
+    private static final long SUSPENSE_ACCOUNT = 2;
     private static final long PAYEE = 4;
     private static final long OTHER_PAYEE = 5;
 
@@ -443,6 +444,57 @@ class RepeatedRecoveryTest {
 
         assertThatThrownBy(ledger.transfer(getCorrectionPrefix() + "rent", PAYER, PAYEE, 1250)::join)
                 .hasMessageContaining("has lost orphans");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void missingDebitIsPostedUnderOneOfItsTwoKeys(boolean isCorrectionFirst) throws Exception {
+        Copy payerCopy = copyShard(PAYER_SHARD);
+        payTransfer("rent", PAYEE, 1250);
+        String sessionRequestId = postSessionTransfer();
+        payTransfer("other", PAYEE, 1250);
+        restoreCopies(payerCopy);
+        List<String> creditIds = runAudit().orphanedCredits().stream()
+                .map(credit -> credit.requestId().toString())
+                .toList();
+
+        for (List<String> keys : List.of(
+                List.of(getCorrectionPrefix() + "rent", creditIds.get(0)),
+                List.of(getCorrectionPrefix() + sessionRequestId, creditIds.get(1)))) {
+            String firstKey = keys.get(isCorrectionFirst ? 0 : 1);
+            postTransfer(firstKey, SUSPENSE_ACCOUNT, 1250);
+            // The credit names its transfer, so the two payloads may differ.
+            assertThatThrownBy(() -> postTransfer(keys.get(isCorrectionFirst ? 1 : 0), SUSPENSE_ACCOUNT + 1, 1250))
+                    .hasMessageContaining("may already be corrected");
+            postTransfer(firstKey, SUSPENSE_ACCOUNT, 1250);
+        }
+        postTransfer(creditIds.get(2), SUSPENSE_ACCOUNT, 1250);
+
+        assertThat(getBalance(PAYER)).isEqualTo(1250);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void equalMissingDebitsOfAnUnidentifiedOrphanArePostedOnce(boolean isCorrectionFirst) throws Exception {
+        Copy payerCopy = copyShard(PAYER_SHARD);
+        createOrphan();
+        String creditId = runAudit().orphanedCredits().get(0).requestId().toString();
+        trimShard(PAYEE_SHARD);
+        confirmCopies(payerCopy);
+        new ClusterAdmin(log)
+                .skipOrphans(PAYER_SHARD, log.describe(PAYER_SHARD).join().generation())
+                .join();
+        KeyedLedgerClient replays = new KeyedLedgerClient(log.withReplays());
+        List<String> keys = List.of(getCorrectionPrefix() + "rent", creditId);
+
+        replays.transfer(keys.get(isCorrectionFirst ? 0 : 1), PAYER, SUSPENSE_ACCOUNT, 1250)
+                .join();
+
+        assertThatThrownBy(replays.transfer(keys.get(isCorrectionFirst ? 1 : 0), PAYER, SUSPENSE_ACCOUNT, 1250)::join)
+                .hasMessageContaining("may already be corrected");
+        assertThat(getBalance(PAYER)).isEqualTo(3750);
+        assertThat(replays.transfer("new", PAYER, SUSPENSE_ACCOUNT, 1250).join())
+                .isInstanceOf(LedgerOutcome.Posted.class);
     }
 
     private String getCorrectionPrefix() {
