@@ -57,7 +57,7 @@ public final class OfflineRecovery extends RecoveryProcedure {
     }
 
     @Override
-    GenerationPlanner surveyNodes() throws IOException {
+    GenerationPlanner surveyNodes(Set<Integer> lostNodeIds) throws IOException {
         checkInstanceId();
         directoryByNode.clear();
         List<Survivor> survivors = new ArrayList<>();

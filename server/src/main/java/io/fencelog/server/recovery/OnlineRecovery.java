@@ -38,6 +38,9 @@ public final class OnlineRecovery extends RecoveryProcedure {
     private final Duration timeout;
     private final Consumer<String> progress;
 
+    /** The lost nodes that did not answer the last survey. A paused one would delay each later poll by the client's timeout. */
+    private final Set<Integer> skippedNodeIds = new TreeSet<>();
+
     /** {@code timeout} limits each wait, and {@code progress} receives lines for the operator. */
     public OnlineRecovery(
             StatusClient client,
@@ -103,7 +106,8 @@ public final class OnlineRecovery extends RecoveryProcedure {
     }
 
     @Override
-    GenerationPlanner surveyNodes() throws IOException, InterruptedException {
+    GenerationPlanner surveyNodes(Set<Integer> lostNodeIds) throws IOException, InterruptedException {
+        skippedNodeIds.clear();
         List<StatusReport> reports = awaitReports(current -> current.stream()
                 .filter(StatusReport::lacksReplicas)
                 .findFirst()
@@ -112,6 +116,8 @@ public final class OnlineRecovery extends RecoveryProcedure {
             throw new IOException(
                     "none of the nodes " + nodesById.keySet() + " answers; start them, or pass their data directories");
         }
+        skippedNodeIds.addAll(lostNodeIds);
+        skippedNodeIds.removeAll(getNodeIds(reports));
         return createPlanner(reports);
     }
 
@@ -151,7 +157,8 @@ public final class OnlineRecovery extends RecoveryProcedure {
     }
 
     private static Optional<String> findPendingStep(GenerationPlanner.Plan plan, List<StatusReport> reports) {
-        Set<Integer> runningIds = getNodeIds(reports);
+        // A learner with a full disk gets no entries until it has space.
+        Set<Integer> runningIds = getNodeIds(reports.stream().filter(report -> !report.diskFull()).toList());
         Set<Integer> closedShards =
                 plan.chosen().stream().map(Survivor::shard).collect(Collectors.toCollection(TreeSet::new));
         for (StatusReport report : reports) {
@@ -191,7 +198,7 @@ public final class OnlineRecovery extends RecoveryProcedure {
             throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         for (int pollCount = 1; ; pollCount++) {
-            List<StatusReport> reports = client.fetchReachable(List.copyOf(nodesById.values()));
+            List<StatusReport> reports = client.fetchReachable(nodesById.values().stream().filter(node -> !skippedNodeIds.contains(node.id())).toList());
             expectedCluster.checkReports(reports);
             Optional<String> condition = findCondition.apply(reports);
             if (condition.isEmpty()) {

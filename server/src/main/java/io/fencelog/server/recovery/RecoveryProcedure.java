@@ -3,13 +3,14 @@ package io.fencelog.server.recovery;
 import io.fencelog.node.GenerationPlanner;
 import io.fencelog.protocol.TimeSource;
 import java.io.IOException;
+import java.util.Set;
 
 /** Compares the replicas of some nodes, and starts a generation on the most complete ones. Its methods block. */
 public abstract sealed class RecoveryProcedure permits OnlineRecovery, OfflineRecovery {
     /** Changes no log. Throws {@link IllegalArgumentException} if {@code decision} is refused. */
     public final GenerationPlanner.Plan createPlan(GenerationPlanner.Decision decision)
             throws IOException, InterruptedException {
-        return surveyNodes().createPlan(decision, TimeSource.SYSTEM.getWallMillis());
+        return surveyNodes(decision.lostNodeIds()).createPlan(decision, TimeSource.SYSTEM.getWallMillis());
     }
 
     public final void executePlan(GenerationPlanner.Plan plan) throws IOException, InterruptedException {
@@ -17,7 +18,7 @@ public abstract sealed class RecoveryProcedure permits OnlineRecovery, OfflineRe
         startGeneration(plan);
     }
 
-    abstract GenerationPlanner surveyNodes() throws IOException, InterruptedException;
+    abstract GenerationPlanner surveyNodes(Set<Integer> lostNodeIds) throws IOException, InterruptedException;
 
     abstract void startGeneration(GenerationPlanner.Plan plan) throws IOException, InterruptedException;
 }
