@@ -27,7 +27,10 @@ All that remains of the keys is their count and a 64-bit hash. There are far mor
 After the acceptance, a deposit under k must be refused in the first run, and must commit in the second. Refusing it in both is what the shard does until the acceptance, and an operator may leave it at that:
 callers with UUIDv7s continue. The hash could recognize a single lost key, as in the script, but no real run is that small. A filter in the snapshot would be one more copy of the keys, and could be lost like the others.
 
-The proof does not cover copies that the shard does not read: a backup, and the intact pages of a damaged run, which stay in a `preserved_` file. No import of those was tried.
+That proof needs every copy to be gone, as in the script, which zeroes the only run. Other replicas are asked before any abandonment. One damaged page used to cost a whole run, so `RunSalvage` now copies
+the intact pages of the leader's damaged run into the run that fills the gap. In `KeyIndexTest.abandonmentKeepsTheKeysOfIntactPages`, that loses under 100 keys per damaged page in place of all 3,000.
+It copies nothing if the footer or the group table is damaged, or if the run exceeds half of the free space, and the loss is logged in either case.
+It does not read the damaged runs of followers, which stay in `preserved_` files. An import from a backup was not built: it needs a new request that writes verdicts from outside the log. A restore of that backup has the keys.
 
 The cost: the command needs every voter and reads the shard's whole log. A change of leader ends it with `FENCED`, and it must be run again.
 

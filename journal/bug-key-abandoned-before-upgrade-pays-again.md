@@ -6,10 +6,15 @@ A model found this in an independent test of related fixes. That release filled 
 A run with fewer entries than ordinals shows such an abandonment. A leader that has one now reads its log and restores every absent key without a command, unless the log says that this was done.
 The cost: once per such shard, absent keys and trims get `UNAVAILABLE` until a leader has read the whole log. That also holds until all replicas are upgraded, because the restoration needs format 4.
 
+If the log lacks some of those keys, the restoration records that, and a repeated `--abandon-before` logs the loss. It used to report success and leave them absent.
+`KeyLossScenarioTest.commandLogsTheLossOfTrimmedKeysThatAnEarlierReleaseAbandoned` fails without that, and so does the script with `--trim`.
+
 What remains:
 
-- It logs no loss for the keys that the log lacks. The operator accepted that under the earlier release, and otherwise the upgrade would refuse all new keys for good. Expected failure: the script with `--trim`.
+- Without that command, no loss is logged. The keys are gone, so [no node can tell](bug-abandoned-key-pays-again.md#open-a-key-without-a-time-after-the-acceptance) their retries from new requests,
+  and the upgrade itself would have to refuse every new key. Expected failure: the script with `--trim --no-command`.
 - If that release merged the empty run while keys expired, the count shows nothing. A repeated `--abandon-before` then restores the keys, without refusing any meanwhile; the changelog has that step.
-- Only the first such leader compares its index. A replica on which that release abandoned other keys keeps lacking them.
+- Only the first such leader compares its index. A replica on which that release abandoned other keys keeps lacking them. Expected failure: `key-abandoned-on-second-replica-pays-again`.
+  A restoration by each node was not built. A merge or a copy makes the runs of that release look like today's, so after any abandonment each new leader would refuse absent keys until it had read the whole log.
 
 `KeyLossScenarioTest.keysThatAnEarlierReleaseAbandonedAreRestoredWithoutACommand` fails without the fix; `commandRestoresAbandonedKeysThatAMergeHasHidden` covers the merged run. On processes: `tools/reproductions/run key-abandoned-before-upgrade-pays-again`, whose script also takes `--no-command`.

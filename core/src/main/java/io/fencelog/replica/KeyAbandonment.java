@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Serves {@link Command.AbandonKeys} for one term. Once every possible holder has denied having the missing keys, it restores
- * those that stored entries show, logs the loss of any others, and only then fills the gaps with empty runs.
+ * those that stored entries show, logs the loss of any others, and only then fills the gaps with runs that lack them.
  *
  * <p>Earlier releases stored those runs without a restoration, so the first leader that has one restores its keys without a command.
  */
@@ -110,7 +110,7 @@ final class KeyAbandonment {
         if (refusal != null) {
             callback.accept(refusal);
         } else if (!needsJob(command)) {
-            proposals.add(command, callback);
+            proposeCommand(command, callback);
         } else {
             job = job == null ? new Job(command) : job;
             waitingCalls.add(new WaitingCall(command, context.getNowMillis() + REPLY_TIMEOUT_MILLIS, callback));
@@ -137,7 +137,7 @@ final class KeyAbandonment {
                         || context.getNowMillis() >= waitingCalls.element().deadlineMillis())) {
             WaitingCall call = waitingCalls.remove();
             if (!needsJob(call.command())) {
-                proposals.add(call.command(), call.callback());
+                proposeCommand(call.command(), call.callback());
             } else {
                 call.callback()
                         .accept(new Reply.Failure(
@@ -167,7 +167,8 @@ final class KeyAbandonment {
             current.scan.readNextChunk(this::tick);
         } else if (!state.getOrphans().hasRestoredKeys()) {
             current.isStepRunning = true;
-            proposals.add(new Command.RecordKeyLoss(OrphanState.KEYS_RESTORED, 0), reply -> {
+            boolean lacksKeys = replica.getKeyIndex().hasAbandonedKeysBefore(current.getFirstRestoredOrdinal());
+            proposals.add(new Command.RecordKeyLoss(OrphanState.KEYS_RESTORED, lacksKeys ? 1 : 0), reply -> {
                 current.isStepRunning = false;
                 updateIndex();
             });
@@ -179,9 +180,7 @@ final class KeyAbandonment {
                         .getTransfer()
                         .abandonGaps(endOrdinal, isComplete -> current.isStepRunning = false);
             } else if (!current.isLossLogged && gaps.get(0).fromOrdinal() < current.getFirstRestoredOrdinal()) {
-                long lossMillis =
-                        Math.max(state.getTimestampMillis(), context.time().getWallMillis());
-                proposals.add(new Command.RecordKeyLoss(Command.RecordKeyLoss.ALL_REQUESTS, lossMillis), reply -> {
+                proposeLoss(reply -> {
                     current.isStepRunning = false;
                     current.isLossLogged = reply instanceof Reply.Done;
                 });
@@ -194,6 +193,22 @@ final class KeyAbandonment {
                 });
             }
         }
+    }
+
+    /** An earlier release logged no loss. Only a command does so now, because the shard then refuses new keys too. */
+    private void proposeCommand(Command.AbandonKeys command, Consumer<Reply> callback) {
+        if (command.abandonedCount() == 0
+                || !state.getOrphans().hasUnrestoredKeys()
+                || state.getOrphans().getKeyLosses().containsKey(Command.RecordKeyLoss.ALL_REQUESTS)) {
+            proposals.add(command, callback);
+            return;
+        }
+        proposeLoss(callback);
+    }
+
+    private void proposeLoss(Consumer<Reply> callback) {
+        long lossMillis = Math.max(state.getTimestampMillis(), context.time().getWallMillis());
+        proposals.add(new Command.RecordKeyLoss(Command.RecordKeyLoss.ALL_REQUESTS, lossMillis), callback);
     }
 
     private void updateIndex() {

@@ -144,6 +144,31 @@ class KeyIndexTest {
     }
 
     @Test
+    void abandonmentKeepsTheKeysOfIntactPages() throws IOException {
+        storeKeys(0, 3000);
+        node.runMillis(5000);
+        node.stop();
+        node.listFiles("keys_").forEach(name -> node.disk.flipBit(name, 0));
+        restart(3001);
+        node.runUntil(() -> getIndex().getUsage().runCount() == 0);
+
+        assertThat(node.<Boolean>awaitResult(callback -> getIndex().getTransfer().abandonGaps(3001, callback)))
+                .isTrue();
+
+        node.runMillis(1000);
+        node.stop();
+        restart(3001);
+        assertThat(getIndex().getGaps()).isEmpty();
+        assertThat(getIndex().hasAbandonedKeys()).isTrue();
+        int damagedRunCount = node.listFiles("preserved_keys_").size();
+        // A page holds fewer than 100 keys.
+        assertThat(IntStream.range(0, 3000)
+                        .filter(ordinal -> !(lookUpKey(node, ordinal) instanceof KeyLookup.Settled verdict
+                                && verdict.offset() == createVerdict(ordinal).offset())))
+                .hasSizeBetween(damagedRunCount, 100 * damagedRunCount);
+    }
+
+    @Test
     void importsOnlyItsGapAndRefusesDamagedChunks() throws IOException {
         storeKeys(0, 5000);
         StorageFixture receiver = StorageFixture.createWithEntries(3);

@@ -37,6 +37,23 @@ class KeyLossScenarioTest extends KeyScenario {
         commitKeys(1, this::createKeyed);
         callWithRetries(new Request.TransferLeader(2), SHARD);
         assertThat(getReplica(2).needsRecordsForKeys()).isFalse();
+        callWithRetries(createAbandonment(payments.size()), SHARD);
+        commitKeys(1, this::createKeyed);
+    }
+
+    @Test
+    void commandLogsTheLossOfTrimmedKeysThatAnEarlierReleaseAbandoned() {
+        KeyedPayment payment = commitKeys(1, this::createKeyed).get(0);
+        loseTrimmedKey(payment);
+        fillLeaderGaps(transfer -> transfer.abandonGaps(1, isComplete -> {}));
+        commitKeys(1, this::createKeyed);
+
+        callWithRetries(createAbandonment(1), SHARD);
+
+        assertThat(awaitAnswer(sendCall(1, payment.createAppend()))).isEqualTo(ErrorCode.HISTORY_LOST);
+        acceptLoss();
+        callWithRetries(createAbandonment(1), SHARD);
+        commitKeys(1, this::createKeyed);
     }
 
     @Test
@@ -129,6 +146,12 @@ class KeyLossScenarioTest extends KeyScenario {
     }
 
     private void abandonTrimmedKey(KeyedPayment payment) {
+        loseTrimmedKey(payment);
+        callWithRetries(createAbandonment(1), SHARD);
+        events.runFor(1000);
+    }
+
+    private void loseTrimmedKey(KeyedPayment payment) {
         simulation.abandonedKeyIds.add(payment.getRequestId());
         ALL_NODE_IDS.forEach(this::saveSnapshot);
         trimBefore(getEndOffset());
@@ -136,8 +159,6 @@ class KeyLossScenarioTest extends KeyScenario {
         // The WAL reuses the files that held the record.
         IntStream.range(0, 200).forEach(unused -> commitPayments(1));
         loseRuns(ALL_NODE_IDS);
-        callWithRetries(createAbandonment(1), SHARD);
-        events.runFor(1000);
     }
 
     private void acceptLoss() {

@@ -24,7 +24,7 @@ public final class OrphanState {
     /** As the {@code destinationShard} of a {@link Command.RecordKeyLoss}, logs no loss, but an upper bound of the times in the keys. */
     public static final int KEY_TIME_BOUND = Integer.MIN_VALUE;
 
-    /** Likewise, logs that a leader has restored every absent key of the stored entries. */
+    /** Likewise, logs that a leader has restored every absent key of the stored entries. Its value is 1 if others may remain. */
     public static final int KEYS_RESTORED = KEY_TIME_BOUND + 1;
 
     /** Holds the {@link #KEY_TIME_BOUND} at the last loss of {@link Command.RecordKeyLoss#ALL_REQUESTS}. */
@@ -83,6 +83,11 @@ public final class OrphanState {
     /** See {@link #KEYS_RESTORED}. */
     public boolean hasRestoredKeys() {
         return keyLossMillisByShard.containsKey(KEYS_RESTORED);
+    }
+
+    /** Returns whether an earlier release may have abandoned keys that the restoration did not find in the stored entries. */
+    public boolean hasUnrestoredKeys() {
+        return keyLossMillisByShard.getOrDefault(KEYS_RESTORED, 0L) != 0;
     }
 
     /** Returns whether an earlier release ended the search of {@code lostGeneration}. It did not log what it skipped. */

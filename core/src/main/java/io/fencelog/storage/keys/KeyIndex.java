@@ -207,7 +207,12 @@ public final class KeyIndex {
     }
 
     public boolean hasAbandonedKeys() {
-        return runs.getRuns().stream().anyMatch(KeyRun::lacksKeys);
+        return hasAbandonedKeysBefore(Long.MAX_VALUE);
+    }
+
+    /** Returns whether a run that starts below {@code endOrdinal} has abandoned keys. */
+    public boolean hasAbandonedKeysBefore(long endOrdinal) {
+        return runs.getRuns().stream().anyMatch(run -> run.fromOrdinal < endOrdinal && run.lacksKeys());
     }
 
     /**

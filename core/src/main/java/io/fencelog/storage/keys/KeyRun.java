@@ -5,9 +5,11 @@ import io.fencelog.protocol.LittleEndian;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.DiskFile;
 import io.fencelog.storage.disk.FileSource;
+import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.file.FileBytes;
 import io.fencelog.storage.file.FileHeader;
 import io.fencelog.storage.file.FileName;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -140,6 +142,19 @@ public final class KeyRun {
 
     byte[] readEntries(FileSource source, int group) throws IOException {
         return readPages(source, firstPages[group], getFilterPage(group) - 1);
+    }
+
+    /** Like {@link #readEntries}, but omits damaged pages. No entry spans two pages. */
+    byte[] readIntactEntries(FileSource source, int group) throws IOException {
+        ByteArrayOutputStream entries = new ByteArrayOutputStream();
+        for (int page = firstPages[group]; page < getFilterPage(group) - 1; page++) {
+            try {
+                entries.writeBytes(readPages(source, page, page + 1));
+            } catch (DamagedFileException expected) {
+                // The keys of this page are abandoned.
+            }
+        }
+        return entries.toByteArray();
     }
 
     byte[] readFilter(FileSource source, int group) throws IOException {

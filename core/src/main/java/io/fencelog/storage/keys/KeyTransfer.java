@@ -3,6 +3,7 @@ package io.fencelog.storage.keys;
 import io.fencelog.protocol.KeyCursor;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.storage.file.DamagedFileException;
+import io.fencelog.storage.file.FileName;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.Objects;
@@ -109,8 +110,8 @@ public final class KeyTransfer {
     }
 
     /**
-     * Stores each missing range below {@code endOrdinal} as an empty run, which peers and backups copy like any other.
-     * {@code callback} receives whether no such range remains.
+     * Stores each missing range below {@code endOrdinal} as a run, which peers and backups copy like any other. It holds only
+     * the keys in the intact pages of a damaged run. {@code callback} receives whether no such range remains.
      */
     public void abandonGaps(long endOrdinal, Consumer<Boolean> callback) {
         KeyCursor gap = index.getGaps().stream().findFirst().orElse(null);
@@ -118,12 +119,41 @@ public final class KeyTransfer {
             callback.accept(true);
             return;
         }
-        KeyCursor range = new KeyCursor(gap.fromOrdinal(), Math.min(gap.endOrdinal(), endOrdinal), KeyId.MIN);
-        importChunk(new KeyChunk(range, KeyId.MIN, true, 0, NO_CHUNK, true).encode(), isStored -> {
+        Consumer<Boolean> continuation = isStored -> {
             if (isStored) {
                 abandonGaps(endOrdinal, callback);
             } else {
                 callback.accept(false);
+            }
+        };
+        long fromOrdinal = gap.fromOrdinal();
+        long limitOrdinal = Math.min(gap.endOrdinal(), endOrdinal);
+        FileName damaged = index.runs.findDamagedFile(fromOrdinal).orElse(null);
+        long damagedOrdinal = damaged == null ? limitOrdinal : KeyRun.getFromOrdinal(damaged);
+        if (damaged == null || damagedOrdinal > fromOrdinal) {
+            KeyCursor range = new KeyCursor(fromOrdinal, Math.min(limitOrdinal, damagedOrdinal), KeyId.MIN);
+            importChunk(new KeyChunk(range, KeyId.MIN, true, 0, NO_CHUNK, true).encode(), continuation);
+        } else if (isImporting) {
+            callback.accept(false);
+        } else {
+            KeyCursor range =
+                    new KeyCursor(fromOrdinal, Math.min(limitOrdinal, KeyRun.getEndOrdinal(damaged)), KeyId.MIN);
+            long maxFileBytes = node.isDiskFull() ? 0 : node.getFreeBytes() / 2;
+            isImporting = true;
+            runSalvage(
+                    Objects.requireNonNull(findJob(range)),
+                    new RunSalvage(node.context, damaged, range, maxFileBytes),
+                    continuation);
+        }
+    }
+
+    private void runSalvage(RunJob job, RunSalvage salvage, Consumer<Boolean> callback) {
+        job.runStep(salvage, progress -> {
+            isImporting = progress == RunJob.Progress.UNFINISHED;
+            if (isImporting) {
+                runSalvage(job, salvage, callback);
+            } else if (!index.runs.isClosed()) {
+                callback.accept(progress == RunJob.Progress.PUBLISHED);
             }
         });
     }

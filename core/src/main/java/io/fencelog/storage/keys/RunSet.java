@@ -100,6 +100,14 @@ final class RunSet {
         return runs;
     }
 
+    /** Returns the damaged run with the lowest ordinals among those that reach beyond {@code ordinal}. */
+    Optional<FileName> findDamagedFile(long ordinal) {
+        return damagedFiles.stream()
+                .map(damaged -> damaged.name)
+                .filter(name -> KeyRun.getEndOrdinal(name) > ordinal)
+                .min(Comparator.comparingLong(KeyRun::getFromOrdinal));
+    }
+
     void recordSearch() {
         wasSearched = true;
     }
