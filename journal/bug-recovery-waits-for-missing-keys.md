@@ -4,6 +4,6 @@ A model saw it once, in an independent test of the operator's procedures. The ge
 A learner that lacks keys cannot vote, and the command made that exception only for missing records. It now makes it for keys too, so it may return while a leader still fetches keys.
 
 `confirm-copy` still cannot finish in that state, since it starts no generation without a majority of voters, and `--abandon-before` is refused until one has started.
-Its progress line now names the missing keys and `unsafe-recover`, after which they can be abandoned.
+Its progress line now names the missing keys and `unsafe-recover`, after which they can be abandoned. Expected failure: `keyless-copies-block-confirm-copy`.
 
 `IncompleteCopyCommandsTest` fails without the fix.
