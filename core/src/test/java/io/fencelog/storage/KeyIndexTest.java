@@ -152,7 +152,8 @@ class KeyIndexTest {
         restart(3001);
         node.runUntil(() -> getIndex().getUsage().runCount() == 0);
 
-        assertThat(node.<Boolean>awaitResult(callback -> getIndex().getTransfer().abandonGaps(3001, callback)))
+        assertThat(node.<Boolean>awaitResult(
+                        callback -> getIndex().getTransfer().abandonGaps(3001, callback)))
                 .isTrue();
 
         node.runMillis(1000);

@@ -158,7 +158,8 @@ public final class OnlineRecovery extends RecoveryProcedure {
 
     private static Optional<String> findPendingStep(GenerationPlanner.Plan plan, List<StatusReport> reports) {
         // A learner with a full disk gets no entries until it has space.
-        Set<Integer> runningIds = getNodeIds(reports.stream().filter(report -> !report.diskFull()).toList());
+        Set<Integer> runningIds =
+                getNodeIds(reports.stream().filter(report -> !report.diskFull()).toList());
         Set<Integer> closedShards =
                 plan.chosen().stream().map(Survivor::shard).collect(Collectors.toCollection(TreeSet::new));
         for (StatusReport report : reports) {
@@ -198,7 +199,9 @@ public final class OnlineRecovery extends RecoveryProcedure {
             throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         for (int pollCount = 1; ; pollCount++) {
-            List<StatusReport> reports = client.fetchReachable(nodesById.values().stream().filter(node -> !skippedNodeIds.contains(node.id())).toList());
+            List<StatusReport> reports = client.fetchReachable(nodesById.values().stream()
+                    .filter(node -> !skippedNodeIds.contains(node.id()))
+                    .toList());
             expectedCluster.checkReports(reports);
             Optional<String> condition = findCondition.apply(reports);
             if (condition.isEmpty()) {

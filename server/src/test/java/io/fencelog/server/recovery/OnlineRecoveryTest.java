@@ -64,7 +64,8 @@ class OnlineRecoveryTest {
         GenerationPlanner.Plan plan = recovery.createPlan(new GenerationPlanner.Decision(Set.of(), lostNodeIds, false));
         assertThat(plan.chosen()).hasSize(1);
         // The status has generation 0.
-        recovery.executePlan(new GenerationPlanner.Plan(0, 0, false, plan.chosen(), plan.keptIndexByShard(), List.of()));
+        recovery.executePlan(
+                new GenerationPlanner.Plan(0, 0, false, plan.chosen(), plan.keptIndexByShard(), List.of()));
     }
 
     private static Map<String, Object> createStatus(int nodeId, boolean isDiskFull) {
@@ -92,7 +93,8 @@ class OnlineRecoveryTest {
         });
         server.start();
         servers.add(server);
-        nodes.add(new NodeInfo(nodeId, address.getHostAddress(), 1, server.getAddress().getPort(), 2, "", false));
+        nodes.add(new NodeInfo(
+                nodeId, address.getHostAddress(), 1, server.getAddress().getPort(), 2, "", false));
         return requestCount;
     }
 }
