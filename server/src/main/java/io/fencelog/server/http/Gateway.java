@@ -48,6 +48,9 @@ final class Gateway {
     /** Set during {@link #batchCalls}. */
     private @Nullable List<NodeService.Submission> batch;
 
+    private int pendingPollCount;
+    private boolean hasPipelinedPolls;
+
     Gateway(NodeService service, RetryQueue retryQueue, ReplyQueue replyQueue, Channel channel) {
         this.service = service;
         this.retryQueue = retryQueue;
@@ -80,16 +83,24 @@ final class Gateway {
 
     /** Reads a page. A long wait is a series of short polls, which ends once the caller may have closed its side of the connection. */
     CompletableFuture<Reply.Entries> readPage(int shard, Request.Read read) {
+        if (read.waitMillis() <= MAX_POLL_MILLIS) {
+            return pollRepeatedly(shard, read);
+        }
+        hasPipelinedPolls |= ++pendingPollCount > 1;
+        return pollRepeatedly(shard, read).whenComplete((page, failure) -> pendingPollCount--);
+    }
+
+    private CompletableFuture<Reply.Entries> pollRepeatedly(int shard, Request.Read read) {
         long deadlineMillis = TimeSource.SYSTEM.getMonotonicMillis() + read.waitMillis();
         return call(shard, copyWithWait(read, Math.min(read.waitMillis(), MAX_POLL_MILLIS)), Reply.Entries.class)
                 .thenCompose(page -> {
                     int remainingMillis = (int) (deadlineMillis - TimeSource.SYSTEM.getMonotonicMillis());
-                    // A channel that is not read reports no EOF.
-                    boolean mayBeClosed = !channel.config().isAutoRead()
+                    // A channel that is not read reports no EOF. The limit on connections bounds their single polls.
+                    boolean mayBeClosed = (hasPipelinedPolls && !channel.config().isAutoRead())
                             || (channel instanceof DuplexChannel socket && socket.isInputShutdown());
                     return page.endOffset() > read.fromOffset() || remainingMillis <= 0 || mayBeClosed
                             ? CompletableFuture.completedFuture(page)
-                            : readPage(shard, copyWithWait(read, remainingMillis));
+                            : pollRepeatedly(shard, copyWithWait(read, remainingMillis));
                 });
     }
 

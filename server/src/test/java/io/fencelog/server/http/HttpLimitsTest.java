@@ -67,6 +67,23 @@ class HttpLimitsTest {
     }
 
     @Test
+    void renewsTheOnlyLongPollOfAConnectionThatIsNotRead() throws Exception {
+        try (StubNodeService node = new StubNodeService(Map.of())) {
+            EmbeddedChannel channel = node.openEmbeddedChannel();
+            channel.writeInbound(encodeText(LONG_POLL + " HTTP/1.1\r\n\r\n"));
+            channel.config().setAutoRead(false);
+
+            node.takeCall().callback().accept(EMPTY_PAGE);
+            while (node.calls.isEmpty() && channel.outboundMessages().isEmpty() && !Thread.currentThread().isInterrupted()) {
+                channel.runPendingTasks();
+            }
+
+            assertThat(node.calls).hasSize(1);
+            channel.finishAndReleaseAll();
+        }
+    }
+
+    @Test
     void renewsNoLongPollWhileItsConnectionIsNotRead() throws Exception {
         int pollCount = 1024;
         try (StubNodeService node = new StubNodeService(Map.of())) {
