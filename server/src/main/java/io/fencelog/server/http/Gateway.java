@@ -96,8 +96,9 @@ final class Gateway {
                 .thenCompose(page -> {
                     int remainingMillis = (int) (deadlineMillis - TimeSource.SYSTEM.getMonotonicMillis());
                     // A channel that is not read reports no EOF. The limit on connections bounds their single polls.
-                    boolean mayBeClosed = (hasPipelinedPolls && !channel.config().isAutoRead())
-                            || (channel instanceof DuplexChannel socket && socket.isInputShutdown());
+                    boolean mayBeClosed =
+                            (hasPipelinedPolls && !channel.config().isAutoRead())
+                                    || (channel instanceof DuplexChannel socket && socket.isInputShutdown());
                     return page.endOffset() > read.fromOffset() || remainingMillis <= 0 || mayBeClosed
                             ? CompletableFuture.completedFuture(page)
                             : pollRepeatedly(shard, copyWithWait(read, remainingMillis));

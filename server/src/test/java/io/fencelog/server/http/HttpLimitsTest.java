@@ -74,7 +74,9 @@ class HttpLimitsTest {
             channel.config().setAutoRead(false);
 
             node.takeCall().callback().accept(EMPTY_PAGE);
-            while (node.calls.isEmpty() && channel.outboundMessages().isEmpty() && !Thread.currentThread().isInterrupted()) {
+            while (node.calls.isEmpty()
+                    && channel.outboundMessages().isEmpty()
+                    && !Thread.currentThread().isInterrupted()) {
                 channel.runPendingTasks();
             }
 
