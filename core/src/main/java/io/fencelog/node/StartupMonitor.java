@@ -26,6 +26,7 @@ public final class StartupMonitor {
     private final PeerNetwork network;
     private final LoopClock clock;
     private final StartupDonor donor;
+    private final ClusterMetadata metadata;
     private final Interval pollInterval = new Interval(100);
     private final Set<Integer> peerIds = new TreeSet<>();
     private final SortedMap<Integer, Shard> shards = new TreeMap<>();
@@ -37,8 +38,7 @@ public final class StartupMonitor {
         network = environment.network();
         clock = new LoopClock(environment.time());
         donor = new StartupDonor(environment);
-        ClusterMetadata metadata = MetadataStore.loadMetadata(environment.storage(), seedMetadata);
-        environment.metadataListener().accept(metadata);
+        metadata = MetadataStore.loadMetadata(environment.storage(), seedMetadata);
         long nonceBase = environment.random().nextLong();
         metadata.placement().forEach((shard, nodeIds) -> {
             if (nodeIds.contains(nodeId)) {
@@ -51,6 +51,11 @@ public final class StartupMonitor {
         if (environment.storage().hasDiscardedFrame()) {
             shards.values().forEach(shard -> shard.probes().markOwnLogSuspect());
         }
+    }
+
+    /** Returns the metadata with which the node starts. The network must have its addresses before the first {@link #tick}. */
+    public ClusterMetadata getMetadata() {
+        return metadata;
     }
 
     /** Notes that the sender is loading or running. Any message but those of a recovery is lost, which peers tolerate. */

@@ -63,6 +63,12 @@ final class NodeRuntime implements NodeService {
     /** Lets clients learn the new leaders, and lets the replies to forwarded calls return. */
     private static final int DRAIN_MILLIS = 100;
 
+    /**
+     * How long a node that has read its WAL but cannot load its replicas still answers its peers from that WAL. A bare majority
+     * awaits that answer for as long as a supervisor restarts the node.
+     */
+    private static final int FAILED_START_DELAY_MILLIS = 2000;
+
     private final ClusterConfig config;
     private final NodeConfig nodeConfig;
     private final @Nullable TlsContexts tls;
@@ -153,11 +159,22 @@ final class NodeRuntime implements NodeService {
 
         StartupMonitor monitor = new StartupMonitor(nodeConfig.id(), seedMetadata, environment);
         loop.executeGuarded(() -> {
+            peers.updateMetadata(monitor.getMetadata());
             driver.startMonitor(monitor);
             peers.startAccepting();
         });
-        Node node = BackgroundThreads.awaitResult(BackgroundThreads.runStep(
-                () -> new Node(nodeConfig.id(), seedMetadata, tuning, environment, recoveryExecutor), Runnable::run));
+        Node node;
+        try {
+            checkConfiguration(monitor.getMetadata());
+            node = BackgroundThreads.awaitResult(BackgroundThreads.runStep(
+                    () -> new Node(nodeConfig.id(), seedMetadata, tuning, environment, recoveryExecutor),
+                    Runnable::run));
+        } catch (IOException | RuntimeException e) {
+            new CompletableFuture<Void>()
+                    .completeOnTimeout(null, FAILED_START_DELAY_MILLIS, TimeUnit.MILLISECONDS)
+                    .join();
+            throw e;
+        }
         BackgroundThreads.awaitResult(CompletableFuture.runAsync(() -> runNode(node), loop));
     }
 
@@ -227,8 +244,8 @@ final class NodeRuntime implements NodeService {
         sockets.startAccepting();
     }
 
-    private void onMetadata(ClusterMetadata metadata) {
-        // Applying the log with another state machine would give wrong results.
+    /** Applying the log with another state machine would give wrong results. */
+    private void checkConfiguration(ClusterMetadata metadata) {
         if (!metadata.stateMachine().equals(config.stateMachine()) || metadata.shardCount() != config.shards()) {
             throw new IllegalArgumentException(
                     "the cluster was created with stateMachine=%s and shards=%d, but the configuration has stateMachine=%s and shards=%d"
@@ -238,6 +255,10 @@ final class NodeRuntime implements NodeService {
                                     config.stateMachine(),
                                     config.shards()));
         }
+    }
+
+    private void onMetadata(ClusterMetadata metadata) {
+        checkConfiguration(metadata);
         // During start-up, this method runs on another thread.
         loop.executeGuarded(() -> peers.updateMetadata(metadata));
     }

@@ -76,6 +76,31 @@ class ServerStartupTest {
                 ClusterConfig.of("first", 1, 1, "ledger", List.of(node)), node, "created with stateMachine=log");
     }
 
+    /** Node 3 has no other source for the entry. Without an answer, it would await each start of node 1. */
+    @Test
+    void nodeWithAWrongConfigurationAnswersItsPeersBeforeItFails() throws IOException {
+        try (EmbeddedCluster cluster = EmbeddedCluster.builder().shards(1).start()) {
+            cluster.crashNode(3);
+            try (FencelogClient client = FencelogClient.builder()
+                    .servers(cluster.getServers())
+                    .clientId("writer")
+                    .connect()) {
+                client.append(new byte[] {1}, new byte[] {2}).join();
+            }
+            cluster.crashNode(1);
+            cluster.crashNode(2);
+            cluster.startNode(3);
+            long staleIndex = getLastIndex(cluster, 3);
+            ClusterConfig valid = cluster.getConfig();
+            ClusterConfig wrong = ClusterConfig.of(valid.clusterId(), 2, 3, "log", valid.nodes());
+
+            Polling.waitUntil(Duration.ofSeconds(20), () -> "node 3 to copy the log of node 1", () -> {
+                assertStartFails(wrong, wrong.getNode(1), "the configuration has stateMachine=log and shards=2");
+                return getLastIndex(cluster, 3) > staleIndex;
+            });
+        }
+    }
+
     @Test
     void refusesPlainListenerOutsideLoopback() {
         Endpoints ports = node.listen();
@@ -127,6 +152,15 @@ class ServerStartupTest {
             assertThat(transport.query(0, new byte[] {42}).join()).containsExactly(42);
         }
         server.crash();
+    }
+
+    private static long getLastIndex(EmbeddedCluster cluster, int nodeId) {
+        return cluster.getService(nodeId).getStatus().node().replicas().stream()
+                .filter(replica -> replica.shard() == 0)
+                .findFirst()
+                .orElseThrow()
+                .log()
+                .lastIndex();
     }
 
     private Path buildEchoMachineJar() throws IOException {
