@@ -12,6 +12,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The snapshot and history transfers of one replica, in both directions. */
 final class CatchUp {
+    // After each rejected snapshot, the delay before the next one that is not urgent doubles within these limits.
+    private static final long MIN_RETRY_DELAY_MILLIS = 500;
+    private static final long MAX_RETRY_DELAY_MILLIS = 10_000;
+
     private final Replica replica;
     private final ReplicaContext context;
     private final ShardStore store;
@@ -29,6 +33,8 @@ final class CatchUp {
     private long storedTrimOffset;
     private long keyHorizonMillis;
     private long trimIndex;
+    private long retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
+    private long retryMillis = Long.MIN_VALUE;
 
     /** The connection of the chunks that a snapshot's receiver needs. */
     private TrafficClass snapshotClass = TrafficClass.BULK;
@@ -75,7 +81,9 @@ final class CatchUp {
 
     void fetchSnapshot(int donorId, boolean urgent) {
         replica.requestTick();
-        if ((receiver == null || receiver.isReplaceableBy(donorId)) && conflicts.verifyDonor(donorId)) {
+        if ((urgent || context.getNowMillis() >= retryMillis)
+                && (receiver == null || receiver.isReplaceableBy(donorId))
+                && conflicts.verifyDonor(donorId)) {
             cancelReceiver();
             receiver = new SnapshotReceiver(replica, context, store, donorId);
         }
@@ -98,6 +106,7 @@ final class CatchUp {
 
     void onSnapshotInstalled() {
         snapshotClass = TrafficClass.BULK;
+        retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
         trimIndex = replica.getAppliedIndex();
         conflicts.onSnapshotInstalled();
         storeTrimOffset();
@@ -108,6 +117,10 @@ final class CatchUp {
             receiver.tick();
             if (receiver.hasConnectionFailed()) {
                 snapshotClass = snapshotClass == TrafficClass.BULK ? TrafficClass.REPLICATION : TrafficClass.BULK;
+            }
+            if (receiver.isRejected()) {
+                retryMillis = context.getNowMillis() + retryDelayMillis;
+                retryDelayMillis = Math.min(MAX_RETRY_DELAY_MILLIS, 2 * retryDelayMillis);
             }
             receiver = receiver.isFinished() ? null : receiver;
         }

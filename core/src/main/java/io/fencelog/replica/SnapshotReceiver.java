@@ -44,6 +44,7 @@ final class SnapshotReceiver extends ChunkReceiver {
     private boolean urgent;
     private boolean hasDonorReplied;
     private boolean awaitingConfirmation;
+    private boolean isRejected;
     private @Nullable TailResolver tail;
     private @Nullable ResultComparison comparison;
     // Written by the loader's thread, and read on the event loop after the storage callback.
@@ -72,6 +73,11 @@ final class SnapshotReceiver extends ChunkReceiver {
 
     boolean isFinished() {
         return step == Step.FINISHED;
+    }
+
+    /** Returns whether the received file was incomplete or damaged, as it is on a disk without space. */
+    boolean isRejected() {
+        return isRejected;
     }
 
     void recordSender(int senderId) {
@@ -180,6 +186,7 @@ final class SnapshotReceiver extends ChunkReceiver {
     private void onLoaded(boolean valid) {
         replica.observeGeneration(Generation.of(donorTerm));
         if (!valid || loadedState == null) {
+            isRejected = true;
             enterStep(Step.FINISHED);
             return;
         }

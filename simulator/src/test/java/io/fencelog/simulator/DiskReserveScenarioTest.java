@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.ErrorCode;
 import io.fencelog.ledger.LedgerOperation;
+import io.fencelog.protocol.CatchUpMessage;
+import io.fencelog.protocol.ChunkRequest;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.Reply;
@@ -115,6 +117,30 @@ class DiskReserveScenarioTest extends MessageScenario {
                     () -> getStatus(5).problems().isEmpty()
                             && getReplica(5).getState().getEndOffset() == getEndOffset());
         }
+    }
+
+    @Test
+    void followerWithoutSpaceRetriesASnapshotAtGrowingIntervals() {
+        limitFreeSpace(List.of(5), 20);
+        commitPayments(300);
+        limitFreeSpace(List.of(5), 0);
+        List<Long> startTimes = new ArrayList<>();
+        network.observePackets((packet, delivery) -> {
+            if (packet.message() instanceof CatchUpMessage.ChunkReply reply
+                    && reply.shard() == SHARD
+                    && reply.request() instanceof ChunkRequest.FetchSnapshot fetch
+                    && fetch.position() == 0
+                    && !reply.chunk().isEmpty()) {
+                startTimes.add(events.getNowMillis());
+            }
+        });
+
+        assertThat(trimShard(SHARD)).isTrue();
+        events.runFor(10_000);
+
+        assertThat(startTimes).hasSizeBetween(2, 6);
+        healDisks();
+        simulation.pollUntil("node-5-catches-up", () -> getReplica(5).getState().getEndOffset() == getEndOffset());
     }
 
     @Test
