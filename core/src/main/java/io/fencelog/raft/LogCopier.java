@@ -68,7 +68,7 @@ final class LogCopier {
     private int abandonedCount;
     private int fetchCopyCount = 1;
 
-    /** An answer that waits for {@link RaftOwner#verifyDonor} or {@link RaftOwner#trySaveForkedEntries}. */
+    /** An answer that waits for {@link RaftOwner#verifyDonor}, {@link RaftOwner#trySaveForkedEntries} or {@link RaftOwner#getAppliedIndex}. */
     private RaftMessage.@Nullable LogChunk deferredChunk;
 
     LogCopier(ShardContext context, PeerProbes probes) {
@@ -199,12 +199,13 @@ final class LogCopier {
             return;
         }
         fetchCopyCount = 1;
-        if (chunk.snapshotRequired()
+        boolean needsSnapshot = chunk.snapshotRequired() && chunk.entries().isEmpty();
+        if (needsSnapshot
                 && context.getNowMillis() >= snapshotDeadlineMillis
                 && !context.owner().isReceivingSnapshot()) {
             snapshotTimeoutMillis *= 2;
             abandonDonor();
-        } else if (chunk.snapshotRequired()) {
+        } else if (needsSnapshot) {
             snapshotDeadlineMillis = Math.min(snapshotDeadlineMillis, context.getNowMillis() + snapshotTimeoutMillis);
             context.owner().fetchSnapshot(donorId, true);
             // The fetch stays pending until the next probe repeats it, because another donor would restart the
@@ -244,13 +245,20 @@ final class LogCopier {
         return context.owner().verifyDonor(donorId);
     }
 
+    /** Entries that replace a snapshot may exceed the heap, so each such chunk is committed, and waits until its predecessor can be evicted. */
     private void mergeChunk(RaftMessage.LogFetch fetch, RaftMessage.LogChunk chunk) {
-        if (!context.tryMergeEntries(
-                chunk.entries().stream().map(EntrySlice::of).toList(), fetch.lastTerm())) {
+        boolean isCommitted = chunk.snapshotRequired();
+        if ((isCommitted && Math.min(log.getDurableIndex(), context.owner().getAppliedIndex()) < log.getCommitIndex())
+                || !context.tryMergeEntries(
+                        chunk.entries().stream().map(EntrySlice::of).toList(), fetch.lastTerm())) {
             deferredChunk = chunk;
             return;
         }
         long copiedIndex = chunk.previousIndex() + chunk.entries().size();
+        if (isCommitted) {
+            log.commitThrough(copiedIndex);
+            snapshotDeadlineMillis = NO_DEADLINE;
+        }
         if (chunk.continued()) {
             expectedIndex = copiedIndex;
             restartTimeout(0);

@@ -217,7 +217,10 @@ final class Progress {
         trend = trend == null ? new CatchUpTrend() : trend;
         // A follower that applies the entries itself can decide a dispute. One that copies this leader's state cannot.
         boolean isDisputed = context.owner().isStateDisputed();
-        if (sentIndex > unreadableIndex && (isDisputed || context.owner().isLogCheaperThanSnapshot(sentIndex))) {
+        if (sentIndex > unreadableIndex
+                && (isDisputed
+                        || context.owner().isLogCheaperThanSnapshot(sentIndex)
+                        || context.owner().isLogReplacingSnapshot(sentIndex))) {
             state = state == State.SNAPSHOT ? State.PROBE : state;
         } else if (sentIndex < evicted.getBaseIndex()) {
             state = State.SNAPSHOT;

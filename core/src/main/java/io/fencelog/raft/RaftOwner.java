@@ -26,6 +26,11 @@ public interface RaftOwner {
     /** Returns whether a peer whose log ends at {@code previousIndex} gets the evicted entries sooner than a snapshot. */
     boolean isLogCheaperThanSnapshot(long previousIndex);
 
+    /** Returns whether a peer whose log ends at {@code previousIndex} gets the evicted entries, because a snapshot of them has just failed. */
+    boolean isLogReplacingSnapshot(long previousIndex);
+
+    long getAppliedIndex();
+
     /** Returns an index after which every applied entry has a higher term than {@code term}. */
     long findTermEndIndex(long term);
 

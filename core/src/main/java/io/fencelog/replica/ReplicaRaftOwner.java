@@ -57,6 +57,16 @@ record ReplicaRaftOwner(Replica replica, ReplicaContext context, ShardStore stor
     }
 
     @Override
+    public boolean isLogReplacingSnapshot(long previousIndex) {
+        return previousIndex > 0 && replica.getSnapshots().isUnableToCover(replica.getRaft().getLog().getBaseIndex());
+    }
+
+    @Override
+    public long getAppliedIndex() {
+        return replica.getAppliedIndex();
+    }
+
+    @Override
     public long findTermEndIndex(long term) {
         return replica.getState().getTerms().findEndIndex(term);
     }

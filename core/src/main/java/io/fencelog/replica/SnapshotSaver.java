@@ -26,6 +26,9 @@ public final class SnapshotSaver {
     /** A failing shard has the longest log, so without this delay it would take every turn of the node's scheduler. */
     private static final long RETRY_MILLIS = 5000;
 
+    /** For this long after a failed attempt, peers get stored entries instead of a snapshot. They then cause another attempt. */
+    private static final long FAILURE_EXPIRY_MILLIS = 2 * RETRY_MILLIS;
+
     /** Hash maps of boxed values take about five times their serialized size, and primitive tables twice. */
     private static final int HEAP_BYTES_PER_SNAPSHOT_BYTE = 4;
 
@@ -46,6 +49,7 @@ public final class SnapshotSaver {
 
     private boolean stored;
     private long retryMillis = Long.MIN_VALUE;
+    private long failureExpiryMillis = Long.MIN_VALUE;
     private @Nullable String failure;
 
     SnapshotSaver(int shard, ReplicaContext context, ShardStore store, RaftLog log, Applier applier) {
@@ -122,6 +126,11 @@ public final class SnapshotSaver {
         return isCovered;
     }
 
+    /** Returns whether no snapshot covers {@code index}, and the state machine or a lack of space has ended a recent attempt. */
+    boolean isUnableToCover(long index) {
+        return context.getNowMillis() < failureExpiryMillis && getLatest().index() < index;
+    }
+
     void tick() {
         stored |= store.getSnapshot() != null;
     }
@@ -159,6 +168,8 @@ public final class SnapshotSaver {
             failure = null;
             context.metrics().count(ReplicaMetrics.Event.SNAPSHOTS_SAVED, 1);
         }
+        failureExpiryMillis =
+                getLatest().index() < savingIndex ? context.getNowMillis() + FAILURE_EXPIRY_MILLIS : Long.MIN_VALUE;
         savingIndex = NOT_SAVING;
     }
 
@@ -168,6 +179,7 @@ public final class SnapshotSaver {
         }
         failure = "the snapshot of shard=" + shard + " at index=" + index + " failed: " + exception;
         retryMillis = context.getNowMillis() + RETRY_MILLIS;
+        failureExpiryMillis = context.getNowMillis() + FAILURE_EXPIRY_MILLIS;
     }
 
     /** Reports any failure of the state machine to storage as an {@link IOException}, which discards the file. */

@@ -193,6 +193,16 @@ final class RaftGroup {
         }
 
         @Override
+        public boolean isLogReplacingSnapshot(long previousIndex) {
+            return false;
+        }
+
+        @Override
+        public long getAppliedIndex() {
+            return getCommitIndex();
+        }
+
+        @Override
         public boolean isLogCheaperThanSnapshot(long previousIndex) {
             throw new AssertionError("no entry is evicted, but previousIndex=" + previousIndex + " was estimated");
         }

@@ -175,6 +175,7 @@ public sealed interface RaftMessage extends PeerMessage {
 
     /**
      * Answers a {@link LogFetch}. No entries and no {@code snapshotRequired} mean that the donor's log changed.
+     * Both together mean that the donor cannot write the snapshot, and that the entries are committed.
      *
      * @param continued whether another chunk follows for the same fetch
      */

@@ -6,6 +6,7 @@ import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.Setting;
 import io.fencelog.protocol.TrafficClass;
 import io.fencelog.replica.ReplicaMetrics;
 import java.util.ArrayList;
@@ -120,6 +121,40 @@ class NeededReplicaScenarioTest extends Scenario {
         assertThat(getCount(ReplicaMetrics.Event.SNAPSHOTS_INSTALLED)).isEqualTo(1);
     }
 
+    /** Node 5 can evict only the entries that it has applied. */
+    @Test
+    void recoveryAppliesTheStoredEntriesOfDonorsWithoutSpaceForASnapshot() {
+        simulation.operator.setSetting(Setting.SNAPSHOT_INTERVAL_BYTES, 1 << 30);
+        crashNodes(List.of(5));
+        commitPayments(300);
+        events.runFor(200);
+        crashNodes(List.of(1, 4));
+        List<ActiveFault> fullDisks = evictLogsWithoutSpace(List.of(2, 3));
+        long storedIndex = Math.min(getLog(2).getBaseIndex(), getLog(3).getBaseIndex());
+
+        startAndAwaitRecovery();
+
+        assertThat(getLog(5).getCommitIndex()).isGreaterThanOrEqualTo(storedIndex);
+        assertThat(getCount(ReplicaMetrics.Event.SNAPSHOTS_INSTALLED)).isZero();
+        fullDisks.forEach(ActiveFault::heal);
+    }
+
+    @Test
+    void leaderWithoutSpaceForASnapshotSendsItsStoredEntries() {
+        simulation.operator.setSetting(Setting.SNAPSHOT_INTERVAL_BYTES, 1 << 30);
+        ActiveFault partition = network.partitionNodes(List.of(5));
+        commitPayments(300);
+        events.runFor(200);
+        List<ActiveFault> fullDisks = evictLogsWithoutSpace(List.of(1, 2, 3, 4));
+        long storedIndex = getLog(1).getBaseIndex();
+
+        partition.heal();
+
+        simulation.waitUntil("node-5-catches-up", () -> getReplica(5).getAppliedIndex() >= storedIndex);
+        assertThat(getCount(ReplicaMetrics.Event.SNAPSHOTS_INSTALLED)).isZero();
+        fullDisks.forEach(ActiveFault::heal);
+    }
+
     @Test
     void recoveryLeavesADonorThatSendsNoSnapshot() {
         createBacklogBeyondSnapshot();
@@ -200,6 +235,22 @@ class NeededReplicaScenarioTest extends Scenario {
         }
         events.runFor(200);
         assertThat(getLog(2).getBaseIndex()).isGreaterThanOrEqualTo(appliedIndex);
+    }
+
+    private List<ActiveFault> evictLogsWithoutSpace(List<Integer> nodeIds) {
+        List<ActiveFault> fullDisks = new ArrayList<>();
+        for (int nodeId : nodeIds) {
+            fullDisks.add(cluster.getNode(nodeId).disk.limitFreeBytes(0));
+            cluster.getNode(nodeId)
+                    .getProcess()
+                    .submit(node ->
+                            getReplica(nodeId).evictLog(getReplica(nodeId).getCachedBytes(), true));
+        }
+        events.runFor(200);
+        assertThat(nodeIds)
+                .allMatch(nodeId -> getReplica(nodeId).getSnapshots().getLatest().index()
+                        < getLog(nodeId).getBaseIndex());
+        return fullDisks;
     }
 
     private void startAndAwaitRecovery() {
