@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.EnumMap;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,9 +23,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The sockets between one node and its peers, opened on demand and closed once a peer is no longer used. */
 public final class PeerTransport implements PeerNetwork {
+    private static final Logger LOG = LoggerFactory.getLogger(PeerTransport.class);
     private static final String PORT_NAME = "peerPort";
     private static final int CHECK_INTERVAL_MILLIS = 100;
     private static final int OWN_ADDRESS_RETRY_MILLIS = 1000;
@@ -38,16 +40,13 @@ public final class PeerTransport implements PeerNetwork {
     /** A longer read of the WAL counts as a hung disk, for which no peer waits. */
     private static final int MAX_WAL_READ_MILLIS = 60_000;
 
-    /** A peer that reads its WAL may hold a write that an old disk has lost, so only repeated crashes end the wait for it. */
-    static final int MAX_AWAITED_STARTS = 3;
-
     private final long startMillis = TimeSource.SYSTEM.getMonotonicMillis();
     private final Map<Integer, Long> walReadReportMillisByNode = new HashMap<>();
     private final String walReadReason = PeerConnection.WAL_READ_REASON + ", in start="
             + Long.toHexString(ThreadLocalRandom.current().nextLong());
 
-    /** The reports of each peer's first {@link #MAX_AWAITED_STARTS} starts since it was last admitted. */
-    private final Map<Integer, Set<String>> walReadReasonsByNode = new HashMap<>();
+    /** The latest report of each peer since it was last admitted. */
+    private final Map<Integer, String> walReadReasonsByNode = new HashMap<>();
 
     private final Sockets sockets;
     private final NodeInput input;
@@ -149,14 +148,14 @@ public final class PeerTransport implements PeerNetwork {
         return sockets.usesTls();
     }
 
-    /** Another reason means that the peer was restarted during its read, which a supervisor could repeat forever. */
+    /** Another reason means that the peer was restarted during its read. It is still awaited, because it may hold a write that an old disk has lost. */
     void recordWalReadReport(int nodeId, String reason) {
-        Set<String> reasons = walReadReasonsByNode.computeIfAbsent(nodeId, unused -> new HashSet<>());
-        if (reasons.size() < MAX_AWAITED_STARTS) {
-            reasons.add(reason);
-        }
-        if (reasons.contains(reason)) {
-            walReadReportMillisByNode.put(nodeId, TimeSource.SYSTEM.getMonotonicMillis());
+        walReadReportMillisByNode.put(nodeId, TimeSource.SYSTEM.getMonotonicMillis());
+        String previousReason = walReadReasonsByNode.put(nodeId, reason);
+        if (previousReason != null && !previousReason.equals(reason)) {
+            LOG.warn(
+                    "node {} was restarted before it had read its write-ahead log; a bare majority waits for each such start, so stop that node if it cannot be repaired",
+                    nodeId);
         }
     }
 

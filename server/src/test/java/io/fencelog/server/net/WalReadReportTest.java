@@ -34,22 +34,16 @@ class WalReadReportTest {
 
     @Test
     @Timeout(TestNode.TIMEOUT_SECONDS)
-    void peerIsAwaitedUntilItHasCrashedRepeatedlyDuringItsWalRead() throws Exception {
+    void peerIsAwaitedAgainAfterEachCrashDuringItsWalRead() throws Exception {
         try (TestNode dialer = new TestNode(1, null)) {
-            for (int bootCount = 1; bootCount <= PeerTransport.MAX_AWAITED_STARTS + 1; bootCount++) {
+            for (int bootCount = 1; bootCount <= 4; bootCount++) {
                 NodeLoop loop = new NodeLoop("starting-loop", dialer.fatalErrors::add);
                 try {
                     PeerTransport starting = new PeerTransport(
                             new Sockets(loop, TestNode.CLUSTER_ID, 2, null), dialer, dialer.peers.getOptions());
                     dialer.setPeerAddress(2, starting.listen(TestNode.ANY_PORT));
                     loop.execute(starting::startReportingWalRead);
-                    if (bootCount <= PeerTransport.MAX_AWAITED_STARTS) {
-                        while (!isPeerAwaited(dialer)) {}
-                    } else {
-                        for (int count = 0; count < 50; count++) {
-                            assertThat(isPeerAwaited(dialer)).isFalse();
-                        }
-                    }
+                    while (!isPeerAwaited(dialer)) {}
                 } finally {
                     loop.stop();
                 }
