@@ -58,7 +58,9 @@ record ReplicaRaftOwner(Replica replica, ReplicaContext context, ShardStore stor
 
     @Override
     public boolean isLogReplacingSnapshot(long previousIndex) {
-        return previousIndex > 0 && replica.getSnapshots().isUnableToCover(replica.getRaft().getLog().getBaseIndex());
+        return previousIndex > 0
+                && replica.getSnapshots()
+                        .isUnableToCover(replica.getRaft().getLog().getBaseIndex());
     }
 
     @Override

@@ -248,8 +248,9 @@ class NeededReplicaScenarioTest extends Scenario {
         }
         events.runFor(200);
         assertThat(nodeIds)
-                .allMatch(nodeId -> getReplica(nodeId).getSnapshots().getLatest().index()
-                        < getLog(nodeId).getBaseIndex());
+                .allMatch(
+                        nodeId -> getReplica(nodeId).getSnapshots().getLatest().index()
+                                < getLog(nodeId).getBaseIndex());
         return fullDisks;
     }
 
