@@ -6,8 +6,7 @@ A model found three cases, by an independent test of the [fixes of repairs](bug-
 A third recovery brought the orphan back beside it. A logged repair now exempts no orphan. The cost: such corrections stay refused for that pair of shards, and other transfers need a new key once the shard is open.
 `RepeatedRecoveryTest.repairedOrphanIsNotPaidAgainAfterItsSourceHasLostItsKey` fails without the fix. On processes: `tools/reproductions/run refused-repair-admits-correction`.
 
-**Open: a missing debit is posted twice.** The operator skips a shard that is down, and posts the debit under `repair:GENERATION:KEY`. That shard returns, the audit lists the orphan, and the debit under the credit's request ID commits too.
-Nothing relates the two keys. No fix has been tried. Expected failure: `audit-orders-second-missing-debit`.
+**A missing debit was posted twice.** That has [its own entry](bug-missing-debit-under-two-keys.md).
 
 **Open: a correction is paid beside an orphan that no search saw.** The skipped shard returns on a copy without the credit, and later on a copy with it. When the correction commits, no running node has that credit or its transfer,
 so the disks are those of a cluster in which the payee was never paid. The later audit lists the orphan. Expected failure: `correction-repeats-unseen-orphan`.
