@@ -6,6 +6,10 @@ Writes resumed after 12 s. With the delay alone they took 4.3 s, and with that n
 A donor that answers probes never counts as a fault, and `LogCopier` restarts its window after each lost chunk.
 
 I kept the chunks that follow a lost one, and repeated a fetch with its whole window. One run then took 12.1 s, so I dropped that change.
-Not tried: count a lossy donor as a fault while the other answers exceed a majority. That would end the stall, but lose a write whose two other holders have old or empty disks, which the wait saves today.
+Keeping them would also hold up to 64 chunks of each shard outside every memory limit.
+
+No rule can skip the copy. In run A, the tail was acknowledged by the lossy node and two others, whose disks were then rolled back without evidence: two faults, which five replicas tolerate.
+In run B, it never left the lossy node. All five nodes have the same disks and messages in both. Run A forbids a write until the tail is on a majority, so run B waits too,
+for a time that grows with the tail and the loss. Only a faster copy could bring this particular case within 5 s.
 
 Expected failure: `restart-copies-tail-from-lossy-node`.

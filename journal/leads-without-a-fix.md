@@ -12,3 +12,7 @@ A snapshot has a single donor, so this rotation does not concern it.
 
 **The simulator's check of evicted entries.** `ReplicaChecker.unrecordedEntries` is correct, and as strict as before. It holds only entries that the replica has committed, and adds one only if it is the next index and is evicted.
 That entry passes the same check of a durable majority, and the state hash is still compared. An entry that one iteration commits, applies and evicts is still missed, which fails the run.
+
+**Backfill pages on a congested link.** A page is sent for confirmation despite congestion only if no uncongested majority exists, because a delivery would otherwise starve behind appends.
+By the code, each led shard has one page in flight, of 256 KiB or one entry, and sends it three times in 3 s to a voter that does not answer. The link drops what exceeds its buffer limit, so the heap is bounded.
+The delay of appends behind those pages was not measured.
