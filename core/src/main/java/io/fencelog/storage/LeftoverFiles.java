@@ -67,6 +67,13 @@ final class LeftoverFiles {
     /** Notes that a complete majority of {@code generation} has replaced the replica of {@code shard}. */
     void onReplicaRemoved(int shard, long generation) {
         removedGenerationsByShard.put(shard, generation);
+        // A boot without the replica would preserve its files, so they are deleted before its removal is durable.
+        leftovers.stream()
+                .filter(file -> findShard(file).equals(Optional.of(shard)) && areOwnersReplaced(file))
+                .forEach(file -> context.writeBarrier.runBeforeLaterWrites(context.segmentWriter, () -> {
+                    context.disk.delete(file.name());
+                    context.preservedFiles.syncChanges();
+                }));
     }
 
     void onReplicaReset(int shard, PrefixImporter importer) {

@@ -226,6 +226,27 @@ class PreservedFilesTest {
     }
 
     @Test
+    void restartJustAfterRemovalReportsNoLostHistory() throws IOException {
+        for (long index = 204; index <= 206; index++) {
+            node.waitUntilDurable(
+                    node.getStore().appendEntry(node.createApplied(index, 1).entry()));
+        }
+        node.stop();
+        damageFile("wal", 204);
+        node.open();
+        node.runMillis(10);
+        assertThat(node.listFiles("leftover_lost-history")).isNotEmpty();
+
+        node.storage.deleteShard(0);
+        node.runUntil(() -> node.listFiles("snapshot").isEmpty());
+        node.stop();
+        node.open();
+        node.runMillis(2000);
+
+        assertThat(node.disk.listFiles()).noneMatch(name -> name.contains("lost-history"));
+    }
+
+    @Test
     void damagedWalFileIsNotKeptByNodeWithoutReplicas() throws IOException {
         node.disk = new MemoryDisk();
         node.options = StorageOptions.forHeap(0);

@@ -47,6 +47,12 @@ final class DivergenceFault {
         }
         dataLoss.repairDivergedNodes();
         divergedNode = null;
+        if (simulation.cluster.getNodes().stream()
+                .flatMap(node -> node.getReplicas().stream())
+                .anyMatch(Replica::isTied)) {
+            // Only the vote of the wiped node ends a tie, so its repair must complete before it fails again.
+            simulation.checkWritesResume();
+        }
     }
 
     /**

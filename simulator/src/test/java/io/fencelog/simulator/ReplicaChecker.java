@@ -148,6 +148,10 @@ final class ReplicaChecker {
         allowGaps(nodeId);
     }
 
+    boolean isCorrupted(int nodeId) {
+        return corruptedNodeIds.get(nodeId);
+    }
+
     /** Declares damage to the segments or key runs of {@code nodeId}, which opens gaps and leaves its replicas trusted. */
     void allowGaps(int nodeId) {
         gapPermittedNodeIds.set(nodeId);

@@ -3,6 +3,7 @@ package io.fencelog.simulator;
 import io.fencelog.replica.Replica;
 import io.fencelog.storage.DiskStorage;
 import io.fencelog.storage.Storage;
+import io.fencelog.storage.disk.DiskFullException;
 import io.fencelog.storage.disk.MemoryDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -91,7 +92,15 @@ final class SimulatedNode {
             return;
         }
         Trace.LOG.info("starting node={}", id);
-        runTask(() -> process = new NodeProcess(context, cluster, this, loadMillis));
+        try {
+            runTask(() -> process = new NodeProcess(context, cluster, this, loadMillis));
+        } catch (UncheckedIOException e) {
+            // A node with a damaged WAL needs space to start, so that it overwrites no evidence.
+            if (!(e.getCause() instanceof DiskFullException) || !cluster.replicaChecker.isCorrupted(id)) {
+                throw e;
+            }
+            crash(CrashMode.KILL);
+        }
         if (process == null) {
             context.coverage().count(RareState.CRASH_DURING_START_UP);
         } else if (!isForeign()) {
