@@ -7,7 +7,6 @@ import io.fencelog.api.RequestId;
 import io.fencelog.api.ShardMessage;
 import io.fencelog.api.internal.Futures;
 import io.fencelog.api.internal.MachineFailures;
-import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.MessageRange;
@@ -22,8 +21,10 @@ import io.fencelog.replica.state.ShardState;
 import io.fencelog.storage.keys.KeyLookup;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -166,9 +167,7 @@ final class PairRecovery {
     }
 
     private CompletableFuture<StepResult> advancePair(PairRanges other) {
-        if (!replica.isServing()
-                || replica.getTerm() != term
-                || (isReview && state.getRecoveryStage() == RecoveryStage.ORPHANS)) {
+        if (!isLeaderOfTerm() || (isReview && state.getRecoveryStage() == RecoveryStage.ORPHANS)) {
             return CompletableFuture.completedFuture(StepResult.WAITING);
         }
         if (isReview && !repeatsLegacySearch && firstAnswer == null && !needsRestart(other)) {
@@ -316,67 +315,68 @@ final class PairRecovery {
                         // The key index is incomplete. That must not let an operator skip orphans that are identified.
                         return CompletableFuture.completedFuture(StepResult.WAITING);
                     }
-                    recordExamined(range, causes.size(), other);
-                    mayRepeatOrphan |= exclusions.contains(false);
-                    return matchOrphans(range.generation(), exclusions.contains(false) ? records : List.of())
-                            .thenApply(done -> StepResult.ADVANCED);
+                    boolean mayRepeat = exclusions.contains(false);
+                    Set<Long> matchedNumbers = new LinkedHashSet<>();
+                    return matchOrphans(mayRepeat ? records : List.of(), matchedNumbers)
+                            .thenApply(isConfirmed -> {
+                                if (!isConfirmed || !isLeaderOfTerm()) {
+                                    return StepResult.WAITING;
+                                }
+                                matchedNumbers.forEach(number -> new MessageRange(range.generation(), number, number).appendTo(matchedRanges));
+                                recordExamined(range, causes.size(), other);
+                                mayRepeatOrphan |= mayRepeat;
+                                return StepResult.ADVANCED;
+                            });
                 })
                 .thenCompose(Function.identity());
     }
 
-    /** Extends {@link #matchedRanges}, with one read in flight. */
-    private CompletableFuture<?> matchOrphans(long generation, List<LogRecord> orphans) {
-        CompletableFuture<?> done = CompletableFuture.allOf();
+    /** Extends {@code matchedNumbers}, with one read in flight. Completes with whether a majority has confirmed every comparison. */
+    private CompletableFuture<Boolean> matchOrphans(List<LogRecord> orphans, Set<Long> matchedNumbers) {
+        CompletableFuture<Boolean> done = CompletableFuture.completedFuture(true);
         for (LogRecord orphan : orphans) {
             long number = orphan.requestId().sequence();
-            done = done.thenCompose(unused -> recoverMessagesOfCause(orphan)).thenAccept(messages -> {
-                if (messages.stream()
-                        .anyMatch(message -> message.destinationShard() == otherShard
-                                && Arrays.equals(message.key(), orphan.key()))) {
-                    new MessageRange(generation, number, number).appendTo(matchedRanges);
+            Consumer<ShardMessage> matcher = message -> {
+                if (message.destinationShard() == otherShard && Arrays.equals(message.key(), orphan.key())) {
+                    matchedNumbers.add(number);
                 }
-            });
+            };
+            done = done.thenCompose(isConfirmed ->
+                    isConfirmed ? recoverMessagesOfCause(orphan, matcher) : CompletableFuture.completedFuture(false));
         }
         return done;
     }
 
-    /** Completes with the messages of this shard's retained record that has the idempotency key of the cause of {@code orphan}. */
-    private CompletableFuture<List<ShardMessage>> recoverMessagesOfCause(LogRecord orphan) {
+    /**
+     * Passes the messages of this shard's retained record that has the idempotency key of the cause of {@code orphan} to
+     * {@code consumer}. Completes with false if they are unconfirmed.
+     */
+    private CompletableFuture<Boolean> recoverMessagesOfCause(LogRecord orphan, Consumer<ShardMessage> consumer) {
         RequestId cause = findCause(orphan).orElse(null);
         if (cause == null || !KeyId.isKeyEpoch(cause.epoch())) {
-            return CompletableFuture.completedFuture(List.of());
+            return CompletableFuture.completedFuture(true);
         }
-        CompletableFuture<List<ShardMessage>> result = new CompletableFuture<>();
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
         keys.searchIndex(KeyId.of(SessionId.of(cause), cause.sequence()), lookup -> {
-            if (lookup instanceof KeyLookup.Settled settled
-                    && settled.offset() >= 0
-                    && replica.isServing()
-                    && replica.getTerm() == term) {
-                replica.getStore()
-                        .readByOffset(
-                                settled.offset(),
-                                1,
-                                1,
-                                entries -> result.complete(recoverMessages(entries, settled.offset())));
+            if (lookup instanceof KeyLookup.Settled settled && settled.offset() >= 0 && isLeaderOfTerm()) {
+                replica.getStore().readByOffset(settled.offset(), 1, 1, entries -> {
+                    if (entries.isEmpty() || !isLeaderOfTerm()) {
+                        result.complete(isLeaderOfTerm());
+                    } else {
+                        byte[] hash = MessageRecovery.recoverRecord(state, entries, settled.offset(), consumer);
+                        replica.confirmRecovery(
+                                MessageRecovery.encodeRecord(entries, settled.offset()), hash, result::complete);
+                    }
+                });
             } else {
-                result.complete(List.of());
+                result.complete(isLeaderOfTerm());
             }
         });
         return result;
     }
 
-    private List<ShardMessage> recoverMessages(List<AppliedEntry> entries, long recordOffset) {
-        List<ShardMessage> messages = new ArrayList<>();
-        try {
-            if (replica.isServing() && replica.getTerm() == term) {
-                entries.forEach(entry -> state.createMessageFinder()
-                        .recoverMessages(entry, offset -> offset == recordOffset, messages::add));
-            }
-        } catch (Throwable exception) {
-            MachineFailures.rethrowIfFatal(exception);
-            LOG.warn("shard={}: recoverMessages failed at offset={}", replica.getShard(), recordOffset, exception);
-        }
-        return messages;
+    private boolean isLeaderOfTerm() {
+        return replica.isServing() && replica.getTerm() == term;
     }
 
     /** {@code causeCount} of the orphans in {@code range} name their request. An operator has already skipped the rest of a legacy range. */

@@ -66,12 +66,13 @@ final class QueryRunner {
 
     /** Never returns {@link RaftMessage.QueryReport#FAILED}. */
     static long hashAnswer(byte[] answer) {
+        return ByteBuffer.wrap(createDigest().digest(answer)).getLong() >>> 1 | 1;
+    }
+
+    /** A CRC would be the same for all answers of one length that end with their own CRC. */
+    static MessageDigest createDigest() {
         try {
-            // A CRC is the same for all answers of one length that end with their own CRC.
-            return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(answer))
-                                    .getLong()
-                            >>> 1
-                    | 1;
+            return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException exception) {
             throw new IllegalStateException("the JVM has no SHA-256", exception);
         }
@@ -144,7 +145,7 @@ final class QueryRunner {
     private Answer runCheck(ShardState state, long appliedIndex, RaftMessage.QueryCheck check) {
         try {
             byte[] answer = check.recovery()
-                    ? MessageRecovery.recoverPage(state, MessageRecovery.decodePage(check.query()), message -> {})
+                    ? MessageRecovery.runCheck(state, check.query())
                     : runQuery(state, check.query());
             answerBytes += answer.length;
             long hash = hashAnswer(answer);

@@ -404,6 +404,11 @@ public final class Replica {
      * {@code hash} from {@code entries}. If it rebuilds others, another voter must deliver them, so this one transfers its role.
      */
     public void confirmRecovery(List<AppliedEntry> entries, byte[] hash, Consumer<Boolean> callback) {
+        confirmRecovery(MessageRecovery.encodePage(entries), hash, callback);
+    }
+
+    /** As {@link #confirmRecovery(List, byte[], Consumer)}, for an input of {@link MessageRecovery#runCheck}. */
+    void confirmRecovery(byte[] check, byte[] hash, Consumer<Boolean> callback) {
         confirmResults(isConfirmed -> {
             LeaderService current = service;
             if (!isConfirmed || current == null || hasDisputedResults()) {
@@ -411,7 +416,7 @@ public final class Replica {
                 return;
             }
             Reply.Value answer = new Reply.Value(hash);
-            unconfirmedQueries.addQuery(true, MessageRecovery.encodePage(entries), answer, reply -> {
+            unconfirmedQueries.addQuery(true, check, answer, reply -> {
                 boolean isMatch = reply instanceof Reply.Value value && Arrays.equals(value.bytes(), hash);
                 if (!isMatch && reply instanceof Reply.Value) {
                     boolean unused = getMembership().voters().stream().anyMatch(current.leader::transferTo);

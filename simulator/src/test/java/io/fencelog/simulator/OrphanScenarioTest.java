@@ -342,6 +342,45 @@ class OrphanScenarioTest {
         awaitBalance(DESTINATION, 320);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void orphanIsMatchedAsByTheMajorityIfTheLeaderRebuildsOtherMessages(boolean throwsException) {
+        ActiveFault outage = repeatOrphanWithoutDestination();
+        if (throwsException) {
+            DivergentMachine.setRecoveryFailure(getLeader(SOURCE), true);
+        } else {
+            DivergentMachine.omitRecoveredMessages(getLeader(SOURCE));
+        }
+
+        outage.heal();
+
+        assertThat(awaitUnmatchedOrphans()).isEmpty();
+    }
+
+    @Test
+    void orphanIsUnmatchedIfEveryVoterFailsToRebuildItsMessage() {
+        ActiveFault outage = repeatOrphanWithoutDestination();
+        getSourceVoters().forEach(replica -> DivergentMachine.setRecoveryFailure(replica, true));
+
+        outage.heal();
+
+        assertThat(awaitUnmatchedOrphans()).hasSize(1);
+    }
+
+    @Test
+    void orphanIsSettledOnlyOnceAMajorityHasRebuiltItsMessage() {
+        ActiveFault outage = repeatOrphanWithoutDestination();
+        ActiveFault loss = cluster.network.dropPackets(packet -> packet.message() instanceof RaftMessage.QueryCheck);
+
+        outage.heal();
+        simulation.context.events().runFor(8000);
+
+        assertThat(getLeader(SOURCE).getState().getOrphans().getSettledRanges(DESTINATION))
+                .isEmpty();
+        loss.heal();
+        assertThat(awaitUnmatchedOrphans()).isEmpty();
+    }
+
     @Test
     void displacedMessageHasNoVerdictBeforeItIsDisputed() {
         stopSurvivor(SOURCE);
@@ -731,6 +770,40 @@ class OrphanScenarioTest {
         assertSkipAllowsOnlyReplays();
         openSource();
         return outage;
+    }
+
+    /** Commits the key of a skipped orphan again, on a source with three voters. Returns the outage of the destination. */
+    private ActiveFault repeatOrphanWithoutDestination() {
+        stopSurvivor(SOURCE);
+        Command.Append transfer = createAppend(createTransfer(20), "rent");
+        callShard(SOURCE, transfer);
+        awaitBalance(DESTINATION, 20);
+        ActiveFault outage = recoverWithoutDestination();
+        acceptKeyLoss();
+        callShard(SOURCE, transfer);
+        cluster.getNodes().forEach(SimulatedNode::start);
+        simulation.pollUntil("voters-return", () -> getSourceVoters().size() == 3);
+        simulation.context.events().runFor(8000);
+        return outage;
+    }
+
+    private List<Replica> getSourceVoters() {
+        return getLeader(SOURCE).getMembership().voters().stream()
+                .map(nodeId -> cluster.getNode(nodeId).findReplica(SOURCE).orElseThrow())
+                .toList();
+    }
+
+    /** Returns the orphans for which the audit expects no credit, once the search has settled any. */
+    private List<MessageRange> awaitUnmatchedOrphans() {
+        simulation.pollUntil(
+                "orphans-settled",
+                () -> operator.findOpenLeader(SOURCE)
+                        .filter(leader -> !leader.getState()
+                                .getOrphans()
+                                .getSettledRanges(DESTINATION)
+                                .isEmpty())
+                        .isPresent());
+        return getLeader(SOURCE).getState().getOrphans().getUnmatchedRanges(DESTINATION);
     }
 
     private Payment createTransfer(long amount) {
