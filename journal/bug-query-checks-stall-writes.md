@@ -23,4 +23,4 @@ A lost check can pause its shard's queries for 750 ms.
 
 ## Tests
 
-In `QueryConfirmationScenarioTest`, `voterThatHasVotedRunsNoRepeatedCheck` and the smaller window of `unconfirmedQueriesAreLimitedAndDelayNoOtherCall` failed without the fix. Only the scripts cover the pause and the expiry.
+In `QueryConfirmationScenarioTest`, `voterThatHasVotedRunsNoRepeatedCheck` and the smaller window of `unconfirmedQueriesAreLimitedAndDelayNoOtherCall` failed without the fix. `repeatedSlowQueriesPauseLaterOnes` covers the pause, and `laggingFollowerRunsNoExpiredCheck` the expiry.

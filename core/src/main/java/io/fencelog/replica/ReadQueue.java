@@ -42,6 +42,12 @@ final class ReadQueue {
     /** The part of a pause that is deferred, so that occasional slow queries wait for no tick. */
     private static final long QUERY_BURST_MILLIS = 100;
 
+    /** A query of this duration may have met a stall of the process, so it causes a pause only if it has a recent predecessor. */
+    private static final long LONG_QUERY_MILLIS = 50;
+
+    private static final long LONG_QUERY_MEMORY_MILLIS = 10_000;
+    private static final int MAX_SMALL_QUERY_BYTES = 1 << 10;
+
     private static final Reply QUERY_EXPIRY = new Reply.Failure(
             ErrorCode.UNAVAILABLE,
             "the query was not executed, because it waited behind large results for " + QUERY_EXPIRY_MILLIS + " ms");
@@ -54,7 +60,10 @@ final class ReadQueue {
     private final Queue<PendingRead> pendingReads = new ArrayDeque<>();
 
     /** Separate, so that no other read waits for the voters' answers to queries. */
-    private final Queue<PendingRead> pendingQueries = new ArrayDeque<>();
+    private final Queue<PendingRead> smallQueries = new ArrayDeque<>();
+
+    /** One of these can fill the shard's window for a round trip, so they do not hold up {@link #smallQueries}. */
+    private final Queue<PendingRead> largeQueries = new ArrayDeque<>();
 
     private final Queue<Poll> polls = new ArrayDeque<>();
 
@@ -65,6 +74,8 @@ final class ReadQueue {
     private int flushResultBytes;
     private boolean wasWindowFull;
     private long queryResumeMillis = Long.MIN_VALUE;
+    private long lastLongQueryMillis = Long.MIN_VALUE;
+    private long lastLargeQueryMillis = Long.MIN_VALUE;
 
     private record PendingRead(
             long round, long readIndex, long startMillis, Request request, Consumer<Reply> callback) {}
@@ -106,7 +117,7 @@ final class ReadQueue {
 
     /** Returns whether {@link #serveConfirmed} stopped at {@link #MAX_RESULT_BYTES_PER_FLUSH} and left queries waiting. */
     boolean hasBacklog() {
-        return flushResultBytes >= MAX_RESULT_BYTES_PER_FLUSH && !pendingQueries.isEmpty();
+        return flushResultBytes >= MAX_RESULT_BYTES_PER_FLUSH && !(smallQueries.isEmpty() && largeQueries.isEmpty());
     }
 
     /** Starts a round for the polls that have records or have expired. */
@@ -129,40 +140,68 @@ final class ReadQueue {
 
     void failAll(Reply.Failure failure) {
         pendingReads.forEach(read -> read.callback().accept(failure));
-        pendingQueries.forEach(query -> query.callback().accept(failure));
+        smallQueries.forEach(query -> query.callback().accept(failure));
+        largeQueries.forEach(query -> query.callback().accept(failure));
         polls.forEach(poll -> poll.callback().accept(failure));
         pageReads.failAll(failure);
     }
 
     int getWaitingCount() {
-        return pendingReads.size() + pendingQueries.size();
+        return pendingReads.size() + smallQueries.size() + largeQueries.size();
     }
 
     private void serveQueries(BooleanSupplier isWindowFull) {
         boolean hadBacklog = hasBacklog() || wasWindowFull;
         flushResultBytes = 0;
         wasWindowFull = false;
-        while (isFirstDue(pendingQueries) && flushResultBytes < MAX_RESULT_BYTES_PER_FLUSH) {
-            if (hadBacklog
-                    && context.time().getMonotonicMillis()
-                                    - pendingQueries.element().startMillis()
-                            > QUERY_EXPIRY_MILLIS) {
-                pendingQueries.remove().callback().accept(QUERY_EXPIRY);
-            } else if (isWindowFull.getAsBoolean() || context.time().getMonotonicMillis() < queryResumeMillis) {
+        while (flushResultBytes < MAX_RESULT_BYTES_PER_FLUSH) {
+            if (hadBacklog) {
+                expireQueries(smallQueries);
+                expireQueries(largeQueries);
+            }
+            boolean isLarge = isLargeQueryNext();
+            if (!isLarge && !isFirstDue(smallQueries)) {
+                return;
+            }
+            if (isWindowFull.getAsBoolean() || context.time().getMonotonicMillis() < queryResumeMillis) {
                 wasWindowFull = true;
                 return;
-            } else {
-                PendingRead query = pendingQueries.remove();
-                long startMillis = context.time().getMonotonicMillis();
-                serve(query.request(), query.callback());
-                pauseAfterSlowQuery(startMillis);
             }
+            PendingRead query = (isLarge ? largeQueries : smallQueries).remove();
+            long startMillis = context.time().getMonotonicMillis();
+            if (isLarge) {
+                lastLargeQueryMillis = startMillis;
+            }
+            serve(query.request(), query.callback());
+            pauseAfterSlowQuery(startMillis);
         }
+    }
+
+    private void expireQueries(Queue<PendingRead> queries) {
+        while (isFirstDue(queries)
+                && context.time().getMonotonicMillis() - queries.element().startMillis() > QUERY_EXPIRY_MILLIS) {
+            queries.remove().callback().accept(QUERY_EXPIRY);
+        }
+    }
+
+    /** A large query follows the small ones that arrived before it, or before the previous large one ran. So neither kind starves. */
+    private boolean isLargeQueryNext() {
+        return isFirstDue(largeQueries)
+                && (!isFirstDue(smallQueries)
+                        || smallQueries.element().startMillis()
+                                > Math.max(largeQueries.element().startMillis(), lastLargeQueryMillis));
     }
 
     /** Every voter runs the queries of all its shards, so a slow query is followed by a multiple of its time for replication. */
     private void pauseAfterSlowQuery(long startMillis) {
         long durationMillis = context.time().getMonotonicMillis() - startMillis;
+        if (durationMillis >= LONG_QUERY_MILLIS) {
+            boolean isIsolated = lastLongQueryMillis < startMillis - LONG_QUERY_MEMORY_MILLIS;
+            lastLongQueryMillis = startMillis + durationMillis;
+            if (isIsolated) {
+                return;
+            }
+        }
         if (durationMillis >= SLOW_QUERY_MILLIS) {
             int factor = 2 * Math.min(4, context.host().getMetadata().shardCount());
             queryResumeMillis = Math.max(queryResumeMillis, startMillis - QUERY_BURST_MILLIS)
@@ -179,7 +218,10 @@ final class ReadQueue {
     }
 
     private void addPendingRead(Request request, Consumer<Reply> callback) {
-        Queue<PendingRead> reads = request instanceof Request.Query ? pendingQueries : pendingReads;
+        Queue<PendingRead> reads = pendingReads;
+        if (request instanceof Request.Query query) {
+            reads = query.query().length <= MAX_SMALL_QUERY_BYTES ? smallQueries : largeQueries;
+        }
         reads.add(new PendingRead(
                 leader.requestReadRound(),
                 log.getCommitIndex(),

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.ledger.LedgerQuery;
+import io.fencelog.protocol.LittleEndian;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -112,19 +114,127 @@ class QueryConfirmationScenarioTest extends Scenario {
         ActiveFault loss = network.dropPackets(packet -> packet.message() instanceof RaftMessage.QueryReport);
         List<Integer> answerSizes = new ArrayList<>();
         DivergentMachine.observeQueryResults(getReplica(1), result -> answerSizes.add(result.length));
-        Request query = new Request.Query(LedgerQuery.encodeBalances(
-                LongStream.rangeClosed(1, LedgerQuery.MAX_ACCOUNTS).toArray()));
-        List<CompletableFuture<Reply>> replies =
-                Stream.generate(() -> serveOnLeader(query)).limit(200).toList();
+        List<CompletableFuture<Reply>> replies = sendLargeQueries(200);
         events.runFor(50);
         CompletableFuture<Reply> description = sendCall(1, new Request.Describe());
         events.runFor(10);
 
         assertThat(description).isCompletedWithValueMatching(Reply.ShardInfo.class::isInstance);
-        assertThat(answerSizes.stream().mapToInt(size -> size).sum()).isBetween(1, 512 << 10);
+        assertThat(answerSizes.stream().mapToInt(size -> size).sum()).isEqualTo(512 << 10);
         assertThat(awaitReply(sendAppend(1, 1))).isInstanceOf(Reply.Applied.class);
         loss.heal();
         replies.forEach(reply -> assertThat(awaitReply(reply)).isInstanceOf(Reply.Value.class));
+    }
+
+    @Test
+    void smallQueryPassesABacklogOfLargeOnes() {
+        network.delayPackets(packet -> packet.message() instanceof RaftMessage.QueryReport ? 50 : 0);
+        List<CompletableFuture<Reply>> largeReplies = sendLargeQueries(200);
+        events.runFor(10);
+
+        CompletableFuture<Reply> reply = sendQuery();
+        events.runFor(200);
+
+        assertThat(reply).isCompletedWithValueMatching(Reply.Value.class::isInstance);
+        assertThat(largeReplies.get(100)).isNotDone();
+        largeReplies.forEach(large -> assertThat(awaitReply(large)).isInstanceOf(Reply.Value.class));
+    }
+
+    @Test
+    void smallAndLargeQueriesAlternate() {
+        List<Integer> answerSizes = new ArrayList<>();
+        DivergentMachine.observeQueryResults(getReplica(1), result -> answerSizes.add(result.length));
+        ActiveFault loss = network.dropPackets(packet -> packet.message() instanceof RaftMessage.QueryReport);
+        CompletableFuture<Reply> blockingReply = sendQuery();
+        events.runFor(200);
+        List<CompletableFuture<Reply>> replies = new ArrayList<>(List.of(blockingReply, sendQuery()));
+        events.runFor(10);
+        replies.addAll(sendLargeQueries(2));
+        events.runFor(10);
+        replies.add(sendQuery());
+        loss.heal();
+
+        replies.forEach(reply -> assertThat(awaitReply(reply)).isInstanceOf(Reply.Value.class));
+        int largeBytes = LedgerQuery.MAX_ACCOUNTS * Long.BYTES;
+        assertThat(answerSizes).containsExactly(Long.BYTES, Long.BYTES, largeBytes, Long.BYTES, largeBytes);
+    }
+
+    @Test
+    void singleStallWithinAQueryPausesNoLaterQuery() {
+        startFourShards();
+        runSlowQuery(120);
+
+        assertThat(measureQueryMillis()).isLessThan(20);
+    }
+
+    @Test
+    void repeatedSlowQueriesPauseLaterOnes() {
+        startFourShards();
+        runSlowQuery(120);
+        runSlowQuery(120);
+
+        // The pause is seven times the duration, of which 100 ms are deferred.
+        assertThat(measureQueryMillis()).isBetween(700L, 800L);
+    }
+
+    @Test
+    void laggingFollowerRunsNoExpiredCheck() {
+        List<Integer> answerSizes = new ArrayList<>();
+        DivergentMachine.observeQueryResults(getReplica(5), result -> answerSizes.add(result.length));
+        ActiveFault lag = network.dropPackets(
+                packet -> packet.message() instanceof RaftMessage.AppendEntries && packet.receiverId() == 5);
+        commitPayments(1);
+        awaitReply(sendLargeQueries(1).get(0));
+        events.runFor(800);
+        awaitReply(sendQuery());
+
+        lag.heal();
+        events.runFor(700);
+
+        assertThat(answerSizes).containsExactly(Long.BYTES);
+    }
+
+    @Test
+    void answersThatEndWithTheirOwnCrcAreDistinguished() {
+        Request query = new Request.Query(LedgerQuery.encodeBalances(new long[] {getAccount(), getAccount()}));
+        long expectedBalance = getBalance(awaitReply(serveOnLeader(query)));
+        for (int nodeId : ALL_NODE_IDS) {
+            DivergentMachine.observeQueryResults(getReplica(nodeId), result -> {
+                result[0] += (byte) (nodeId == 1 ? 1 : 0);
+                CRC32C checksum = new CRC32C();
+                checksum.update(result, 0, result.length - Integer.BYTES);
+                LittleEndian.wrap(result).putInt(result.length - Integer.BYTES, (int) checksum.getValue());
+            });
+        }
+
+        assertThat(getBalance(awaitReply(serveOnLeader(query)))).isEqualTo(expectedBalance);
+    }
+
+    private void startFourShards() {
+        startCluster(Profile.createFixed(4));
+        callWithRetries(new Request.TransferLeader(1), SHARD);
+        simulation.waitUntil("leader-serves", () -> getReplica(1).isServing());
+    }
+
+    /** Runs a query that occupies the leader's event loop for {@code durationMillis}. */
+    private void runSlowQuery(long durationMillis) {
+        DivergentMachine.observeQueryResults(
+                getReplica(1),
+                result -> cluster.getNode(1).clock.chargeMicros(durationMillis * EventQueue.MICROS_PER_MILLI));
+        assertThat(awaitReply(sendQuery())).isInstanceOf(Reply.Value.class);
+        DivergentMachine.observeQueryResults(getReplica(1), result -> {});
+    }
+
+    private long measureQueryMillis() {
+        long startMillis = events.getNowMillis();
+        assertThat(awaitReply(sendQuery())).isInstanceOf(Reply.Value.class);
+        return events.getNowMillis() - startMillis;
+    }
+
+    private List<CompletableFuture<Reply>> sendLargeQueries(int queryCount) {
+        Request query = new Request.Query(LedgerQuery.encodeBalances(
+                LongStream.rangeClosed(1, LedgerQuery.MAX_ACCOUNTS).toArray()));
+        return Stream.generate(() -> serveOnLeader(query)).limit(queryCount).toList();
     }
 
     private void falsifyAnswers(int nodeId, int error) {
