@@ -7,9 +7,11 @@ The hash checks discounted such a copy, but `UnconfirmedReplies` did not. Each r
 with two states that are not, or else the agreement of every voter that is caught up. Results, messages and queries share that rule.
 Until a hash check has confirmed the copy, a reply may therefore wait for the slowest voter, or until a silent one is out of contact. That was not timed.
 
-`DivergenceScenarioTest.copyOfTheLeaderConfirmsNoResultWhileAnotherVoterIsCaughtUp` failed without the fix. There is no script.
+`DivergenceScenarioTest.copyOfTheLeaderConfirmsNoResultWhileAnotherVoterIsCaughtUp` failed without the fix.
 
 ## What no rule can fix
 
 Copies still count if every other voter is down or behind. Take a leader, its copy, and a third voter that is down. In one run the leader is correct, and writes must resume within 5 s.
 In the other it diverged before the snapshot, and must not answer. Its state is consistent and the log is trimmed, so the two nodes see the same in both runs. The second run has two faulty replicas of three.
+
+Expected failure: `copy-confirms-diverged-leader`. Its `--control` is the first run, in which the voter that is down has diverged.

@@ -322,7 +322,8 @@ final class PairRecovery {
                                 if (!isConfirmed || !isLeaderOfTerm()) {
                                     return StepResult.WAITING;
                                 }
-                                matchedNumbers.forEach(number -> new MessageRange(range.generation(), number, number).appendTo(matchedRanges));
+                                matchedNumbers.forEach(number ->
+                                        new MessageRange(range.generation(), number, number).appendTo(matchedRanges));
                                 recordExamined(range, causes.size(), other);
                                 mayRepeatOrphan |= mayRepeat;
                                 return StepResult.ADVANCED;

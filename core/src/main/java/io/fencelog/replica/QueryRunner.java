@@ -144,9 +144,8 @@ final class QueryRunner {
 
     private Answer runCheck(ShardState state, long appliedIndex, RaftMessage.QueryCheck check) {
         try {
-            byte[] answer = check.recovery()
-                    ? MessageRecovery.runCheck(state, check.query())
-                    : runQuery(state, check.query());
+            byte[] answer =
+                    check.recovery() ? MessageRecovery.runCheck(state, check.query()) : runQuery(state, check.query());
             answerBytes += answer.length;
             long hash = hashAnswer(answer);
             return new Answer(check, appliedIndex, hash, hash == check.answerHash() ? NO_ANSWER : answer);
