@@ -227,6 +227,7 @@
     <field name="lastIndex" id="4" type="int64"/>
     <field name="keptIndex" id="6" type="int64"/>
     <field name="wholeCopy" id="5" type="flag"/>
+    <field name="deadlineMillis" id="7" type="int64"/>
   </sbe:message>
   <sbe:message name="DescribeMessages" id="132"/>
   <sbe:message name="AwaitDelivery" id="133">

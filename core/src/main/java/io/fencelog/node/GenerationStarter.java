@@ -15,8 +15,10 @@ import io.fencelog.raft.LogStatus;
 import io.fencelog.replica.Replica;
 import io.fencelog.replica.TimestampSource;
 import io.fencelog.storage.LostHistory;
+import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,9 @@ final class GenerationStarter {
     /** How far the operator's clock, from which a generation derives, may differ from this node's. */
     static final long MAX_CLOCK_DIFFERENCE_SECONDS = 300;
 
+    /** How long a node needs after a pause to reconnect, and to hear of a leader that was elected meanwhile. */
+    private static final long RECONNECT_MILLIS = 2000;
+
     private final int localNodeId;
     private final MetadataStore metadataStore;
     private final ReplicaSet replicas;
@@ -42,6 +47,9 @@ final class GenerationStarter {
 
     /** The shards with an unanswered call to the metadata shard. */
     private final Set<Integer> reportingShards = new HashSet<>();
+
+    /** The recoveries that wait for {@link #RECONNECT_MILLIS}. */
+    private final Queue<Runnable> deferredRecoveries = new ArrayDeque<>();
 
     /** The generation that this node chose for a restored cluster, or 0, and when it may be used. */
     private long chosenGeneration;
@@ -93,13 +101,23 @@ final class GenerationStarter {
         lostHistory.saveUnappliedEntries(
                 shard,
                 replica.getEntriesAfter(getKeptIndex(replica, request)),
-                isSaved -> callback.accept(
-                        isSaved
-                                ? forceMembership(replica, request)
-                                : createFailure(
-                                        ErrorCode.DISK_FULL,
-                                        shard,
-                                        "node=" + localNodeId + " has no space for a lost-history file")));
+                isSaved -> {
+                    if (isSaved) {
+                        deferredRecoveries.add(() -> callback.accept(forceMembership(replica, request)));
+                        runDeferredRecoveries();
+                    } else {
+                        callback.accept(createFailure(
+                                ErrorCode.DISK_FULL,
+                                shard,
+                                "node=" + localNodeId + " has no space for a lost-history file"));
+                    }
+                });
+    }
+
+    private void runDeferredRecoveries() {
+        while (!deferredRecoveries.isEmpty() && !clock.hasPausedWithin(RECONNECT_MILLIS)) {
+            deferredRecoveries.remove().run();
+        }
     }
 
     private Reply forceMembership(Replica replica, Request.ForceRecovery request) {
@@ -132,6 +150,7 @@ final class GenerationStarter {
     }
 
     void tick() {
+        runDeferredRecoveries();
         ClusterMetadata metadata = metadataStore.getMetadata();
         boolean choiceDue = metadata.settings().containsKey(ClusterMetadata.RESTORED_BACKUP_KEY)
                 && metadata.getLostGeneration(ClusterMetadata.RESTORED_SHARDS) == 0;
@@ -207,6 +226,9 @@ final class GenerationStarter {
         LogStatus log = replica.getLogStatus();
         if (replica.getHaltReason() != null) {
             return replica.getHaltReason();
+        }
+        if (time.getWallMillis() >= request.deadlineMillis()) {
+            return "the request expired at deadlineMillis=" + request.deadlineMillis() + "; run the command again";
         }
         if (replica.getLeaderId() != NodeInfo.NO_NODE && !replica.isAwaitingGeneration()) {
             return "node=" + replica.getLeaderId() + " leads it";

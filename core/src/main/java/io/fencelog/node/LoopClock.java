@@ -10,9 +10,13 @@ import java.util.function.LongSupplier;
 final class LoopClock implements LongSupplier {
     private static final long MAX_STEP_MILLIS = 40;
 
+    /** After a longer pause, peers may have closed their connections. */
+    private static final long MIN_PAUSE_MILLIS = 1000;
+
     private final TimeSource time;
     private long lastTickMillis;
     private long nowMillis;
+    private long resumeMillis = Long.MIN_VALUE;
 
     LoopClock(TimeSource time) {
         this.time = time;
@@ -22,7 +26,13 @@ final class LoopClock implements LongSupplier {
     void advance() {
         long tickMillis = time.getMonotonicMillis();
         nowMillis += Math.min(tickMillis - lastTickMillis, MAX_STEP_MILLIS);
+        resumeMillis = tickMillis - lastTickMillis > MIN_PAUSE_MILLIS ? nowMillis : resumeMillis;
         lastTickMillis = tickMillis;
+    }
+
+    /** Returns whether a pause of this node ended within the last {@code durationMillis}, also if no tick has followed yet. */
+    boolean hasPausedWithin(long durationMillis) {
+        return time.getMonotonicMillis() - lastTickMillis > MIN_PAUSE_MILLIS || nowMillis - durationMillis < resumeMillis;
     }
 
     /** Leaves the time since the last tick out of the next step. */

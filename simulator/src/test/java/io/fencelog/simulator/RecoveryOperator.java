@@ -30,6 +30,8 @@ import java.util.stream.Collectors;
 
 /** Runs {@code confirm-copy} and {@code unsafe-recover} on the running nodes, with the production planner. */
 final class RecoveryOperator {
+    static final int TIMEOUT_MILLIS = 10_000;
+
     private final Simulation simulation;
     private final SimulatedCluster cluster;
     final SimulatedClock clock;
@@ -186,7 +188,8 @@ final class RecoveryOperator {
                 chosen.log().lastTerm(),
                 chosen.log().lastIndex(),
                 plan.getKeptIndex(chosen.shard()),
-                plan.wholeCopy());
+                plan.wholeCopy(),
+                cluster.getNode(chosen.nodeId()).clock.getWallMillis() + TIMEOUT_MILLIS);
         new SimulatedClientSocket(
                         cluster, cluster.network.allocateClientId(), chosen.nodeId(), (senderId, message) -> {})
                 .sendToNode(new Message.Call(1, chosen.shard(), request));

@@ -197,7 +197,8 @@ final class RequestCodec {
                     .lastTerm(recovery.lastTerm())
                     .lastIndex(recovery.lastIndex())
                     .keptIndex(recovery.keptIndex())
-                    .wholeCopy(MessageOutput.toFlag(recovery.wholeCopy()));
+                    .wholeCopy(MessageOutput.toFlag(recovery.wholeCopy()))
+.deadlineMillis(recovery.deadlineMillis());
         } else if (request instanceof Request.DescribeMessages) {
             output.begin(describeMessagesEncoder);
         } else if (request instanceof Request.DescribePair pair) {
@@ -309,7 +310,8 @@ final class RequestCodec {
                         fields.lastTerm(),
                         fields.lastIndex(),
                         fields.keptIndex(),
-                        fields.wholeCopy() != 0);
+                        fields.wholeCopy() != 0,
+fields.deadlineMillis());
             }
             case GetEpochDecoder.TEMPLATE_ID -> {
                 input.begin(getEpochDecoder);

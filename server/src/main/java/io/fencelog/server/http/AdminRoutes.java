@@ -41,7 +41,7 @@ final class AdminRoutes {
 
     List<Route> getRoutes() {
         String[] nodeFields = {"id", "host", "clientPort", "httpPort", "peerPort", "zone"};
-        String[] recoveryFields = {"node", "generation", "lastTerm", "lastIndex", "keptIndex"};
+        String[] recoveryFields = {"node", "generation", "lastTerm", "lastIndex", "keptIndex", "deadlineMillis"};
         return List.of(
                 Route.of("GET /v1/cluster", exchange -> readMetadata(exchange).thenApply(Response::ofJson)),
                 Route.of("POST /v1/nodes?expectedVersion", AdminRoutes::addNode, nodeFields),
@@ -169,7 +169,8 @@ final class AdminRoutes {
                 body.getLong("lastTerm", 0),
                 body.getLong("lastIndex", 0),
                 body.getLong("keptIndex", 0),
-                wholeCopy);
+                wholeCopy,
+                body.hasField("deadlineMillis") ? body.getLong("deadlineMillis", 0) : Long.MAX_VALUE);
         return gateway.call(shard, request, Reply.Done.class)
                 .thenApply(done -> Response.ofJson(Map.of("generation", request.generation())));
     }

@@ -13,6 +13,7 @@ import io.fencelog.server.status.StatusClient;
 import io.fencelog.server.status.StatusReport;
 import io.fencelog.storage.segment.HistoryGap;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -125,23 +126,36 @@ public final class OnlineRecovery extends RecoveryProcedure {
     void startGeneration(GenerationPlanner.Plan plan) throws IOException, InterruptedException {
         awaitReports(reports -> findOutdatedMetadata(plan, reports));
         for (Survivor survivor : plan.chosen()) {
-            NodeInfo node = Objects.requireNonNull(nodesById.get(survivor.nodeId()));
+            forceRecovery(plan, survivor);
+        }
+        awaitReports(reports -> findPendingStep(plan, reports));
+    }
+
+    /** The request expires on the node's own clock before this command stops waiting for its answer. */
+    private void forceRecovery(GenerationPlanner.Plan plan, Survivor survivor) throws IOException {
+        NodeInfo node = Objects.requireNonNull(nodesById.get(survivor.nodeId()));
+        StatusReport report = client.fetchReachable(List.of(node)).stream()
+                .findFirst()
+                .orElseThrow(() -> new IOException(
+                        "node=%d has stopped answering, so shard=%d was not changed; run the command again"
+                                .formatted(node.id(), survivor.shard())));
+        try {
             client.postJson(
                     node,
                     "/v1/shards/" + survivor.shard() + (plan.wholeCopy() ? "/confirm-copy" : "/unsafe-recover"),
                     Map.of(
-                            "node",
-                            survivor.nodeId(),
-                            "generation",
-                            plan.generation(),
-                            "lastTerm",
-                            survivor.log().lastTerm(),
-                            "lastIndex",
-                            survivor.log().lastIndex(),
-                            "keptIndex",
-                            plan.getKeptIndex(survivor.shard())));
+                            "node", survivor.nodeId(),
+                            "generation", plan.generation(),
+                            "lastTerm", survivor.log().lastTerm(),
+                            "lastIndex", survivor.log().lastIndex(),
+                            "keptIndex", plan.getKeptIndex(survivor.shard()),
+                            "deadlineMillis", report.wallMillis() + client.getTimeoutMillis()));
+        } catch (SocketTimeoutException e) {
+            throw new IOException(
+                    "node=%d did not answer, and may have started generation=%d on shard=%d; keep the lost nodes off, and run the command again"
+                            .formatted(node.id(), plan.generation(), survivor.shard()),
+                    e);
         }
-        awaitReports(reports -> findPendingStep(plan, reports));
     }
 
     /** The generation continues from the copy on the node that is chosen for the metadata shard, and supersedes every other. */

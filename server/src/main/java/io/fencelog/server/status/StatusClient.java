@@ -52,6 +52,10 @@ public final class StatusClient {
         EXECUTOR.execute(() -> StatusReport.createReader());
     }
 
+    public int getTimeoutMillis() {
+        return timeoutMillis;
+    }
+
     /** Returns a node's status. The future fails with {@link UncheckedIOException} if the node does not answer. */
     public CompletableFuture<StatusReport> fetchStatus(NodeInfo node) {
         return fetchBody(node, "/v1/status")

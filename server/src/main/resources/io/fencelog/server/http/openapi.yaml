@@ -832,6 +832,7 @@ paths:
                 lastTerm: {type: integer, format: int64, minimum: 0, description: From the status of the replica}
                 lastIndex: {type: integer, format: int64, minimum: 0, description: From the status of the replica}
                 keptIndex: {type: integer, format: int64, minimum: 0, description: Uncommitted entries after it move to a lost-history file}
+                deadlineMillis: {type: integer, format: int64, minimum: 0, description: The node refuses the call once the `wallMillis` of its status reaches this}
       responses:
         '200':
           description: The replica is the sole voter

@@ -13,11 +13,13 @@ import io.fencelog.server.status.TestStatuses;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -29,6 +31,7 @@ class OnlineRecoveryTest {
 
     private final List<HttpServer> servers = new ArrayList<>();
     private final List<NodeInfo> nodes = new ArrayList<>();
+    private final List<String> requestBodies = new CopyOnWriteArrayList<>();
 
     @AfterEach
     void stopServers() {
@@ -43,6 +46,15 @@ class OnlineRecoveryTest {
         recoverShard(Set.of(2, 3, 4));
 
         assertThat(requestCount).hasValue(1);
+    }
+
+    @Test
+    void requestExpiresOneTimeoutAfterTheTimeOfTheNode() throws Exception {
+        startNode(1, 200, createStatus(1, false));
+
+        recoverShard(Set.of(2, 3, 4));
+
+        assertThat(requestBodies).anyMatch(body -> body.contains("\"deadlineMillis\":60005"));
     }
 
     @Test
@@ -71,6 +83,7 @@ class OnlineRecoveryTest {
     private static Map<String, Object> createStatus(int nodeId, boolean isDiskFull) {
         return Map.ofEntries(
                 Map.entry("node", nodeId),
+                Map.entry("wallMillis", 5),
                 Map.entry("phase", "running"),
                 Map.entry("clusterId", "stubs"),
                 Map.entry("nodes", List.of()),
@@ -87,6 +100,7 @@ class OnlineRecoveryTest {
         HttpServer server = HttpServer.create(new InetSocketAddress(address, 0), 0);
         server.createContext("/", exchange -> {
             requestCount.incrementAndGet();
+            requestBodies.add(new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
             exchange.sendResponseHeaders(statusCode, body.length);
             exchange.getResponseBody().write(body);
             exchange.close();
