@@ -98,20 +98,15 @@ final class GenerationStarter {
             callback.accept(createFailure(ErrorCode.INVALID_REQUEST, shard, refusal));
             return;
         }
-        lostHistory.saveUnappliedEntries(
-                shard,
-                replica.getEntriesAfter(getKeptIndex(replica, request)),
-                isSaved -> {
-                    if (isSaved) {
-                        deferredRecoveries.add(() -> callback.accept(forceMembership(replica, request)));
-                        runDeferredRecoveries();
-                    } else {
-                        callback.accept(createFailure(
-                                ErrorCode.DISK_FULL,
-                                shard,
-                                "node=" + localNodeId + " has no space for a lost-history file"));
-                    }
-                });
+        lostHistory.saveUnappliedEntries(shard, replica.getEntriesAfter(getKeptIndex(replica, request)), isSaved -> {
+            if (isSaved) {
+                deferredRecoveries.add(() -> callback.accept(forceMembership(replica, request)));
+                runDeferredRecoveries();
+            } else {
+                callback.accept(createFailure(
+                        ErrorCode.DISK_FULL, shard, "node=" + localNodeId + " has no space for a lost-history file"));
+            }
+        });
     }
 
     private void runDeferredRecoveries() {

@@ -32,7 +32,8 @@ final class LoopClock implements LongSupplier {
 
     /** Returns whether a pause of this node ended within the last {@code durationMillis}, also if no tick has followed yet. */
     boolean hasPausedWithin(long durationMillis) {
-        return time.getMonotonicMillis() - lastTickMillis > MIN_PAUSE_MILLIS || nowMillis - durationMillis < resumeMillis;
+        return time.getMonotonicMillis() - lastTickMillis > MIN_PAUSE_MILLIS
+                || nowMillis - durationMillis < resumeMillis;
     }
 
     /** Leaves the time since the last tick out of the next step. */

@@ -160,6 +160,13 @@ public sealed interface Request
      * @param wholeCopy whether the shard serves only once its other replicas vote again
      * @param deadlineMillis the time on that node's wall clock from which it refuses this request
      */
-    record ForceRecovery(int nodeId, long generation, long lastTerm, long lastIndex, long keptIndex, boolean wholeCopy, long deadlineMillis)
+    record ForceRecovery(
+            int nodeId,
+            long generation,
+            long lastTerm,
+            long lastIndex,
+            long keptIndex,
+            boolean wholeCopy,
+            long deadlineMillis)
             implements Request {}
 }

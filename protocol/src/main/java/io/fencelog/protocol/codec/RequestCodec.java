@@ -198,7 +198,7 @@ final class RequestCodec {
                     .lastIndex(recovery.lastIndex())
                     .keptIndex(recovery.keptIndex())
                     .wholeCopy(MessageOutput.toFlag(recovery.wholeCopy()))
-.deadlineMillis(recovery.deadlineMillis());
+                    .deadlineMillis(recovery.deadlineMillis());
         } else if (request instanceof Request.DescribeMessages) {
             output.begin(describeMessagesEncoder);
         } else if (request instanceof Request.DescribePair pair) {
@@ -311,7 +311,7 @@ final class RequestCodec {
                         fields.lastIndex(),
                         fields.keptIndex(),
                         fields.wholeCopy() != 0,
-fields.deadlineMillis());
+                        fields.deadlineMillis());
             }
             case GetEpochDecoder.TEMPLATE_ID -> {
                 input.begin(getEpochDecoder);
