@@ -1,10 +1,13 @@
-# Open: a result that ends with its own CRC32C hides a diverged leader
+# A result that ended with its own CRC32C hid a diverged leader
 
-A model found this while it looked elsewhere for [the mistake in the votes on queries](bug-leader-answers-query-alone.md). A diverged leader returned 0 for an append, although both followers had computed 100.
+**Found by** a model that looked elsewhere for [the mistake in the votes on queries](bug-leader-answers-query-alone.md).
 
-`ShardState.hashResults` adds the CRC32C of a batch's results to the hash that voters compare. That CRC is the same for all results of one length that end with their own little-endian CRC32C.
-By the code, `RunningHash` has the same gap for messages; that was not run. It takes a custom state machine with such results. A hash check still halts the leader if `getStateHash()` differs.
+**How it showed.** A diverged leader with a custom state machine returned 0 for an append, although both followers had computed 100.
 
-No fix was tried. Both hashes are cumulative and stored in snapshots, so replicas that replay from different snapshots would disagree under a new rule. A fix needs a logged command that starts it, and a flag in the snapshot.
+**Cause.** Voters compared the CRC32C of results and messages. That CRC is the same for all values of one length that end with their own CRC32C.
 
-Expected failure: `checksummed-result-hides-divergence`.
+**Fix.** From replicated format 4 on, `OutputHash` mixes every word of a result or message into the compared hash. Earlier entries replay by the CRC.
+
+**Cost.** Two multiplications per 8 bytes of output. The hash is cumulative, so replicas with format 4 entries of an earlier development build of 0.5.0 can disagree after a restart. Data of every release is unaffected.
+
+**Tests.** `OutputHashTest`, whose two cases of format 4 fail without the fix, and the script `checksummed-result-hides-divergence`.

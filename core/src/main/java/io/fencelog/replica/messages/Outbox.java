@@ -10,6 +10,7 @@ import io.fencelog.protocol.ReplicatedFormat;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInput;
 import java.io.DataOutput;
+import io.fencelog.replica.OutputHash;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
@@ -72,7 +73,7 @@ public final class Outbox {
     private long generation;
     private long contentHash;
     private long backlogBytes;
-    private boolean sharesBacklogLimit;
+    private int formatVersion;
 
     /** The destinations of the messages since {@link #drainRecentDestinations}. Not part of the replicated state. */
     private final BitSet recentDestinations = new BitSet();
@@ -96,6 +97,9 @@ public final class Outbox {
         long number = pair.send(key, keyLength, payload, payloadLength, timestampMillis, checksum);
         backlogBytes += pair.getQueuedBytes() - previousBytes;
         contentHash = Hashing.combine(contentHash + destinationShard, pair.getSentHash());
+        if (formatVersion >= ReplicatedFormat.V4) {
+            contentHash = OutputHash.extend(OutputHash.extend(contentHash, key, 0, keyLength), payload, 0, payloadLength);
+        }
         if (isSpillDue(pair, timestampMillis)) {
             spillCandidates.add(pair);
         }
@@ -145,12 +149,12 @@ public final class Outbox {
     }
 
     public void setFormatVersion(int formatVersion) {
-        sharesBacklogLimit = formatVersion >= ReplicatedFormat.V4;
+        this.formatVersion = formatVersion;
     }
 
     /** Returns the {@link #getBacklogBytes} above which messages are spilled at any age. */
     public long getMaxBacklogBytes() {
-        return sharesBacklogLimit
+        return formatVersion >= ReplicatedFormat.V4
                 ? Math.min(SPILL_BACKLOG_BYTES, CLUSTER_BACKLOG_BYTES / shardCount)
                 : SPILL_BACKLOG_BYTES;
     }

@@ -35,6 +35,7 @@ import io.fencelog.storage.segment.HistoryGap;
 import io.fencelog.storage.segment.SequenceRows;
 import java.io.DataInput;
 import java.io.DataInputStream;
+import io.fencelog.replica.OutputHash;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
@@ -904,6 +905,10 @@ public final class ShardState {
     }
 
     private void hashResults(byte[] bytes, int startIndex, int length) {
+        if (getFormatVersion() >= ReplicatedFormat.V4) {
+            resultsHash = OutputHash.extend(resultsHash, bytes, startIndex, length);
+            return;
+        }
         checksum.reset();
         checksum.update(bytes, startIndex, length);
         resultsHash = Hashing.combine(resultsHash, checksum.getValue());
