@@ -7,10 +7,10 @@ import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.CommandCursor;
 import io.fencelog.protocol.LittleEndian;
 import io.fencelog.protocol.ReplicatedFormat;
+import io.fencelog.replica.OutputHash;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInput;
 import java.io.DataOutput;
-import io.fencelog.replica.OutputHash;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
@@ -98,7 +98,8 @@ public final class Outbox {
         backlogBytes += pair.getQueuedBytes() - previousBytes;
         contentHash = Hashing.combine(contentHash + destinationShard, pair.getSentHash());
         if (formatVersion >= ReplicatedFormat.V4) {
-            contentHash = OutputHash.extend(OutputHash.extend(contentHash, key, 0, keyLength), payload, 0, payloadLength);
+            contentHash =
+                    OutputHash.extend(OutputHash.extend(contentHash, key, 0, keyLength), payload, 0, payloadLength);
         }
         if (isSpillDue(pair, timestampMillis)) {
             spillCandidates.add(pair);

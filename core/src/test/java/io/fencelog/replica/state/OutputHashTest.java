@@ -23,8 +23,10 @@ class OutputHashTest {
     void outputsThatEndWithTheirChecksumDifferFromFormat4On(int formatVersion, boolean isMessage, boolean isEqual) {
         long hash = computeHash(formatVersion, new ChecksumMachine(0, isMessage));
 
-        assertThat(computeHash(formatVersion, new ChecksumMachine(0, isMessage))).isEqualTo(hash);
-        assertThat(computeHash(formatVersion, new ChecksumMachine(100, isMessage)) == hash).isEqualTo(isEqual);
+        assertThat(computeHash(formatVersion, new ChecksumMachine(0, isMessage)))
+                .isEqualTo(hash);
+        assertThat(computeHash(formatVersion, new ChecksumMachine(100, isMessage)) == hash)
+                .isEqualTo(isEqual);
     }
 
     private static long computeHash(int formatVersion, StateMachine machine) {
