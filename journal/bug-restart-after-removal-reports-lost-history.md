@@ -10,3 +10,9 @@
 A damaged WAL file belongs to several replicas, so a restart in those 500 ms still preserves it.
 
 **Test.** `PreservedFilesTest.restartJustAfterRemovalReportsNoLostHistory`, which fails without the fix.
+
+## A replica that the WAL had forgotten
+
+Seed 34578 made the same false report after three restarts with read errors, which left the node with no trace of a replica but its entries that were set aside.
+After a start with a damaged WAL, such files now wait 60 s for the node to create their replica again, which delays a true report by as much.
+`PreservedFilesTest.entriesAwaitTheReplicaThatALostWalHasForgotten` fails without that.

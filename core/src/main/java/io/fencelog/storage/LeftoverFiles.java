@@ -23,6 +23,9 @@ import java.util.stream.Stream;
 final class LeftoverFiles {
     private static final int LIST_INTERVAL_MILLIS = 500;
 
+    /** How long a node that may have lost the list of its replicas with its WAL has to create them again. */
+    private static final int OWNER_TIMEOUT_MILLIS = 60_000;
+
     private final StorageContext context;
     private final Map<Integer, DiskShardStore> shards;
     private final LostHistory lostHistory;
@@ -35,6 +38,7 @@ final class LeftoverFiles {
     /** The only shards whose records a damaged WAL file can hold, where this boot has proof of that. */
     private final Map<PreservedFiles.Leftover, Set<Integer>> shardsByWalFile = new HashMap<>();
 
+    private long ownerDeadlineMillis = Long.MIN_VALUE;
     private long listedChangeCount = -1;
     private long nextListMillis = Long.MIN_VALUE;
 
@@ -55,6 +59,7 @@ final class LeftoverFiles {
 
     /** Like {@link #setDirectoryListing}, for the listing that follows the start-up's renames of damaged WAL files. */
     void addDamagedWalFiles(List<String> names, boolean areAllReplicasKnown) {
+        ownerDeadlineMillis = context.time.getMonotonicMillis() + OWNER_TIMEOUT_MILLIS;
         Set<PreservedFiles.Leftover> earlierFiles = Set.copyOf(leftovers);
         setDirectoryListing(names);
         for (PreservedFiles.Leftover file : leftovers) {
@@ -137,13 +142,18 @@ final class LeftoverFiles {
                         .toList();
         if (owners.isEmpty() && areOwnersReplaced(file)) {
             deleteFile(file);
-        } else if (owners.isEmpty()
+        } else if ((owners.isEmpty() && !isAwaitingOwner(file))
                 || owners.stream().anyMatch(store -> store.mayHaveLostDataOf(findGeneration(file, store)))) {
             context.segmentWriter.execute(
                     () -> TaskRunner.tryRun(() -> preserveFile(file)), () -> lostHistory.refreshFiles(() -> {}));
-        } else if (owners.stream().allMatch(store -> store.isCompleteIn(findGeneration(file, store)))) {
+        } else if (!owners.isEmpty()
+                && owners.stream().allMatch(store -> store.isCompleteIn(findGeneration(file, store)))) {
             deleteFile(file);
         }
+    }
+
+    private boolean isAwaitingOwner(PreservedFiles.Leftover file) {
+        return findShard(file).isPresent() && context.time.getMonotonicMillis() < ownerDeadlineMillis;
     }
 
     /** The name of a WAL file has the highest generation of all shards, which the shard of {@code store} may never have had. */

@@ -227,15 +227,7 @@ class PreservedFilesTest {
 
     @Test
     void restartJustAfterRemovalReportsNoLostHistory() throws IOException {
-        for (long index = 204; index <= 206; index++) {
-            node.waitUntilDurable(
-                    node.getStore().appendEntry(node.createApplied(index, 1).entry()));
-        }
-        node.stop();
-        damageFile("wal", 204);
-        node.open();
-        node.runMillis(10);
-        assertThat(node.listFiles("leftover_lost-history")).isNotEmpty();
+        restartWithDetachedEntries();
 
         node.storage.deleteShard(0);
         node.runUntil(() -> node.listFiles("snapshot").isEmpty());
@@ -244,6 +236,30 @@ class PreservedFilesTest {
         node.runMillis(2000);
 
         assertThat(node.disk.listFiles()).noneMatch(name -> name.contains("lost-history"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void entriesAwaitTheReplicaThatALostWalHasForgotten(boolean isRecreated) throws IOException {
+        restartWithDetachedEntries();
+        node.stop();
+        for (String name : node.disk.listFiles()) {
+            if (name.matches("(wal|open|segment|snapshot|keys).*")) {
+                node.disk.delete(name);
+            }
+        }
+        node.open();
+        node.runMillis(2000);
+        assertThat(node.listFiles("lost-history")).isEmpty();
+
+        if (isRecreated) {
+            node.storage.createShard(0).saveHardState(new HardState(2, StorageFixture.NODE_ID, DiskTrust.INTACT));
+            node.applyEntries(1, 10);
+        }
+        node.runMillis(60_000);
+
+        assertThat(node.listFiles("leftover_lost-history")).isEmpty();
+        assertThat(node.listFiles("lost-history").isEmpty()).isEqualTo(isRecreated);
     }
 
     @Test
@@ -320,6 +336,18 @@ class PreservedFilesTest {
         node.runMillis(1000);
         assertThat(node.getStore().getGaps()).isNotEmpty();
         assertThat(findMissingIndexes(node.disk, 3)).hasSize(isLaterGeneration ? 0 : 3);
+    }
+
+    private void restartWithDetachedEntries() throws IOException {
+        for (long index = 204; index <= 206; index++) {
+            node.waitUntilDurable(
+                    node.getStore().appendEntry(node.createApplied(index, 1).entry()));
+        }
+        node.stop();
+        damageFile("wal", 204);
+        node.open();
+        node.runMillis(10);
+        assertThat(node.listFiles("leftover_lost-history")).isNotEmpty();
     }
 
     private void restartWithDamagedWal() throws IOException {
