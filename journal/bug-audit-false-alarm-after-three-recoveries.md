@@ -1,10 +1,13 @@
-# Open: after three recoveries, the audit can ask for the check of a paid credit
+# After three recoveries, the audit asked for the check of a paid credit
 
 A model suspected this from reading the code, and another reproduced it. A session's undelivered transfer is lost, replayed and paid. A second recovery brings back the original, and a third makes the payee's shard lose the replay's credit.
-The original is then delivered, and the audit has a violation about the lost credit, whose payee "may already be paid".
+The original is then delivered, and the audit had a violation about the lost credit, whose payee "may already be paid". By the violation's rule, that caused no second payment.
 
-It causes no second payment. The violation allows a repair only if an earlier audit listed the credit as orphaned, and none does. By that rule the payee ended with 1,250 of 1,250, also with a trimmed transfer, whose credit `post-missing` paid.
+**Cause.** The search connects an orphan with a surviving transfer through its idempotency key, and the original has none.
 
-The alarm remains because the search connects an orphan with a surviving transfer through its idempotency key, and the original has none. Only the ledger's audit can connect them, and it stores nothing. No fix was built.
+**Fix.** For an orphan of a stream that the source has discarded, `SessionReplayScan` computes the request IDs that the replays of its sessions' records would have. The record that matches is then compared like a keyed one.
 
-`audit-orders-payment-of-redelivered-session-credit` checks the balance, and with `--false-alarm` it is the expected failure.
+**Cost and limit.** Each pair with such orphans reads up to the last 65,536 records or 64 MiB, once per search. An unbounded scan would keep the shard closed for as long as its log takes to read.
+For an earlier or trimmed original the violation remains, and allows a repair only if an earlier audit listed the credit as orphaned.
+
+**Tests.** `RepeatedRecoveryTest.auditOrdersNoPaymentForALostReplayWhoseSessionTransferIsDelivered` fails without the fix, as does `audit-orders-payment-of-redelivered-session-credit --false-alarm`.

@@ -1,4 +1,4 @@
-# Partly open: an operator's correction repeats an orphan
+# An operator's correction repeated an orphan
 
 A model found three cases, by an independent test of the [fixes of repairs](bug-repaired-orphan-is-paid-again.md).
 
@@ -8,5 +8,8 @@ A third recovery brought the orphan back beside it. A logged repair now exempts 
 
 **A missing debit was posted twice.** That has [its own entry](bug-missing-debit-under-two-keys.md).
 
-**Open: a correction is paid beside an orphan that no search saw.** The skipped shard returns on a copy without the credit, and later on a copy with it. When the correction commits, no running node has that credit or its transfer,
-so the disks are those of a cluster in which the payee was never paid. The later audit lists the orphan. Expected failure: `correction-repeats-unseen-orphan`.
+**A correction was paid beside an orphan that no search saw.** The skipped shard returned on a copy without the credit, and later on a copy with it. The correction was due when it committed, but its source then delivered it again,
+because the review of the pair took the orphan's lost key for proof that nothing repeats it. `CorrectionCheck` now stores a marker of the corrected request and of each predicted message's destination and key.
+A review that finds the marker of an orphan disputes the later messages, as for a replay, and `CreditMatcher` counts the orphan as the correction's credit.
+The cost is one more index lookup per orphan, and `post-missing` for the pair's other disputed credits. A correction that follows the review is not stopped; the audit then lists the orphan, and the payee's balance has it.
+`RepeatedRecoveryTest.regainedOrphanDisputesOnlyACorrectionThatPaysItsPayee` fails without the fix, as does `correction-repeats-unseen-orphan`.

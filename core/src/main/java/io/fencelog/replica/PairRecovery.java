@@ -1,12 +1,12 @@
 package io.fencelog.replica;
 
+import io.fencelog.api.ErrorCode;
 import io.fencelog.api.FencelogException;
 import io.fencelog.api.LogRecord;
 import io.fencelog.api.MessageStream;
 import io.fencelog.api.RequestId;
 import io.fencelog.api.ShardMessage;
 import io.fencelog.api.internal.Futures;
-import io.fencelog.api.internal.MachineFailures;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.MessageRange;
@@ -23,7 +23,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -60,6 +59,7 @@ final class PairRecovery {
     private final ShardState state;
     private final ProposalQueue proposals;
     private final KeyRequests keys;
+    private final SessionReplayScan sessionReplays;
 
     /** Whether the shard is past {@link RecoveryStage#ORPHANS}, so that no step waits for an operator. */
     private final boolean isReview;
@@ -114,6 +114,7 @@ final class PairRecovery {
         this.repeatsLegacySearch = repeatsLegacySearch;
         term = replica.getTerm();
         state = replica.getState();
+        sessionReplays = new SessionReplayScan(replica, otherShard);
     }
 
     void startStep() {
@@ -186,10 +187,11 @@ final class PairRecovery {
         List<MessageRange> orphans = removeExamined(other.findOrphans(own));
         if (!orphans.isEmpty()) {
             MessageRange range = MessageReader.limitRange(orphans.get(0));
+            boolean isDiscarded = own.sent().stream().noneMatch(stream -> stream.generation() == range.generation());
             return new MessageReader(otherShard, other.lostGeneration(), this::callShard)
                     .readRecords(replica.getShard(), range)
                     .handle((records, failure) ->
-                            failure == null ? storeKeys(range, records, other) : awaitRecords(failure))
+                            failure == null ? storeKeys(range, records, other, isDiscarded) : awaitRecords(failure))
                     .thenCompose(Function.identity());
         }
         // An administrator may have made up for a skipped message, with a record that names no request.
@@ -233,7 +235,7 @@ final class PairRecovery {
     }
 
     private CompletableFuture<Reply> commitCommand(Command command) {
-        CompletableFuture<Reply> reply = toFuture(callback -> proposals.add(command, callback));
+        CompletableFuture<Reply> reply = OrphanCalls.toFuture(callback -> proposals.add(command, callback));
         replica.requestFlush();
         return reply;
     }
@@ -306,10 +308,15 @@ final class PairRecovery {
                 .thenApply(done -> StepResult.ADVANCED);
     }
 
-    private CompletableFuture<StepResult> storeKeys(MessageRange range, List<LogRecord> records, PairRanges other) {
-        List<RequestId> causes =
-                records.stream().flatMap(record -> findCause(record).stream()).toList();
-        return Futures.collectResults(causes.stream().map(this::storeCause).toList())
+    /** {@code isDiscarded} is whether this shard's history lacks the whole stream of {@code range}. */
+    private CompletableFuture<StepResult> storeKeys(MessageRange range, List<LogRecord> records, PairRanges other, boolean isDiscarded) {
+        List<CompletableFuture<Boolean>> storedCauses = records.stream()
+                .flatMap(record -> OrphanCalls.findCause(replica, record).stream()
+                        .map(cause -> storeCause(cause).thenCompose(isExcluded -> isExcluded
+                                ? excludeCorrection(cause, record)
+                                : CompletableFuture.completedFuture(false))))
+                .toList();
+        return Futures.collectResults(storedCauses)
                 .handle((exclusions, failure) -> {
                     if (failure != null) {
                         // The key index is incomplete. That must not let an operator skip orphans that are identified.
@@ -317,14 +324,14 @@ final class PairRecovery {
                     }
                     boolean mayRepeat = exclusions.contains(false);
                     Set<Long> matchedNumbers = new LinkedHashSet<>();
-                    return matchOrphans(mayRepeat ? records : List.of(), matchedNumbers)
+                    return matchOrphans(mayRepeat || isDiscarded ? records : List.of(), isDiscarded, matchedNumbers)
                             .thenApply(isConfirmed -> {
                                 if (!isConfirmed || !isLeaderOfTerm()) {
                                     return StepResult.WAITING;
                                 }
                                 matchedNumbers.forEach(number ->
                                         new MessageRange(range.generation(), number, number).appendTo(matchedRanges));
-                                recordExamined(range, causes.size(), other);
+                                recordExamined(range, storedCauses.size(), other);
                                 mayRepeatOrphan |= mayRepeat;
                                 return StepResult.ADVANCED;
                             });
@@ -333,7 +340,7 @@ final class PairRecovery {
     }
 
     /** Extends {@code matchedNumbers}, with one read in flight. Completes with whether a majority has confirmed every comparison. */
-    private CompletableFuture<Boolean> matchOrphans(List<LogRecord> orphans, Set<Long> matchedNumbers) {
+    private CompletableFuture<Boolean> matchOrphans(List<LogRecord> orphans, boolean isDiscarded, Set<Long> matchedNumbers) {
         CompletableFuture<Boolean> done = CompletableFuture.completedFuture(true);
         for (LogRecord orphan : orphans) {
             long number = orphan.requestId().sequence();
@@ -343,34 +350,47 @@ final class PairRecovery {
                 }
             };
             done = done.thenCompose(isConfirmed ->
-                    isConfirmed ? recoverMessagesOfCause(orphan, matcher) : CompletableFuture.completedFuture(false));
+                    isConfirmed ? recoverMessagesOfCause(orphan, isDiscarded, matcher) : CompletableFuture.completedFuture(false));
         }
         return done;
     }
 
     /**
      * Passes the messages of this shard's retained record that has the idempotency key of the cause of {@code orphan} to
-     * {@code consumer}. Completes with false if they are unconfirmed.
+     * {@code consumer}. If {@code isDiscarded}, that may be the record of a session's request that the cause has replayed.
+     * Completes with false if they are unconfirmed.
      */
-    private CompletableFuture<Boolean> recoverMessagesOfCause(LogRecord orphan, Consumer<ShardMessage> consumer) {
-        RequestId cause = findCause(orphan).orElse(null);
+    private CompletableFuture<Boolean> recoverMessagesOfCause(LogRecord orphan, boolean isDiscarded, Consumer<ShardMessage> consumer) {
+        RequestId cause = OrphanCalls.findCause(replica, orphan).orElse(null);
         if (cause == null || !KeyId.isKeyEpoch(cause.epoch())) {
             return CompletableFuture.completedFuture(true);
         }
-        CompletableFuture<Boolean> result = new CompletableFuture<>();
-        keys.searchIndex(KeyId.of(SessionId.of(cause), cause.sequence()), lookup -> {
-            if (lookup instanceof KeyLookup.Settled settled && settled.offset() >= 0 && isLeaderOfTerm()) {
-                replica.getStore().readByOffset(settled.offset(), 1, 1, entries -> {
-                    if (entries.isEmpty() || !isLeaderOfTerm()) {
-                        result.complete(isLeaderOfTerm());
-                    } else {
-                        byte[] hash = MessageRecovery.recoverRecord(state, entries, settled.offset(), consumer);
-                        replica.confirmRecovery(
-                                MessageRecovery.encodeRecord(entries, settled.offset()), hash, result::complete);
+        KeyId id = KeyId.of(SessionId.of(cause), cause.sequence());
+        CompletableFuture<KeyLookup> result = new CompletableFuture<>();
+        keys.searchIndex(id, result::complete);
+        return result.thenCompose(lookup -> {
+                    if (lookup instanceof KeyLookup.Settled settled && settled.offset() >= 0) {
+                        return CompletableFuture.completedFuture(settled.offset());
                     }
-                });
-            } else {
+                    return isDiscarded && !id.hasTime()
+                            ? sessionReplays.findOffset(cause)
+                            : CompletableFuture.completedFuture(-1L);
+                })
+                .thenCompose(offset -> recoverRecord(offset, consumer));
+    }
+
+    /** A negative {@code offset} has no record. */
+    private CompletableFuture<Boolean> recoverRecord(long offset, Consumer<ShardMessage> consumer) {
+        if (offset < 0 || !isLeaderOfTerm()) {
+            return CompletableFuture.completedFuture(isLeaderOfTerm());
+        }
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        replica.getStore().readByOffset(offset, 1, 1, entries -> {
+            if (entries.isEmpty() || !isLeaderOfTerm()) {
                 result.complete(isLeaderOfTerm());
+            } else {
+                byte[] hash = MessageRecovery.recoverRecord(state, entries, offset, consumer);
+                replica.confirmRecovery(MessageRecovery.encodeRecord(entries, offset), hash, result::complete);
             }
         });
         return result;
@@ -402,7 +422,7 @@ final class PairRecovery {
         }
         boolean isKeyed = KeyId.isKeyEpoch(cause.epoch());
         KeyId id = isKeyed ? KeyId.of(SessionId.of(cause), cause.sequence()) : KeyId.ofSessionRequest(cause);
-        return toFuture(callback -> keys.storeLostKey(id, callback)).thenCompose(done -> {
+        return OrphanCalls.toFuture(callback -> keys.storeLostKey(id, callback)).thenCompose(done -> {
             CompletableFuture<KeyLookup> result = new CompletableFuture<>();
             keys.searchIndex(isKeyed ? id : KeyId.ofSessionReplay(cause), result::complete);
             return result.thenApply(lookup -> isKeyed
@@ -411,16 +431,18 @@ final class PairRecovery {
         });
     }
 
-    private Optional<RequestId> findCause(LogRecord message) {
-        try {
-            Optional<RequestId> cause = replica.getMachine().findCause(message);
-            cause.map(SessionId::of).filter(SessionId::isKeyed).ifPresent(KeyId::checkSession);
-            return cause;
-        } catch (Throwable exception) {
-            MachineFailures.rethrowIfFatal(exception);
-            LOG.warn("shard={}: findCause failed for requestId={}", replica.getShard(), message.requestId(), exception);
-            return Optional.empty();
-        }
+    /** Completes with whether no correction of {@code cause} repeats {@code orphan}, and fails if the key index is incomplete. */
+    private CompletableFuture<Boolean> excludeCorrection(RequestId cause, LogRecord orphan) {
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        keys.searchIndex(CorrectionCheck.createResendMarker(cause, otherShard, orphan.key()), lookup -> {
+            if (lookup == KeyLookup.Missing.UNKNOWN) {
+                result.completeExceptionally(
+                        new FencelogException(ErrorCode.UNAVAILABLE, "cannot look up the corrections of requestId=" + cause));
+            } else {
+                result.complete(lookup == KeyLookup.Missing.ABSENT);
+            }
+        });
+        return result;
     }
 
     private void onStepEnded(@Nullable StepResult result, @Nullable Throwable failure) {
@@ -433,18 +455,6 @@ final class PairRecovery {
     }
 
     private CompletableFuture<Reply> callShard(Request request) {
-        return toFuture(callback -> replica.callShard(otherShard, request, callback));
-    }
-
-    private static CompletableFuture<Reply> toFuture(Consumer<Consumer<Reply>> call) {
-        CompletableFuture<Reply> future = new CompletableFuture<>();
-        call.accept(reply -> {
-            if (reply instanceof Reply.Failure failure) {
-                future.completeExceptionally(new FencelogException(failure.code(), failure.message()));
-            } else {
-                future.complete(reply);
-            }
-        });
-        return future;
+        return OrphanCalls.toFuture(callback -> replica.callShard(otherShard, request, callback));
     }
 }

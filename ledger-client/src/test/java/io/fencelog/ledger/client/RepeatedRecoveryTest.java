@@ -497,6 +497,42 @@ class RepeatedRecoveryTest {
                 .isInstanceOf(LedgerOutcome.Posted.class);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {PAYEE, OTHER_PAYEE})
+    void regainedOrphanDisputesOnlyACorrectionThatPaysItsPayee(long creditAccount) throws Exception {
+        Copy payerCopy = copyShard(PAYER_SHARD);
+        Copy payeeCopy = copyShard(PAYEE_SHARD);
+        payTransfer("rent", PAYEE, 1250);
+        Copy creditedCopy = copyShard(PAYEE_SHARD);
+        restoreCopies(payerCopy, payeeCopy);
+        payTransfer(getCorrectionPrefix() + "rent", creditAccount, 1250);
+
+        restoreCopies(creditedCopy);
+
+        payTransfer("later", PAYEE, 1);
+        assertThat(List.of(getBalance(PAYEE), getBalance(OTHER_PAYEE)))
+                .containsExactly(1251L, creditAccount == PAYEE ? 0L : 1250L);
+        AuditReport report = runAudit();
+        assertThat(report.unpaidCredits()).isEmpty();
+        assertThat(report.orphanedCredits()).hasSize(creditAccount == PAYEE ? 0 : 1);
+    }
+
+    @Test
+    void auditOrdersNoPaymentForALostReplayWhoseSessionTransferIsDelivered() throws Exception {
+        Copy payeeCopy = copyShard(PAYEE_SHARD);
+        Copy olderCopy = copyShard(PAYER_SHARD);
+        String requestId = postSessionTransfer();
+        Copy original = copyShard(PAYER_SHARD);
+        restoreCopies(olderCopy, payeeCopy);
+        payTransfer(requestId, PAYEE, 1250);
+        restoreCopies(original);
+
+        restoreCopies(payeeCopy);
+
+        waitUntil("the original credit", () -> getBalance(PAYEE) == 1250);
+        assertThat(runAudit().violations()).isEmpty();
+    }
+
     private String getCorrectionPrefix() {
         return "repair:" + log.describe(PAYER_SHARD).join().generation() + ":";
     }
