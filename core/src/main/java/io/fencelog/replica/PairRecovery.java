@@ -70,6 +70,9 @@ final class PairRecovery {
     private final List<MessageRange> identifiedRanges = new ArrayList<>();
     private final List<MessageRange> unidentifiedRanges = new ArrayList<>();
 
+    /** The settled orphans that were examined again; see {@link #findReturnedOrphans}. */
+    private final List<MessageRange> reexaminedRanges = new ArrayList<>();
+
     /** See {@link Command.MatchOrphans}. */
     private final List<MessageRange> matchedRanges = new ArrayList<>();
 
@@ -178,13 +181,15 @@ final class PairRecovery {
             firstAnswer = other;
             identifiedRanges.clear();
             unidentifiedRanges.clear();
+            reexaminedRanges.clear();
             matchedRanges.clear();
             mayRepeatOrphan = false;
             identifiedCount = 0;
             unidentifiedCount = 0;
         }
         PairRanges own = state.describePair(otherShard);
-        List<MessageRange> orphans = removeExamined(other.findOrphans(own));
+        List<MessageRange> newOrphans = removeExamined(other.findOrphans(own));
+        List<MessageRange> orphans = newOrphans.isEmpty() ? findReturnedOrphans(own, other) : newOrphans;
         if (!orphans.isEmpty()) {
             MessageRange range = MessageReader.limitRange(orphans.get(0));
             boolean isDiscarded = own.sent().stream().noneMatch(stream -> stream.generation() == range.generation());
@@ -255,6 +260,24 @@ final class PairRecovery {
                         .toList());
     }
 
+    /**
+     * Returns the unexamined, settled orphans in the destination's last stream. It has then returned to a copy from before the restart,
+     * and only their records show whether a later message repeats one.
+     */
+    private List<MessageRange> findReturnedOrphans(PairRanges own, PairRanges other) {
+        if (mayRepeatOrphan || !needsRestart(other)) {
+            return List.of();
+        }
+        return MessageRange.subtractAll(
+                other.findOrphans(own).stream()
+                        .filter(range ->
+                                range.generation() == other.getLastReceived().generation())
+                        .toList(),
+                Stream.of(reexaminedRanges, identifiedRanges, unidentifiedRanges)
+                        .flatMap(List::stream)
+                        .toList());
+    }
+
     private void settleRanges(List<MessageRange> ranges) {
         ranges.forEach(range -> proposals.add(new Command.SettleOrphans(otherShard, range), reply -> {}));
     }
@@ -309,12 +332,14 @@ final class PairRecovery {
     }
 
     /** {@code isDiscarded} is whether this shard's history lacks the whole stream of {@code range}. */
-    private CompletableFuture<StepResult> storeKeys(MessageRange range, List<LogRecord> records, PairRanges other, boolean isDiscarded) {
+    private CompletableFuture<StepResult> storeKeys(
+            MessageRange range, List<LogRecord> records, PairRanges other, boolean isDiscarded) {
         List<CompletableFuture<Boolean>> storedCauses = records.stream()
                 .flatMap(record -> OrphanCalls.findCause(replica, record).stream()
-                        .map(cause -> storeCause(cause).thenCompose(isExcluded -> isExcluded
-                                ? excludeCorrection(cause, record)
-                                : CompletableFuture.completedFuture(false))))
+                        .map(cause -> storeCause(cause)
+                                .thenCompose(isExcluded -> isExcluded
+                                        ? excludeCorrection(cause, record)
+                                        : CompletableFuture.completedFuture(false))))
                 .toList();
         return Futures.collectResults(storedCauses)
                 .handle((exclusions, failure) -> {
@@ -340,7 +365,8 @@ final class PairRecovery {
     }
 
     /** Extends {@code matchedNumbers}, with one read in flight. Completes with whether a majority has confirmed every comparison. */
-    private CompletableFuture<Boolean> matchOrphans(List<LogRecord> orphans, boolean isDiscarded, Set<Long> matchedNumbers) {
+    private CompletableFuture<Boolean> matchOrphans(
+            List<LogRecord> orphans, boolean isDiscarded, Set<Long> matchedNumbers) {
         CompletableFuture<Boolean> done = CompletableFuture.completedFuture(true);
         for (LogRecord orphan : orphans) {
             long number = orphan.requestId().sequence();
@@ -349,8 +375,9 @@ final class PairRecovery {
                     matchedNumbers.add(number);
                 }
             };
-            done = done.thenCompose(isConfirmed ->
-                    isConfirmed ? recoverMessagesOfCause(orphan, isDiscarded, matcher) : CompletableFuture.completedFuture(false));
+            done = done.thenCompose(isConfirmed -> isConfirmed
+                    ? recoverMessagesOfCause(orphan, isDiscarded, matcher)
+                    : CompletableFuture.completedFuture(false));
         }
         return done;
     }
@@ -360,7 +387,8 @@ final class PairRecovery {
      * {@code consumer}. If {@code isDiscarded}, that may be the record of a session's request that the cause has replayed.
      * Completes with false if they are unconfirmed.
      */
-    private CompletableFuture<Boolean> recoverMessagesOfCause(LogRecord orphan, boolean isDiscarded, Consumer<ShardMessage> consumer) {
+    private CompletableFuture<Boolean> recoverMessagesOfCause(
+            LogRecord orphan, boolean isDiscarded, Consumer<ShardMessage> consumer) {
         RequestId cause = OrphanCalls.findCause(replica, orphan).orElse(null);
         if (cause == null || !KeyId.isKeyEpoch(cause.epoch())) {
             return CompletableFuture.completedFuture(true);
@@ -403,6 +431,13 @@ final class PairRecovery {
     /** {@code causeCount} of the orphans in {@code range} name their request. An operator has already skipped the rest of a legacy range. */
     private void recordExamined(MessageRange range, int causeCount, PairRanges other) {
         boolean isIdentified = causeCount == range.getCount();
+        if (removeExamined(List.of(range)).isEmpty()) {
+            range.appendTo(reexaminedRanges);
+            mayRepeatOrphan |= !isIdentified
+                    && (!state.getOrphans().isLegacyRange(range)
+                            || state.getOrphans().mayLackLegacyMessage(otherShard, other.lostGeneration()));
+            return;
+        }
         identifiedCount += causeCount;
         if (isIdentified || state.getOrphans().isLegacyRange(range)) {
             range.appendTo(!isIdentified && repeatsLegacySearch ? unidentifiedRanges : identifiedRanges);
@@ -436,8 +471,8 @@ final class PairRecovery {
         CompletableFuture<Boolean> result = new CompletableFuture<>();
         keys.searchIndex(CorrectionCheck.createResendMarker(cause, otherShard, orphan.key()), lookup -> {
             if (lookup == KeyLookup.Missing.UNKNOWN) {
-                result.completeExceptionally(
-                        new FencelogException(ErrorCode.UNAVAILABLE, "cannot look up the corrections of requestId=" + cause));
+                result.completeExceptionally(new FencelogException(
+                        ErrorCode.UNAVAILABLE, "cannot look up the corrections of requestId=" + cause));
             } else {
                 result.complete(lookup == KeyLookup.Missing.ABSENT);
             }

@@ -78,7 +78,8 @@ final class SessionReplayScan {
                                 currentOffset[0] = offset;
                                 return true;
                             },
-                            message -> addMessage(records.get((int) (currentOffset[0] - entry.firstOffset())), message));
+                            message ->
+                                    addMessage(records.get((int) (currentOffset[0] - entry.firstOffset())), message));
         } catch (Throwable exception) {
             MachineFailures.rethrowIfFatal(exception);
             LOG.warn("shard={}: recoverMessages failed at offset={}", replica.getShard(), currentOffset[0], exception);
@@ -88,7 +89,8 @@ final class SessionReplayScan {
     private void addMessage(LogRecord record, ShardMessage message) {
         SessionId session = SessionId.of(record.requestId());
         if (message.destinationShard() == destinationShard && !session.isKeyed() && !session.isMessageStream()) {
-            RequestId replayId = KeyId.of(record.key(), record.requestId().toString()).toRequestId(replica.getShard());
+            RequestId replayId =
+                    KeyId.of(record.key(), record.requestId().toString()).toRequestId(replica.getShard());
             offsetsByReplayId.put(replayId, record.offset());
         }
     }

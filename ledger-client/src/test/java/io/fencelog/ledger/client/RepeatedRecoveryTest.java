@@ -533,6 +533,23 @@ class RepeatedRecoveryTest {
         assertThat(runAudit().violations()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void creditThatIsRegainedTwiceIsNotPaidAgain(boolean isCorrection) throws Exception {
+        Copy payerCopy = copyShard(PAYER_SHARD);
+        Copy payeeCopy = copyShard(PAYEE_SHARD);
+        payTransfer("rent", PAYEE, 1250);
+        Copy creditedCopy = copyShard(PAYEE_SHARD);
+        restoreCopies(payerCopy, payeeCopy);
+        payTransfer((isCorrection ? getCorrectionPrefix() : "") + "rent", PAYEE, 1250);
+        restoreCopies(creditedCopy);
+
+        restoreCopies(creditedCopy);
+
+        payTransfer("later", PAYEE, 1);
+        assertThat(getBalance(PAYEE)).isEqualTo(1251);
+    }
+
     private String getCorrectionPrefix() {
         return "repair:" + log.describe(PAYER_SHARD).join().generation() + ":";
     }
