@@ -92,11 +92,57 @@ class ArchiveAcrossGenerationsTest {
         assertThat(readAmounts(" --backup 2")).containsExactly(1, 2, 3, 40, 50);
     }
 
+    @Test
+    void readsTrimmedRecordsThatSecondRecoveryRegains(@TempDir File laterCopy) throws Exception {
+        postDeposits(4, 5);
+        createBackup();
+        runOnline("trim --shard 0 --before 5 --yes");
+        cluster.stopNode(1);
+        FileUtils.copyDirectory(cluster.getConfig().getNode(1).dataDirectory().toFile(), laterCopy);
+        cluster.startNode(1);
+        postDeposits(60);
+        createBackup();
+        long generation = restoreCopy();
+        postDeposits(40);
+        runOnline("backup create --keep-checkpoint --generation " + generation + " --to " + backups);
+
+        generation = restoreCopy(laterCopy);
+        postDeposits(6);
+        runOnline("backup create --keep-checkpoint --generation " + generation + " --to " + backups);
+        assertThat(readAmounts("")).containsExactly(1, 2, 3, 4, 5, 6);
+        postDeposits(7);
+        createBackup();
+        assertThat(readAmounts("")).containsExactly(1, 2, 3, 4, 5, 6, 7);
+
+        generation = restoreCopy();
+        postDeposits(8);
+        runOnline("backup create --keep-checkpoint --generation " + generation + " --to " + backups);
+        assertThat(readAmounts("")).containsExactly(1, 2, 3, 8);
+        runCommand(0, "backup verify " + backups);
+    }
+
+    @Test
+    void runThatFailsWithHistoryLostDeletesKeptCheckpoint() throws Exception {
+        postDeposits(40);
+        createBackup();
+        restoreCopy();
+        String listCommand = "consumer list --servers " + cluster.getServers();
+        assertThat(CommandRunner.captureOutput(0, listCommand)).contains("fencelog-backup");
+
+        runCommand(1, "backup create --to " + backups + " --timeout 1m --servers " + cluster.getServers());
+
+        assertThat(CommandRunner.captureOutput(0, listCommand)).doesNotContain("fencelog-backup");
+    }
+
     private long restoreCopy() throws Exception {
+        return restoreCopy(copy);
+    }
+
+    private long restoreCopy(File source) throws Exception {
         cluster.crashNode(1);
         cluster.wipeNode(1);
         FileUtils.copyDirectory(
-                copy, cluster.getConfig().getNode(1).dataDirectory().toFile());
+                source, cluster.getConfig().getNode(1).dataDirectory().toFile());
         cluster.startNode(1);
         long generation = cluster.confirmCopy();
         cluster.reconcileKeys();

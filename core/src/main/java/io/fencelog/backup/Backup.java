@@ -88,12 +88,23 @@ public final class Backup {
     /** Returns the files of this and earlier generations by their first offset. Those of different generations may overlap. */
     private List<ArchivedFile> findArchivedFiles(int shard) throws IOException {
         List<ArchivedFile> files = new ArrayList<>();
-        long endOffset = getCut(shard).endOffset();
+        addHistoryFiles(shard, getCut(shard).endOffset(), files);
+        files.sort(
+                Comparator.comparingLong(archived -> archived.file().getExtent().firstOffset()));
+        return files;
+    }
+
+    private void addHistoryFiles(int shard, long maxEndOffset, List<ArchivedFile> files) throws IOException {
+        long endOffset = maxEndOffset;
         addArchivedFiles(shard, endOffset, files);
         Backup backup = this;
         while (backup.getCut(shard).generation() != 0 && directory.hasManifest(backup.manifest.number() - 1)) {
             Backup previous = directory.readBackup(backup.manifest.number() - 1);
             if (previous.getCut(shard).generation() != backup.getCut(shard).generation()) {
+                BackupManifest.RegainedRecords regained = backup.manifest.findRegainedRecords(shard);
+                if (regained != null && directory.hasManifest(regained.backupNumber())) {
+                    directory.readBackup(regained.backupNumber()).addHistoryFiles(shard, Math.min(endOffset, regained.endOffset()), files);
+                }
                 List<Long> survivingOffsets = backup.manifest.survivingOffsets();
                 endOffset = survivingOffsets.isEmpty() ? 0 : Math.min(endOffset, survivingOffsets.get(shard));
                 if (endOffset == 0) {
@@ -103,9 +114,6 @@ public final class Backup {
             }
             backup = previous;
         }
-        files.sort(
-                Comparator.comparingLong(archived -> archived.file().getExtent().firstOffset()));
-        return files;
     }
 
     private void addArchivedFiles(int shard, long endOffset, List<ArchivedFile> files) {

@@ -110,11 +110,14 @@ public final class BackupInventory {
             if (cut.generation() != generation) {
                 generation = cut.generation();
                 previousIndex = 0;
-                fromOffset = Math.min(fromOffset, cut.trimOffset());
+                // The backups up to the one that shares the regained records account for them.
+                BackupManifest.RegainedRecords regained = backup.getManifest().findRegainedRecords(shard);
+                long regainedOffset = regained == null ? 0 : regained.endOffset();
+                fromOffset = Math.min(Math.max(fromOffset, regainedOffset), cut.trimOffset());
                 List<Long> survivingOffsets = backup.getManifest().survivingOffsets();
                 if (!survivingOffsets.isEmpty()) {
                     // The previous backup holds other, lost records at these offsets.
-                    addGaps(gapsByCause, Cause.MISSED, gaps, survivingOffsets.get(shard), fromOffset);
+                    addGaps(gapsByCause, Cause.MISSED, gaps, Math.max(survivingOffsets.get(shard), regainedOffset), fromOffset);
                 }
             }
             long retainedOffset = Math.max(fromOffset, cut.trimOffset());

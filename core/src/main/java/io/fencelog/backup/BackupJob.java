@@ -42,6 +42,10 @@ public final class BackupJob {
     private final BackupSource source;
     private final int shardCount;
     private final @Nullable BackupManifest previous;
+
+    /** Per shard, what it shares with the newest backup of a generation that it has not discarded. */
+    private final SortedMap<Integer, BackupManifest.RegainedRecords> sharedRecordsByShard = new ConcurrentSkipListMap<>();
+
     private volatile List<ShardBackup> shards = List.of();
     private List<Reply.ShardInfo> cut = List.of();
     private @Nullable List<Backup> intactBackups;
@@ -81,7 +85,6 @@ public final class BackupJob {
     public CompletableFuture<BackupManifest> start() {
         boolean keepCheckpoint = context.options().keepCheckpoint();
         CompletableFuture<BackupManifest> written = prepareShards()
-                .thenAccept(prepared -> shards = prepared)
                 .thenCompose(unused -> runOnAllShards(ShardBackup::saveFirstCheckpoint))
                 .thenCompose(unused -> context.repeatStep(this::copyThroughNewCut))
                 .thenCompose(unused -> keepCheckpoint
@@ -111,14 +114,14 @@ public final class BackupJob {
     }
 
     /** One {@code acceptedGeneration} accepts the losses of all shards, so a failure names each of them. */
-    private CompletableFuture<List<ShardBackup>> prepareShards() {
+    private CompletableFuture<Void> prepareShards() {
         SortedMap<Integer, HistoryLostException> lossesByShard = new ConcurrentSkipListMap<>();
         return Futures.collectShards(shardCount, shard -> prepareShard(shard, loss -> lossesByShard.put(shard, loss)))
-                .thenApply(prepared -> {
+                .thenAccept(prepared -> {
+                    shards = prepared;
                     if (!lossesByShard.isEmpty()) {
                         throw combineLosses(lossesByShard);
                     }
-                    return prepared;
                 });
     }
 
@@ -159,10 +162,15 @@ public final class BackupJob {
     private CompletableFuture<Long> findCommonOffset(
             int shard, long generation, BackupManifest manifest, Consumer<HistoryLostException> lossListener) {
         BackupManifest.ShardCut last = manifest.cuts().get(shard);
-        return querySurvivingOffset(shard, generation, last, lossListener)
-                .thenCompose(offset -> offset > 0 || last.generation() == 0 || last.endOffset() == 0
-                        ? CompletableFuture.completedFuture(offset)
-                        : findInheritedOffset(shard, generation, manifest));
+        return querySurvivingOffset(shard, generation, last, lossListener).thenCompose(offset -> {
+            if (offset == 0 && last.generation() != 0 && last.endOffset() != 0) {
+                return findInheritedOffset(shard, generation, manifest);
+            }
+            if (last.generation() != generation) {
+                sharedRecordsByShard.put(shard, new BackupManifest.RegainedRecords(shard, manifest.number(), offset));
+            }
+            return CompletableFuture.completedFuture(offset);
+        });
     }
 
     /** As {@link #findCommonOffset}, but only for the records that {@code manifest} shares with the preceding generation. */
@@ -251,7 +259,10 @@ public final class BackupJob {
                                 .mapToObj(shard -> shards.get(shard).createCut(cut.get(shard)))
                                 .toList(),
                         context.options().keepCheckpoint(),
-                        shards.stream().map(shard -> shard.survivingOffset).toList());
+                        shards.stream().map(shard -> shard.survivingOffset).toList(),
+                        sharedRecordsByShard.values().stream()
+                                .filter(shared -> shared.endOffset() > shards.get(shared.shard()).survivingOffset)
+                                .toList());
     }
 
     private CompletableFuture<List<Void>> runOnAllShards(Function<ShardBackup, CompletableFuture<Void>> step) {

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Completes one backup of a directory.
@@ -23,7 +24,8 @@ import java.util.stream.Stream;
  * int64 number, int64 timeMillis, int32 metadata length, metadata, then per shard the int64 fields of its cut,
  * and from format version 2 on int8 keepsCheckpoint     (little-endian),
  * then per shard its {@link AbandonedRecords},
- * and from format version 3 on per shard int64 survivingOffset     (little-endian)
+ * and from format version 3 on per shard int64 survivingOffset,
+ * then for each {@link RegainedRecords} int32 shard, int64 backupNumber, int64 endOffset     (little-endian)
  * </pre>
  *
  * @param timeMillis a time on the clock of the backup's machine; every record that was acknowledged before it is included
@@ -36,8 +38,20 @@ public record BackupManifest(
         ClusterMetadata metadata,
         List<ShardCut> cuts,
         boolean keepsCheckpoint,
-        List<Long> survivingOffsets) {
+        List<Long> survivingOffsets,
+        List<RegainedRecords> regainedRecords) {
     private static final int CUT_BYTES = 8 * Long.BYTES;
+    private static final int REGAINED_BYTES = Integer.BYTES + 2 * Long.BYTES;
+
+    /** The history of {@code shard} shares the records below {@code endOffset} with an earlier backup, but not all of them with the previous one. */
+    public record RegainedRecords(int shard, long backupNumber, long endOffset) {}
+
+    @Nullable RegainedRecords findRegainedRecords(int shard) {
+        return regainedRecords.stream()
+                .filter(regained -> regained.shard() == shard)
+                .findFirst()
+                .orElse(null);
+    }
 
     /**
      * The state of one shard after the entry at {@code index}, as a snapshot and the entries that follow it.
@@ -106,8 +120,14 @@ public record BackupManifest(
             List<Long> survivingOffsets = Stream.generate(offsets::getLong)
                     .limit(offsets.hasRemaining() ? cuts.size() : 0)
                     .toList();
+            List<RegainedRecords> regainedRecords = new ArrayList<>();
+            while (offsets.hasRemaining()) {
+                RegainedRecords regained = new RegainedRecords(offsets.getInt(), offsets.getLong(), offsets.getLong());
+                Limits.checkRange("backupNumber", regained.backupNumber(), 1, number - 1);
+                regainedRecords.add(regained);
+            }
             return new BackupManifest(
-                    number, timeMillis, metadata, List.copyOf(cuts), keepsCheckpoint, survivingOffsets);
+                    number, timeMillis, metadata, List.copyOf(cuts), keepsCheckpoint, survivingOffsets, List.copyOf(regainedRecords));
         } catch (BufferUnderflowException | IOException | IllegalArgumentException e) {
             throw new DamagedFileException("the manifest is malformed: " + e, e);
         }
@@ -118,7 +138,7 @@ public record BackupManifest(
         List<byte[]> abandoned =
                 cuts.stream().map(cut -> cut.abandoned().encode()).toList();
         int trailerBytes =
-                1 + abandoned.stream().mapToInt(encoded -> encoded.length).sum() + survivingOffsets.size() * Long.BYTES;
+                1 + abandoned.stream().mapToInt(encoded -> encoded.length).sum() + survivingOffsets.size() * Long.BYTES + regainedRecords.size() * REGAINED_BYTES;
         byte[] bytes = new byte
                 [2 * Long.BYTES + Integer.BYTES + encodedMetadata.length + cuts.size() * CUT_BYTES + trailerBytes];
         ByteBuffer output = LittleEndian.wrap(bytes).putLong(number).putLong(timeMillis);
@@ -138,6 +158,7 @@ public record BackupManifest(
         output.put((byte) (keepsCheckpoint ? 1 : 0));
         abandoned.forEach(output::put);
         survivingOffsets.forEach(output::putLong);
+        regainedRecords.forEach(regained -> output.putInt(regained.shard()).putLong(regained.backupNumber()).putLong(regained.endOffset()));
         return bytes;
     }
 }

@@ -41,7 +41,8 @@ class BackupFuzzTest {
                         metadata,
                         List.of(new BackupManifest.ShardCut(0, 9, 0, 5, 3, 2, 4, 5, AbandonedRecords.NONE)),
                         true,
-                        List.of(0L))
+                        List.of(0L),
+ List.of())
                 .encode();
         try {
             BackupManifest manifest = BackupManifest.decode(changeBytes(valid, input));
