@@ -637,6 +637,11 @@ public final class Node {
         }
 
         @Override
+        public List<Replica> getReplicas() {
+            return replicas.getAll();
+        }
+
+        @Override
         public boolean usesTls() {
             return environment.network().usesTls();
         }

@@ -13,8 +13,11 @@ public final class CheckpointQuota {
     /** Follows the last dot in the name of a backup's checkpoint that expires unless it is saved again. */
     public static final String TEMPORARY_ID_PREFIX = "tmp-";
 
-    /** Leaves 128 of a shard's checkpoints. */
-    private static final int UNRESERVED_COUNT = 896;
+    /** One identity leaves 128 of a shard's checkpoints. */
+    private static final int MAX_COUNT_PER_IDENTITY = 896;
+
+    /** Several identities together leave 32. */
+    private static final int UNRESERVED_COUNT = 992;
 
     private static final int GUARANTEED_COUNT = 8;
 
@@ -28,17 +31,17 @@ public final class CheckpointQuota {
     /** Returns why {@code consumer} may not be added to the shard's {@code consumers}, or null. */
     static Reply.@Nullable Failure findRefusal(String consumer, List<String> consumers) {
         String owner = getOwner(consumer);
-        if (consumers.size() < UNRESERVED_COUNT
-                || consumers.stream()
-                                .filter(name -> getOwner(name).equals(owner))
-                                .count()
-                        < GUARANTEED_COUNT) {
+        if (consumers.size() < MAX_COUNT_PER_IDENTITY) {
+            return null;
+        }
+        long ownedCount = consumers.stream().filter(name -> getOwner(name).equals(owner)).count();
+        if (ownedCount < (consumers.size() < UNRESERVED_COUNT ? MAX_COUNT_PER_IDENTITY : GUARANTEED_COUNT)) {
             return null;
         }
         return new Reply.Failure(
                 ErrorCode.INVALID_REQUEST,
-                "consumer=%s is refused: the shard has %d checkpoints, and the remaining ones are reserved for identities with fewer than %d; delete unused ones of %s"
-                        .formatted(consumer, consumers.size(), GUARANTEED_COUNT, owner));
+                "consumer=%s is refused: the shard has %d checkpoints, and the remaining ones are reserved for other identities; delete unused ones of %s"
+                        .formatted(consumer, consumers.size(), owner));
     }
 
     private static String getOwner(String consumer) {

@@ -1,16 +1,22 @@
 package io.fencelog.replica;
 
 import io.fencelog.api.ErrorCode;
+import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.replica.state.ClientIdCounts;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses the commands of one shard that would add state for which some node has no room. */
 final class GrowthFilter {
+    /** With a smaller share of the quota, one shard's count varies too much, and all replicas of the node are counted. */
+    private static final int MIN_SAMPLE_ID_COUNT = 256;
+
     private final Replica replica;
     private final ReplicaHost host;
 
@@ -32,23 +38,20 @@ final class GrowthFilter {
         return refusal == null ? null : new Reply.Failure(ErrorCode.STATE_FULL, refusal);
     }
 
-    /** A hash spreads client IDs evenly over their home shards, so each shard enforces its share of the quota. */
     private @Nullable String findQuotaRefusal(String clientId) {
-        ClientIdCounts counts = replica.getState().getClientIdCounts();
         String identity = ClientIdCounts.getIdentity(clientId);
-        int shardCount = host.getMetadata().shardCount();
         long quota = host.getClientIdQuota();
         boolean isDotless = !clientId.contains(".");
         // With TLS, only an admin can take a second ID without a dot, or one with another identity's name before it.
-        if (host.usesTls() && isDotless && counts.getDotlessCount() * shardCount < quota) {
+        if (host.usesTls() && isDotless && estimateClusterCount(ClientIdCounts::getDotlessCount) < quota) {
             return null;
         }
         boolean sharesQuota = host.usesTls() ? isDotless : ClientIdCounts.isUnnamed(clientId);
-        long sharedCount = host.usesTls() ? counts.getDotlessCount() : counts.getUnnamedCount();
+        long sharedCount = estimateClusterCount(host.usesTls() ? ClientIdCounts::getDotlessCount : ClientIdCounts::getUnnamedCount);
         String cause;
-        if (counts.getCount(identity) * shardCount >= quota) {
+        if (estimateClusterCount(counts -> counts.getCount(identity)) >= quota) {
             cause = "identity=\"" + identity + "\" has reached its quota of about " + quota + " client IDs";
-        } else if (sharesQuota && sharedCount * shardCount >= quota * 3 / 2) {
+        } else if (sharesQuota && sharedCount >= quota * 3 / 2) {
             // Random IDs have many identities, and evade the quota of each.
             cause = "new client IDs need the form NAME.NUMBER, because there are about " + quota * 3 / 2
                     + (host.usesTls() ? " without a dot" : " without a dot or with a generated NAME");
@@ -57,6 +60,20 @@ final class GrowthFilter {
         }
         return cause
                 + ", which are never deleted; reuse one client ID per process, and identify payments with idempotency keys";
+    }
+
+    /** A hash spreads client IDs evenly over their home shards, so this shard is a sample of all, if its share of the quota is large. */
+    private long estimateClusterCount(ToLongFunction<ClientIdCounts> counter) {
+        long shardCount = host.getMetadata().shardCount();
+        List<Replica> sample = host.getClientIdQuota() >= MIN_SAMPLE_ID_COUNT * shardCount
+                ? List.of(replica)
+                : host.getReplicas().stream()
+                        .filter(hosted -> hosted.getShard() != ClusterMetadata.METADATA_SHARD)
+                        .toList();
+        long sampleCount = sample.stream()
+                .mapToLong(sampled -> counter.applyAsLong(sampled.getState().getClientIdCounts()))
+                .sum();
+        return sampleCount * shardCount / Math.max(1, sample.size());
     }
 
     /**

@@ -48,6 +48,9 @@ public interface ReplicaHost {
     /** Returns how many client IDs one identity may have in the cluster. */
     long getClientIdQuota();
 
+    /** Returns all replicas of this node. */
+    List<Replica> getReplicas();
+
     /** See {@link PeerNetwork#usesTls}. */
     boolean usesTls();
 

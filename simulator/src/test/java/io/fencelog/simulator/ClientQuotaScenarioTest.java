@@ -71,6 +71,32 @@ class ClientQuotaScenarioTest extends Scenario {
     }
 
     @Test
+    void smallQuotaAdmitsClientIdsWithOneHomeShard() {
+        int shardCount = 20;
+        startCluster(Profile.createFixed(shardCount).withMaxStateBytes(1 << 20));
+        IntStream.iterate(0, index -> index + 1)
+                .mapToObj(index -> "engine." + index)
+                .filter(clientId -> Sharding.getHomeShard(clientId, shardCount) == SHARD)
+                .limit(30)
+                .forEach(clientId -> assertThat(awaitReply(sendCall(1, new Command.GrantEpoch(clientId, 0, "nonce"))))
+                        .isInstanceOf(Reply.Epoch.class));
+    }
+
+    @Test
+    void twoIdentitiesShareMoreCheckpointsThanOneMayHave() {
+        List<Reply> replies = new ArrayList<>();
+        cluster.getNode(1).getProcess().submit(node -> {
+            for (int index = 0; index < 1100; index++) {
+                getReplica(1).serve(new Command.SetCheckpoint("reports" + index % 2 + "." + index, 0), replies::add);
+            }
+        });
+        simulation.waitUntil("checkpoints-answered", () -> replies.size() == 1100);
+
+        assertThat(replies).filteredOn(reply -> !(reply instanceof Reply.Failure)).hasSize(992);
+        callWithRetries(new Command.SetCheckpoint("fencelog-backup.0123456789abcdef", 0), SHARD);
+    }
+
+    @Test
     void identityWithManyCheckpointsLeavesSomeForBackupsAndOtherIdentities() {
         List<Reply> replies = new ArrayList<>();
         cluster.getNode(1).getProcess().submit(node -> {
