@@ -96,13 +96,13 @@ final class ClusterSelection {
 
     /**
      * Returns why no call may continue under the newest {@code metadata}, or null. A node that has not joined its cluster
-     * reports the shard count of its configuration, by which calls may have been routed.
+     * reports the shard count of its configuration, by which calls may have been routed. No retry on this transport can succeed.
      */
     Reply.@Nullable Failure findShardCountChange(ClusterMetadata metadata) {
         return !complete || metadata.shardCount() == shardCount
                 ? null
                 : new Reply.Failure(
-                        ErrorCode.UNAVAILABLE,
+                        ErrorCode.INVALID_REQUEST,
                         "the server at %s reported shards=%d, but the cluster has shards=%d; correct that node's configuration, and connect again"
                                 .formatted(firstAddress, shardCount, metadata.shardCount()));
     }

@@ -31,6 +31,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * The operations that need no client ID. None blocks. Each is retried through other nodes until the deadline; its future
@@ -289,15 +290,34 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
 
     /**
      * Ends the current epoch of {@code clientId} on every shard, and returns the new one. That is unused, unless a process has
-     * connected during this call, which is then not fenced.
+     * connected after this call has read the current epoch, which is then not fenced. A failure after the new epoch is granted
+     * names the pending shards, on which the old process can still commit.
      */
     public final CompletableFuture<Long> fenceClient(String clientId) {
         Limits.checkName("clientId", clientId);
         CompletableFuture<SessionId> grant =
                 PendingCall.start(loop, (core, call) -> core.grantEpoch(clientId, call::complete, call::fail));
-        return grant.thenCompose(
-                session -> Futures.collectShards(getShardCount(), shard -> fenceLowerEpochs(shard, session))
-                        .thenApply(unused -> session.epoch()));
+        return grant.thenCompose(this::fenceAllShards);
+    }
+
+    private CompletableFuture<Long> fenceAllShards(SessionId session) {
+        List<CompletableFuture<Reply>> fences = IntStream.range(0, getShardCount())
+                .mapToObj(shard -> fenceLowerEpochs(shard, session))
+                .toList();
+        return Futures.collectResults(fences).thenApply(unused -> session.epoch()).exceptionallyCompose(failure -> {
+            if (!(Futures.unwrapFailure(failure) instanceof FencelogException cause) || !cause.getCode().isRetriable()) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            List<Integer> pendingShards = IntStream.range(0, fences.size())
+                    .filter(shard -> fences.get(shard).isCompletedExceptionally())
+                    .boxed()
+                    .toList();
+            return CompletableFuture.failedFuture(new FencelogException(
+                    cause.getCode(),
+                    "clientId=%s is not fenced on pendingShards=%s, so repeat the call; %s"
+                            .formatted(session.clientId(), pendingShards, cause.getMessage()),
+                    cause));
+        });
     }
 
     /** A shard that answers {@code FENCED} has reached the epoch of {@code session} already. */

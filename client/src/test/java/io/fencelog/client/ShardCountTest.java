@@ -2,6 +2,7 @@ package io.fencelog.client;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fencelog.api.internal.Futures;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.NodeInfo;
 import java.util.List;
@@ -24,6 +25,8 @@ class ShardCountTest {
                 assertThatThrownBy(() -> transport.connectClient("engine").join())
                         .hasMessageContaining("shards=2")
                         .hasMessageContaining("shards=4");
+                assertThatThrownBy(() -> transport.fenceClient("engine").join())
+                        .matches(failure -> !Futures.isRetriable(failure), "is not retriable");
             }
         }
     }
