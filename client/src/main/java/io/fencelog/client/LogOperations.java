@@ -304,20 +304,23 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
         List<CompletableFuture<Reply>> fences = IntStream.range(0, getShardCount())
                 .mapToObj(shard -> fenceLowerEpochs(shard, session))
                 .toList();
-        return Futures.collectResults(fences).thenApply(unused -> session.epoch()).exceptionallyCompose(failure -> {
-            if (!(Futures.unwrapFailure(failure) instanceof FencelogException cause) || !cause.getCode().isRetriable()) {
-                return CompletableFuture.failedFuture(failure);
-            }
-            List<Integer> pendingShards = IntStream.range(0, fences.size())
-                    .filter(shard -> fences.get(shard).isCompletedExceptionally())
-                    .boxed()
-                    .toList();
-            return CompletableFuture.failedFuture(new FencelogException(
-                    cause.getCode(),
-                    "clientId=%s is not fenced on pendingShards=%s, so repeat the call; %s"
-                            .formatted(session.clientId(), pendingShards, cause.getMessage()),
-                    cause));
-        });
+        return Futures.collectResults(fences)
+                .thenApply(unused -> session.epoch())
+                .exceptionallyCompose(failure -> {
+                    if (!(Futures.unwrapFailure(failure) instanceof FencelogException cause)
+                            || !cause.getCode().isRetriable()) {
+                        return CompletableFuture.failedFuture(failure);
+                    }
+                    List<Integer> pendingShards = IntStream.range(0, fences.size())
+                            .filter(shard -> fences.get(shard).isCompletedExceptionally())
+                            .boxed()
+                            .toList();
+                    return CompletableFuture.failedFuture(new FencelogException(
+                            cause.getCode(),
+                            "clientId=%s is not fenced on pendingShards=%s, so repeat the call; %s"
+                                    .formatted(session.clientId(), pendingShards, cause.getMessage()),
+                            cause));
+                });
     }
 
     /** A shard that answers {@code FENCED} has reached the epoch of {@code session} already. */

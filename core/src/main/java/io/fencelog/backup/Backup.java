@@ -103,7 +103,9 @@ public final class Backup {
             if (previous.getCut(shard).generation() != backup.getCut(shard).generation()) {
                 BackupManifest.RegainedRecords regained = backup.manifest.findRegainedRecords(shard);
                 if (regained != null && directory.hasManifest(regained.backupNumber())) {
-                    directory.readBackup(regained.backupNumber()).addHistoryFiles(shard, Math.min(endOffset, regained.endOffset()), files);
+                    directory
+                            .readBackup(regained.backupNumber())
+                            .addHistoryFiles(shard, Math.min(endOffset, regained.endOffset()), files);
                 }
                 List<Long> survivingOffsets = backup.manifest.survivingOffsets();
                 endOffset = survivingOffsets.isEmpty() ? 0 : Math.min(endOffset, survivingOffsets.get(shard));

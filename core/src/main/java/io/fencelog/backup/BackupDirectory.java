@@ -176,9 +176,9 @@ public final class BackupDirectory {
             List<BackupManifest.ShardCut> cuts,
             boolean keepsCheckpoint,
             List<Long> survivingOffsets,
- List<BackupManifest.RegainedRecords> regainedRecords) {
-        BackupManifest manifest =
-                new BackupManifest(latestNumber + 1, timeMillis, metadata, cuts, keepsCheckpoint, survivingOffsets, regainedRecords);
+            List<BackupManifest.RegainedRecords> regainedRecords) {
+        BackupManifest manifest = new BackupManifest(
+                latestNumber + 1, timeMillis, metadata, cuts, keepsCheckpoint, survivingOffsets, regainedRecords);
         BackupFileWriter writer = startFile(BackupFile.Kind.MANIFEST, 0);
         writer.appendFrame(manifest.encode());
         manifests.put(manifest.number(), writer.finishFile(manifest.number()));

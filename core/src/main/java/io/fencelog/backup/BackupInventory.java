@@ -117,7 +117,12 @@ public final class BackupInventory {
                 List<Long> survivingOffsets = backup.getManifest().survivingOffsets();
                 if (!survivingOffsets.isEmpty()) {
                     // The previous backup holds other, lost records at these offsets.
-                    addGaps(gapsByCause, Cause.MISSED, gaps, Math.max(survivingOffsets.get(shard), regainedOffset), fromOffset);
+                    addGaps(
+                            gapsByCause,
+                            Cause.MISSED,
+                            gaps,
+                            Math.max(survivingOffsets.get(shard), regainedOffset),
+                            fromOffset);
                 }
             }
             long retainedOffset = Math.max(fromOffset, cut.trimOffset());

@@ -44,7 +44,8 @@ public final class BackupJob {
     private final @Nullable BackupManifest previous;
 
     /** Per shard, what it shares with the newest backup of a generation that it has not discarded. */
-    private final SortedMap<Integer, BackupManifest.RegainedRecords> sharedRecordsByShard = new ConcurrentSkipListMap<>();
+    private final SortedMap<Integer, BackupManifest.RegainedRecords> sharedRecordsByShard =
+            new ConcurrentSkipListMap<>();
 
     private volatile List<ShardBackup> shards = List.of();
     private List<Reply.ShardInfo> cut = List.of();

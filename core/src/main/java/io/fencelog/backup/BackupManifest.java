@@ -46,7 +46,8 @@ public record BackupManifest(
     /** The history of {@code shard} shares the records below {@code endOffset} with an earlier backup, but not all of them with the previous one. */
     public record RegainedRecords(int shard, long backupNumber, long endOffset) {}
 
-    @Nullable RegainedRecords findRegainedRecords(int shard) {
+    @Nullable
+    RegainedRecords findRegainedRecords(int shard) {
         return regainedRecords.stream()
                 .filter(regained -> regained.shard() == shard)
                 .findFirst()
@@ -127,7 +128,13 @@ public record BackupManifest(
                 regainedRecords.add(regained);
             }
             return new BackupManifest(
-                    number, timeMillis, metadata, List.copyOf(cuts), keepsCheckpoint, survivingOffsets, List.copyOf(regainedRecords));
+                    number,
+                    timeMillis,
+                    metadata,
+                    List.copyOf(cuts),
+                    keepsCheckpoint,
+                    survivingOffsets,
+                    List.copyOf(regainedRecords));
         } catch (BufferUnderflowException | IOException | IllegalArgumentException e) {
             throw new DamagedFileException("the manifest is malformed: " + e, e);
         }
@@ -137,8 +144,10 @@ public record BackupManifest(
         byte[] encodedMetadata = MetadataCodec.encode(metadata);
         List<byte[]> abandoned =
                 cuts.stream().map(cut -> cut.abandoned().encode()).toList();
-        int trailerBytes =
-                1 + abandoned.stream().mapToInt(encoded -> encoded.length).sum() + survivingOffsets.size() * Long.BYTES + regainedRecords.size() * REGAINED_BYTES;
+        int trailerBytes = 1
+                + abandoned.stream().mapToInt(encoded -> encoded.length).sum()
+                + survivingOffsets.size() * Long.BYTES
+                + regainedRecords.size() * REGAINED_BYTES;
         byte[] bytes = new byte
                 [2 * Long.BYTES + Integer.BYTES + encodedMetadata.length + cuts.size() * CUT_BYTES + trailerBytes];
         ByteBuffer output = LittleEndian.wrap(bytes).putLong(number).putLong(timeMillis);
@@ -158,7 +167,8 @@ public record BackupManifest(
         output.put((byte) (keepsCheckpoint ? 1 : 0));
         abandoned.forEach(output::put);
         survivingOffsets.forEach(output::putLong);
-        regainedRecords.forEach(regained -> output.putInt(regained.shard()).putLong(regained.backupNumber()).putLong(regained.endOffset()));
+        regainedRecords.forEach(regained ->
+                output.putInt(regained.shard()).putLong(regained.backupNumber()).putLong(regained.endOffset()));
         return bytes;
     }
 }

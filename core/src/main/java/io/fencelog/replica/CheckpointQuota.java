@@ -34,7 +34,8 @@ public final class CheckpointQuota {
         if (consumers.size() < MAX_COUNT_PER_IDENTITY) {
             return null;
         }
-        long ownedCount = consumers.stream().filter(name -> getOwner(name).equals(owner)).count();
+        long ownedCount =
+                consumers.stream().filter(name -> getOwner(name).equals(owner)).count();
         if (ownedCount < (consumers.size() < UNRESERVED_COUNT ? MAX_COUNT_PER_IDENTITY : GUARANTEED_COUNT)) {
             return null;
         }

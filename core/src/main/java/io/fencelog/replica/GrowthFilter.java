@@ -47,7 +47,8 @@ final class GrowthFilter {
             return null;
         }
         boolean sharesQuota = host.usesTls() ? isDotless : ClientIdCounts.isUnnamed(clientId);
-        long sharedCount = estimateClusterCount(host.usesTls() ? ClientIdCounts::getDotlessCount : ClientIdCounts::getUnnamedCount);
+        long sharedCount = estimateClusterCount(
+                host.usesTls() ? ClientIdCounts::getDotlessCount : ClientIdCounts::getUnnamedCount);
         String cause;
         if (estimateClusterCount(counts -> counts.getCount(identity)) >= quota) {
             cause = "identity=\"" + identity + "\" has reached its quota of about " + quota + " client IDs";

@@ -42,7 +42,7 @@ class BackupFuzzTest {
                         List.of(new BackupManifest.ShardCut(0, 9, 0, 5, 3, 2, 4, 5, AbandonedRecords.NONE)),
                         true,
                         List.of(0L),
- List.of())
+                        List.of())
                 .encode();
         try {
             BackupManifest manifest = BackupManifest.decode(changeBytes(valid, input));

@@ -92,7 +92,9 @@ class ClientQuotaScenarioTest extends Scenario {
         });
         simulation.waitUntil("checkpoints-answered", () -> replies.size() == 1100);
 
-        assertThat(replies).filteredOn(reply -> !(reply instanceof Reply.Failure)).hasSize(992);
+        assertThat(replies)
+                .filteredOn(reply -> !(reply instanceof Reply.Failure))
+                .hasSize(992);
         callWithRetries(new Command.SetCheckpoint("fencelog-backup.0123456789abcdef", 0), SHARD);
     }
 
