@@ -1,15 +1,15 @@
 # A restart just after a replica's removal reported lost history
 
-**Found by** a model, with seed 19486 of the simulator's default mix. No release had it.
+**Found by** a model, with seeds 19486 and 47915 of the simulator's default mix. No release had it.
 
 **How it showed.** A node with a damaged WAL deleted a replica that a complete majority had replaced, and lost power 200 ms later. It then reported a `lost-history` file, although nothing was lost.
 
 **Cause.** The entries that it had set aside were deleted up to 500 ms after the replica, and only memory recorded that the removal made them redundant.
 
-**Fix.** A replica's files that are set aside are deleted before its removal becomes durable, which costs one directory fsync each.
+**Fix.** A replica's files that are set aside are deleted before its removal becomes durable, which costs a listing and a directory fsync on a node that has such files.
 A damaged WAL file belongs to several replicas, so a restart in those 500 ms still preserves it.
 
-**Test.** `PreservedFilesTest.restartJustAfterRemovalReportsNoLostHistory`, which fails without the fix.
+**Test.** `PreservedFilesTest.restartJustAfterRemovalReportsNoLostHistory` and `removalDeletesFilesThatWereJustSetAside`, which fail without the fix.
 
 ## A replica that the WAL had forgotten
 

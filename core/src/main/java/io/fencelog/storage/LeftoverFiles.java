@@ -72,13 +72,23 @@ final class LeftoverFiles {
     /** Notes that a complete majority of {@code generation} has replaced the replica of {@code shard}. */
     void onReplicaRemoved(int shard, long generation) {
         removedGenerationsByShard.put(shard, generation);
-        // A boot without the replica would preserve its files, so they are deleted before its removal is durable.
-        leftovers.stream()
-                .filter(file -> findShard(file).equals(Optional.of(shard)) && areOwnersReplaced(file))
-                .forEach(file -> context.writeBarrier.runBeforeLaterWrites(context.segmentWriter, () -> {
-                    context.disk.delete(file.name());
-                    context.preservedFiles.syncChanges();
-                }));
+        if (mayHoldSegments()) {
+            // A boot without the replica would preserve its files, so they are deleted before its removal is durable.
+            context.writeBarrier.runBeforeLaterWrites(context.segmentWriter, () -> deleteFilesOf(shard, generation));
+        }
+    }
+
+    /** Blocks. Lists the directory, because {@link #leftovers} may lack the latest files. */
+    private void deleteFilesOf(int shard, long generation) throws IOException {
+        for (String name : context.disk.listFiles()) {
+            if (PreservedFiles.Leftover.parseName(name)
+                    .filter(file -> file.generation() == generation)
+                    .flatMap(LeftoverFiles::findShard)
+                    .equals(Optional.of(shard))) {
+                context.disk.delete(name);
+            }
+        }
+        context.preservedFiles.syncChanges();
     }
 
     void onReplicaReset(int shard, PrefixImporter importer) {

@@ -229,13 +229,19 @@ class PreservedFilesTest {
     void restartJustAfterRemovalReportsNoLostHistory() throws IOException {
         restartWithDetachedEntries();
 
-        node.storage.deleteShard(0);
-        node.runUntil(() -> node.listFiles("snapshot").isEmpty());
-        node.stop();
-        node.open();
-        node.runMillis(2000);
+        checkRestartAfterRemoval();
+    }
 
-        assertThat(node.disk.listFiles()).noneMatch(name -> name.contains("lost-history"));
+    @Test
+    void removalDeletesFilesThatWereJustSetAside() throws IOException {
+        StorageFixture donor = createNode();
+        donor.applyEntries(201, 210);
+        donor.saveSnapshot(210);
+        restartWithDetachedEntries();
+        node.installSnapshotFrom(donor);
+        assertThat(node.listFiles("leftover_lost-history")).hasSize(2);
+
+        checkRestartAfterRemoval();
     }
 
     @ParameterizedTest
@@ -336,6 +342,16 @@ class PreservedFilesTest {
         node.runMillis(1000);
         assertThat(node.getStore().getGaps()).isNotEmpty();
         assertThat(findMissingIndexes(node.disk, 3)).hasSize(isLaterGeneration ? 0 : 3);
+    }
+
+    private void checkRestartAfterRemoval() throws IOException {
+        node.storage.deleteShard(0);
+        node.runUntil(() -> node.listFiles("snapshot").isEmpty());
+        node.stop();
+        node.open();
+        node.runMillis(2000);
+
+        assertThat(node.disk.listFiles()).noneMatch(name -> name.contains("lost-history"));
     }
 
     private void restartWithDetachedEntries() throws IOException {
