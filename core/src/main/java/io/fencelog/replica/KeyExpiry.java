@@ -60,12 +60,7 @@ final class KeyExpiry {
         if (wallMillis != TimestampSource.UNKNOWN
                 && (clockMillis == 0
                         || elapsedMillis >= Math.min(MAX_INTERVAL_MILLIS, retentionMillis / INTERVALS_PER_RETENTION))) {
-            long limitMillis = clockMillis == 0
-                    ? context.host()
-                            .getMetadata()
-                            .settings()
-                            .getOrDefault(ClusterMetadata.KEY_CLOCK_START_KEY, defaultStartMillis)
-                    : clockMillis + elapsedMillis;
+            long limitMillis = clockMillis == 0 ? getStartMillis(context.host().getMetadata()) : clockMillis + elapsedMillis;
             proposeExpiry(
                     new Command.ExpireKeys(Math.max(clockMillis, Math.min(wallMillis, limitMillis)), retentionMillis));
         }
@@ -111,14 +106,23 @@ final class KeyExpiry {
         return replica.canEnforceRetention() && state.getKeys().isReconciled(state.getLostGeneration());
     }
 
-    /** Proposes {@code expiry} if a linearizable read, which starts after its clock was taken, confirms its retention. */
+    private long getStartMillis(ClusterMetadata metadata) {
+        return metadata.settings().getOrDefault(ClusterMetadata.KEY_CLOCK_START_KEY, defaultStartMillis);
+    }
+
+    /**
+     * Proposes {@code expiry} if a linearizable read, which starts after its clock was taken, confirms its retention and the
+     * cached start of the clock.
+     */
     private void proposeExpiry(Command.ExpireKeys expiry) {
         long dueMillis = nextCheckMillis;
         long requestMillis = context.getNowMillis();
+        long startMillis = getStartMillis(context.host().getMetadata());
         nextCheckMillis = Long.MAX_VALUE;
         context.host().readMetadata(metadata -> {
             if (metadata == null
                     || metadata.getSetting(Setting.KEY_RETENTION_MILLIS) != expiry.retentionMillis()
+                    || getStartMillis(metadata) != startMillis
                     || replica.getTerm() != term
                     || !canExpireKeys()) {
                 nextCheckMillis = dueMillis;
