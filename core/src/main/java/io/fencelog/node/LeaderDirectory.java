@@ -77,6 +77,11 @@ final class LeaderDirectory {
         return targetId == localNodeId ? NodeInfo.NO_NODE : targetId;
     }
 
+    @Nullable
+    ShardLeader findKnownLeader(int shard) {
+        return leaders.get(shard);
+    }
+
     Message.Leaders getAll() {
         return new Message.Leaders(List.copyOf(leaders.values()));
     }

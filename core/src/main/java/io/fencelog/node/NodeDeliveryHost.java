@@ -3,6 +3,7 @@ package io.fencelog.node;
 import io.fencelog.node.delivery.DeliveryHost;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.PeerMessage;
+import io.fencelog.protocol.ShardLeader;
 import io.fencelog.protocol.TimeSource;
 import io.fencelog.protocol.TrafficClass;
 import io.fencelog.replica.PeerNetwork;
@@ -70,6 +71,11 @@ final class NodeDeliveryHost implements DeliveryHost {
     @Override
     public int findLeader(int shard) {
         return directory.findTarget(shard);
+    }
+
+    @Override
+    public @Nullable ShardLeader findKnownLeader(int shard) {
+        return directory.findKnownLeader(shard);
     }
 
     @Override

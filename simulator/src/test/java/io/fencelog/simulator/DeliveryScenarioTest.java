@@ -134,6 +134,30 @@ class DeliveryScenarioTest extends MessageScenario {
     }
 
     @Test
+    void sourceFollowerRelaysToAShardThatItsLeaderCannotReach() {
+        startCluster(Profile.createFixed(2).withNodes(6, 3));
+        commitOperations(1, new LedgerOperation.Deposit(getAccount(SHARD), 100));
+        int sourceId = getLeaderId(SHARD);
+        List<Integer> destinationIds = cluster.getMetadata().getPlacement(1);
+        assertThat(cluster.getMetadata().getPlacement(SHARD)).doesNotContainAnyElementsOf(destinationIds);
+        network.dropPackets(packet ->
+                packet.hasEndpoint(sourceId) && destinationIds.stream().anyMatch(packet::hasEndpoint));
+        commitTransfers(1, 1);
+        awaitCredits(1, 1, 3000);
+
+        for (int count = 2; count <= 30; count++) {
+            commitTransfers(1, 1);
+            awaitCredits(1, count, 1000);
+            events.runFor(400);
+        }
+        crashNodes(List.of(getLeaderId(1)));
+        commitTransfers(1, 1);
+
+        awaitCredits(1, 31, 5000);
+        assertThat(getLeaderId(SHARD)).isEqualTo(sourceId);
+    }
+
+    @Test
     void sourceFindsTheNewLeaderOfAShardWithWhichItSharesNoNode() {
         startCluster(Profile.createFixed(2).withNodes(6, 3));
         assertThat(cluster.getMetadata().getPlacement(1)).doesNotContain(getLeaderId(SHARD));

@@ -2,6 +2,7 @@ package io.fencelog.node.delivery;
 
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.PeerMessage;
+import io.fencelog.protocol.ShardLeader;
 import io.fencelog.protocol.TimeSource;
 import io.fencelog.replica.Replica;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,10 @@ public interface DeliveryHost {
 
     /** Returns the other node that is most likely to lead {@code shard}, or {@link io.fencelog.protocol.NodeInfo#NO_NODE}. */
     int findLeader(int shard);
+
+    /** Returns the highest-term leader of {@code shard} that this node has heard of, or null. */
+    @Nullable
+    ShardLeader findKnownLeader(int shard);
 
     /** Returns whether this loop iteration writes to {@code nodeId} anyway. */
     boolean hasOpenFrame(int nodeId);

@@ -14,6 +14,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -80,7 +82,28 @@ public final class MessageDelivery {
         if (replica != null && leaderId != NodeInfo.NO_NODE && leaderId != host.getNodeId() && fromOtherOrigin) {
             announceLeader(senderId, replica);
             host.send(leaderId, deliveries);
+        } else if (replica == null && fromOtherOrigin) {
+            relayWithoutReplica(deliveries);
         }
+    }
+
+    /**
+     * Only the leader accepts a forwarded message, and this node may know a former one. So a probe goes to every replica, and the
+     * leader's answer names it for the deliveries that follow.
+     */
+    private void relayWithoutReplica(PeerMessage.Deliveries deliveries) {
+        ShardLeader knownLeader = host.findKnownLeader(deliveries.shard());
+        if (knownLeader != null) {
+            // The origin may take this node for the leader, if the shard has moved from here.
+            host.send(deliveries.originId(), new Message.Leaders(List.of(knownLeader)));
+        }
+        Set<Integer> targetIds = new TreeSet<>(List.of(host.findLeader(deliveries.shard())));
+        if (!deliveries.probedShards().isEmpty()) {
+            targetIds.addAll(host.getMetadata().getPlacement(deliveries.shard()));
+        }
+        targetIds.remove(NodeInfo.NO_NODE);
+        targetIds.remove(host.getNodeId());
+        targetIds.forEach(targetId -> host.send(targetId, deliveries));
     }
 
     public void onReceipts(int senderId, PeerMessage.Receipts receipts) {

@@ -17,6 +17,9 @@ final class Route {
     /** How long deliveries go through another replica before the direct path is tried again. */
     private static final long RELAY_MILLIS = 5000;
 
+    /** These probes take about 2 s. A relay through a source's follower opens connections, which a failover must not cause. */
+    private static final int PROBE_COUNT_BEFORE_SOURCE_RELAY = 20;
+
     final int destinationShard;
 
     private final DeliveryHost host;
@@ -151,16 +154,34 @@ final class Route {
         if (nowMillis - nextProbeMillis > MAX_PROBE_INTERVAL_MILLIS) {
             probeCount = 0;
         }
+        PeerMessage.Deliveries probe = new PeerMessage.Deliveries(
+                destinationShard, host.getNodeId(), sourceShards, trimBlockedShards, new byte[0]);
         int targetId = findTarget();
+        int sourceRelayId = NodeInfo.NO_NODE;
         List<Integer> placement = host.getMetadata().getPlacement(destinationShard);
         if (probeCount >= 2 && probeCount % 2 == 0 && targetId != host.getNodeId() && !placement.isEmpty()) {
             targetId = placement.get(probeCount / 2 % placement.size());
+            sourceRelayId = selectSourceRelay(sourceShards, placement);
         }
         nextProbeMillis = nowMillis + Math.min(MAX_PROBE_INTERVAL_MILLIS, MIN_PROBE_INTERVAL_MILLIS * ++probeCount);
-        delivery.send(
-                targetId,
-                new PeerMessage.Deliveries(
-                        destinationShard, host.getNodeId(), sourceShards, trimBlockedShards, new byte[0]));
+        delivery.send(targetId, probe);
+        delivery.send(sourceRelayId, probe);
+    }
+
+    /**
+     * Returns a follower of {@code sourceShards} outside {@code destinationPlacement}, or {@link NodeInfo#NO_NODE}. This node may
+     * reach no replica of the destination. If such a follower relayed the last answered probe, the next is tried without delay.
+     */
+    private int selectSourceRelay(List<Integer> sourceShards, List<Integer> destinationPlacement) {
+        List<Integer> followerIds = sourceShards.stream()
+                .flatMap(shard -> host.getMetadata().getPlacement(shard).stream())
+                .filter(nodeId -> nodeId != host.getNodeId() && !destinationPlacement.contains(nodeId))
+                .distinct()
+                .toList();
+        boolean isDue = probeCount >= PROBE_COUNT_BEFORE_SOURCE_RELAY || followerIds.contains(relayId);
+        return isDue && !followerIds.isEmpty()
+                ? followerIds.get(probeCount / 2 % followerIds.size())
+                : NodeInfo.NO_NODE;
     }
 
     private int findTarget() {
