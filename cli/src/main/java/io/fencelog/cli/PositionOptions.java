@@ -32,8 +32,15 @@ final class PositionOptions {
         UsageException.checkMinimum("--generation", Objects.requireNonNullElse(generation, 0L), 0);
         if (fromOffset != null) {
             UsageException.checkMinimum("--from", fromOffset, 0);
-            return new Position(
-                    fromOffset, findShardGeneration(log, shard, Objects.requireNonNullElse(generation, 0L)));
+            long requestedGeneration = Objects.requireNonNullElse(generation, 0L);
+            long shardGeneration = findShardGeneration(log, shard, requestedGeneration);
+            // Another shard's generation does not show that the reader has seen the loss of this one.
+            if (fromOffset > 0 && shardGeneration != 0 && shardGeneration != requestedGeneration) {
+                throw new UsageException(
+                        "shard=%d lost history at generation=%d, not at --generation=%d; read it with --shard %d and the generation of its last read, or 0"
+                                .formatted(shard, shardGeneration, requestedGeneration, shard));
+            }
+            return new Position(fromOffset, shardGeneration);
         }
         ShardDescription description = log.describe(shard).join();
         return new Position(
