@@ -60,7 +60,8 @@ final class KeyExpiry {
         if (wallMillis != TimestampSource.UNKNOWN
                 && (clockMillis == 0
                         || elapsedMillis >= Math.min(MAX_INTERVAL_MILLIS, retentionMillis / INTERVALS_PER_RETENTION))) {
-            long limitMillis = clockMillis == 0 ? getStartMillis(context.host().getMetadata()) : clockMillis + elapsedMillis;
+            long limitMillis =
+                    clockMillis == 0 ? getStartMillis(context.host().getMetadata()) : clockMillis + elapsedMillis;
             proposeExpiry(
                     new Command.ExpireKeys(Math.max(clockMillis, Math.min(wallMillis, limitMillis)), retentionMillis));
         }
