@@ -32,4 +32,6 @@ file than the WAL would need a further fsync before each acknowledgement, and th
 Saved writes rank first, so the majority waits, and logs which node it waits for. Stopping that node ends the wait, after 1.9 s in one run. So does a gap of over 2 s between
 two of its reports, which the `RestartSec=2` of the shipped unit causes. It then counts as down, with the risk of any [absent holder](../README.md#known-issues).
 
+By the code, a node also gives no answer if it fails while it decodes its stored metadata, or at once with an `Error`. A loop of such starts has the same effect; this was not run.
+
 Expected failure: `crash-looping-node-blocks-restarted-majority --during-wal-read`.
