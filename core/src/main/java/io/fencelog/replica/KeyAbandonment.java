@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * those that stored entries show, logs the loss of any others, and only then fills the gaps with runs that lack them.
  *
  * <p>Earlier releases stored those runs without a restoration, so the first leader that has one restores its keys without a command.
+ * Its followers may have abandoned other keys, so it logs every key of the stored entries again.
  */
 final class KeyAbandonment {
     /** Below the timeout of a forwarded call. The work continues, and a repetition gets its result. */
@@ -50,6 +51,7 @@ final class KeyAbandonment {
         final long lastIndex = replica.getAppliedIndex();
         final long keyCount = state.getKeys().getCount();
         final long idHash = state.getKeys().getIdHash();
+        final boolean replicatesAllKeys = replica.getKeyIndex().needsRestoration();
         long visitedIndex;
 
         /** Equals {@link #idHash} at the end if the visited verdicts are exactly those of all ordinals. */
@@ -81,8 +83,14 @@ final class KeyAbandonment {
             }
             visitedKeyCount = index == visitedIndex + 1 ? visitedKeyCount : 0;
             visitedIndex = index;
+            // Excludes the entries of an interrupted job, or each leader change would double the work.
+            boolean needsReplication = replicatesAllKeys && !LoggedKeys.hasStoreKey(applied.entry());
             LoggedKeys.visitVerdicts(applied, state, (id, verdict) -> {
-                repairs.restoreVerdict(id, verdict);
+                if (needsReplication) {
+                    repairs.replicateVerdict(id, verdict);
+                } else {
+                    repairs.restoreVerdict(id, verdict);
+                }
                 visitedIdHash = KeyState.extendIdHash(visitedIdHash, id);
                 // A command for an expired key took no ordinal, unless it produced a record.
                 if (verdict.offset() >= applied.firstOffset()

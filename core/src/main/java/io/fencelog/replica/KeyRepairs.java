@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Proposes a leader's {@link Command.StoreKey}s for the IDs that its index lacks, and repeats those that fail.
+ * Proposes a leader's {@link Command.StoreKey}s for the IDs that its index or a follower's may lack, and repeats those that fail.
  *
  * <p>It needs no reservation, because no caller can settle such an ID meanwhile: {@link KeyRequests} refuses absent keys while
  * the index has a gap or lacks spellings, and no request has the ID of a replay marker.
@@ -33,6 +33,8 @@ final class KeyRepairs {
     /** What must hold for the searched IDs. */
     private enum Condition {
         NOT_FOUND,
+        /** Like {@link #NOT_FOUND}, but a verdict that the index has is stored again. */
+        NOT_EXPIRED,
         /** The repair waits until the index has no gap, which could hold a verdict. */
         ABSENT,
         /** Like {@link #ABSENT}, but the repair is dropped if the index has abandoned keys. */
@@ -49,6 +51,11 @@ final class KeyRepairs {
     /** Stores the verdict that a retained entry gave to {@code id}. */
     void restoreVerdict(KeyId id, KeyLookup.Settled verdict) {
         addRepair(id, verdict, List.of(id), Condition.NOT_FOUND);
+    }
+
+    /** Like {@link #restoreVerdict}, but also logs the verdict that this index has for {@code id}, since a follower may lack it. */
+    void replicateVerdict(KeyId id, KeyLookup.Settled verdict) {
+        addRepair(id, verdict, List.of(id), Condition.NOT_EXPIRED);
     }
 
     /** Stores the verdict of a mixed-case key under the lower case, unless that or the upper case has its own. */
@@ -85,8 +92,11 @@ final class KeyRepairs {
     }
 
     private void addRepair(KeyId id, KeyLookup.Settled verdict, List<KeyId> searchedIds, Condition condition) {
-        Command.StoreKey command = new Command.StoreKey(id, verdict.offset(), verdict.payloadHash(), verdict.result());
-        waitingRepairs.putIfAbsent(id, new Repair(command, searchedIds, condition));
+        waitingRepairs.putIfAbsent(id, new Repair(createCommand(id, verdict), searchedIds, condition));
+    }
+
+    private static Command.StoreKey createCommand(KeyId id, KeyLookup.Settled verdict) {
+        return new Command.StoreKey(id, verdict.offset(), verdict.payloadHash(), verdict.result());
     }
 
     /** Drops {@code callback} once the term has ended, because the store may then be closed. */
@@ -99,16 +109,24 @@ final class KeyRepairs {
     }
 
     private void onLookup(Repair repair, KeyLookup lookup) {
+        if (repair.condition() == Condition.NOT_EXPIRED && lookup instanceof KeyLookup.Settled settled) {
+            proposeRepair(repair, createCommand(repair.command().id(), settled));
+            return;
+        }
         boolean isNeeded = lookup == KeyLookup.Missing.ABSENT
                 ? repair.condition() != Condition.NEVER_SETTLED
                         || !replica.getKeyIndex().hasAbandonedKeys()
-                : lookup == KeyLookup.Missing.UNKNOWN && repair.condition() == Condition.NOT_FOUND;
+                : lookup == KeyLookup.Missing.UNKNOWN && (repair.condition() == Condition.NOT_FOUND || repair.condition() == Condition.NOT_EXPIRED);
         if (isNeeded) {
-            proposals.add(repair.command(), reply -> finishRepair(repair, reply instanceof Reply.Done));
-            replica.requestFlush();
+            proposeRepair(repair, repair.command());
         } else {
             finishRepair(repair, lookup != KeyLookup.Missing.UNKNOWN);
         }
+    }
+
+    private void proposeRepair(Repair repair, Command.StoreKey command) {
+        proposals.add(command, reply -> finishRepair(repair, reply instanceof Reply.Done));
+        replica.requestFlush();
     }
 
     private void finishRepair(Repair repair, boolean hasSucceeded) {

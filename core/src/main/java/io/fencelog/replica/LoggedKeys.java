@@ -57,6 +57,16 @@ final class LoggedKeys {
         }
     }
 
+    /** Returns whether {@code entry} has a {@link Command.StoreKey}, which no release before format 4 has logged. */
+    static boolean hasStoreKey(LogEntry entry) {
+        for (CommandCursor commands = new CommandCursor(entry); commands.next(); ) {
+            if (CommandType.findById(commands.getType()) == CommandType.STORE_KEY) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns whether the current command is an append with an idempotency key, which {@code batch} then holds. */
     private static boolean wrapKeyedBatch(CommandCursor commands, RecordBatch batch) {
         return commands.getType() == CommandCursor.BATCH_TYPE

@@ -42,6 +42,40 @@ class KeyLossScenarioTest extends KeyScenario {
     }
 
     @Test
+    void keysThatAnEarlierReleaseAbandonedOnlyOnAFollowerAreRestored() {
+        List<KeyedPayment> firstPayments = commitKeys(1, this::createKeyed);
+        ALL_NODE_IDS.forEach(this::saveSnapshot);
+        List<List<String>> firstRuns = ALL_NODE_IDS.stream().map(this::listRuns).toList();
+        List<KeyedPayment> secondPayments = commitKeys(1, this::createKeyed);
+        KeyedPayment cancelled = createKeyed();
+        settle(cancelled.createResolve());
+        ALL_NODE_IDS.forEach(this::saveSnapshot);
+        crashNodes(ALL_NODE_IDS);
+
+        // Node 5 abandons all keys, and the other nodes only the first.
+        deleteFiles(5, listRuns(5));
+        startNodes(List.of(5));
+        events.runFor(1000);
+        fillGaps(cluster.getNode(5), transfer -> transfer.abandonGaps(3, isComplete -> {}));
+        crashNodes(List.of(5));
+        List<Integer> otherIds = List.of(1, 2, 3, 4);
+        otherIds.forEach(nodeId -> deleteFiles(nodeId, firstRuns.get(nodeId - 1)));
+        startNodes(otherIds);
+        commitPayments(1);
+        fillLeaderGaps(transfer -> transfer.abandonGaps(1, isComplete -> {}));
+        commitKeys(1, this::createKeyed);
+        startNodes(List.of(5));
+        events.runFor(3000);
+
+        callWithRetries(new Request.TransferLeader(5), SHARD);
+
+        assertThat(cluster.findLeader(SHARD).orElseThrow().id).isEqualTo(5);
+        assertDuplicates(secondPayments);
+        assertDuplicates(firstPayments);
+        assertThat(settle(cancelled.createAppend())).isEqualTo(RecordVerdict.Status.NEVER);
+    }
+
+    @Test
     void commandLogsTheLossOfTrimmedKeysThatAnEarlierReleaseAbandoned() {
         KeyedPayment payment = commitKeys(1, this::createKeyed).get(0);
         loseTrimmedKey(payment);
@@ -136,13 +170,16 @@ class KeyLossScenarioTest extends KeyScenario {
     }
 
     private void fillLeaderGaps(Consumer<KeyTransfer> action) {
-        SimulatedNode leader = cluster.findLeader(SHARD).orElseThrow();
-        NodeProcess process = leader.getProcess();
+        fillGaps(cluster.findLeader(SHARD).orElseThrow(), action);
+    }
+
+    private void fillGaps(SimulatedNode node, Consumer<KeyTransfer> action) {
+        NodeProcess process = node.getProcess();
         process.submit(unused -> action.accept(
                 Objects.requireNonNull(process.getStorage().getShards().get(SHARD))
                         .getKeyIndex()
                         .getTransfer()));
-        simulation.waitUntil("gaps-filled", () -> getReplica(leader.id).hasAllKeys());
+        simulation.waitUntil("gaps-filled", () -> getReplica(node.id).hasAllKeys());
     }
 
     private void abandonTrimmedKey(KeyedPayment payment) {
