@@ -14,7 +14,6 @@ What remains:
 - Without that command, no loss is logged. The keys are gone, so [no node can tell](bug-abandoned-key-pays-again.md#open-a-key-without-a-time-after-the-acceptance) their retries from new requests,
   and the upgrade itself would have to refuse every new key. Expected failure: the script with `--trim --no-command`.
 - If that release merged the empty run while keys expired, the count shows nothing. A repeated `--abandon-before` then restores the keys, without refusing any meanwhile; the changelog has that step.
-- Only the first such leader compares its index. A replica on which that release abandoned other keys keeps lacking them. Expected failure: `key-abandoned-on-second-replica-pays-again`.
-  A restoration by each node was not built. A merge or a copy makes the runs of that release look like today's, so after any abandonment each new leader would refuse absent keys until it had read the whole log.
+- Replicas may have abandoned [different keys](bug-key-abandoned-on-second-replica-pays-again.md#what-remains).
 
 `KeyLossScenarioTest.keysThatAnEarlierReleaseAbandonedAreRestoredWithoutACommand` fails without the fix; `commandRestoresAbandonedKeysThatAMergeHasHidden` covers the merged run. On processes: `tools/reproductions/run key-abandoned-before-upgrade-pays-again`, whose script also takes `--no-command`.

@@ -6,4 +6,7 @@ A learner that lacks keys cannot vote, and the command made that exception only 
 `confirm-copy` still cannot finish in that state, since it starts no generation without a majority of voters, and `--abandon-before` is refused until one has started.
 Its progress line now names the missing keys and `unsafe-recover`, after which they can be abandoned. Expected failure: `keyless-copies-block-confirm-copy`.
 
+One attempt failed: `GenerationStarter` did not wait for the learners if the leader lacked keys. `confirm-copy` then returned 0, but status showed one voter and one learner, so the shard had opened without
+the redundancy that this command promises. A fix must promote a learner that lacks only what its leader lacks, and followers report only whether they are complete. That was not built.
+
 `IncompleteCopyCommandsTest` fails without the fix.

@@ -116,7 +116,8 @@ final class KeyRepairs {
         boolean isNeeded = lookup == KeyLookup.Missing.ABSENT
                 ? repair.condition() != Condition.NEVER_SETTLED
                         || !replica.getKeyIndex().hasAbandonedKeys()
-                : lookup == KeyLookup.Missing.UNKNOWN && (repair.condition() == Condition.NOT_FOUND || repair.condition() == Condition.NOT_EXPIRED);
+                : lookup == KeyLookup.Missing.UNKNOWN
+                        && (repair.condition() == Condition.NOT_FOUND || repair.condition() == Condition.NOT_EXPIRED);
         if (isNeeded) {
             proposeRepair(repair, repair.command());
         } else {
