@@ -75,7 +75,7 @@ final class RecoveryOptions {
                 "Generation %d %s on shards %s. Clients must connect again.%n%s"
                         .formatted(
                                 plan.generation(),
-                                dataDirectories.isEmpty() ? "has started" : "or a later one starts with the nodes",
+                                dataDirectories.isEmpty() ? "has started" : "starts with the nodes",
                                 plan.chosen().stream().map(Survivor::shard).toList(),
                                 KeysCommand.CLOSED_NOTICE));
     }

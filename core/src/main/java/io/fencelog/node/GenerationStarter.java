@@ -56,12 +56,6 @@ final class GenerationStarter {
 
     private long chosenStartMillis;
 
-    /** The last generation that a running command has started on this process, which has checked it against its clock. */
-    private long forcedGeneration;
-
-    /** The second in which this process started, on the clocks of the metadata shard's voters, or 0 until it is needed. */
-    private long bootGeneration;
-
     GenerationStarter(
             int localNodeId,
             MetadataStore metadataStore,
@@ -122,7 +116,6 @@ final class GenerationStarter {
             return createFailure(ErrorCode.INVALID_REQUEST, replica.getShard(), refusal);
         }
         ClusterMetadata metadata = metadataStore.getMetadata();
-        forcedGeneration = request.generation();
         replica.forceMembership(
                 request.generation(),
                 getKeptIndex(replica, request),
@@ -181,34 +174,16 @@ final class GenerationStarter {
                 shardCalls.callShard(ClusterMetadata.METADATA_SHARD, report, reply -> reportingShards.remove(shard));
             }
         } else if (!isWaitingForReplicas(replica.getMembership())) {
+
             if (isMetadataShard) {
-                boolean mayBeOffline = generation != forcedGeneration;
-                if (mayBeOffline && !tryComputeBootGeneration(replica)) {
-                    return;
-                }
                 // The data shards may have followed a change of nodes that only the nodes' copies still hold.
                 replica.propose(
                         new Command.Administer(new MetadataChange.Reinstate(metadataStore.getMetadata()).encode()));
                 replica.propose(report);
-                if (mayBeOffline && bootGeneration > generation && bootGeneration < Generation.MAX) {
-                    // The command's clock may have repeated a generation. Every data shard reports after this change.
-                    replica.propose(new Command.Administer(
-                            new MetadataChange.StartGeneration(bootGeneration, ClusterMetadata.RESTORED_SHARDS)
-                                    .encode()));
-                }
             }
             long restoredGeneration = metadataStore.getMetadata().getLostGeneration(ClusterMetadata.RESTORED_SHARDS);
             replica.propose(new Command.StartGeneration(Math.max(generation, restoredGeneration), true));
         }
-    }
-
-    /** Returns whether {@link #bootGeneration} is known. It is below every generation that was chosen since the start. */
-    private boolean tryComputeBootGeneration(Replica metadataLeader) {
-        long wallMillis = clusterClock.findTimestampMillis(metadataLeader.getMembership());
-        if (bootGeneration == 0 && wallMillis != TimestampSource.UNKNOWN) {
-            bootGeneration = Generation.ofWallClock(wallMillis - clock.getNowMillis());
-        }
-        return bootGeneration != 0;
     }
 
     /** Only a whole copy has learners by now. Its first write must be as durable as any later one. */

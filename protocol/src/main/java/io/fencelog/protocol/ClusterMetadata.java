@@ -39,7 +39,7 @@ public record ClusterMetadata(
     /** With a shard appended, a reserved key of {@link #settings}: the last lost generation after which that shard has opened. */
     public static final String OPENED_GENERATION_KEY_PREFIX = "openedGeneration.";
 
-    /** In place of a shard, names the generation that the nodes chose after a restore or an offline recovery. No shard starts a lower one. */
+    /** In place of a shard, names the generation that all shards of a restored cluster start. */
     public static final int RESTORED_SHARDS = -2;
 
     public List<Integer> getPlacement(int shard) {

@@ -6,10 +6,6 @@ import io.fencelog.api.ErrorCode;
 import io.fencelog.node.GenerationPlanner;
 import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.Reply;
-import io.fencelog.protocol.Request;
-import io.fencelog.storage.disk.MemoryDisk;
-import io.fencelog.storage.disk.RestoreTool;
-import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
@@ -50,46 +46,6 @@ class OperatorClockScenarioTest {
         KeyedPayment later =
                 KeyedPayment.createOrdered(simulation.context, Payment.createDeposit(simulation.context, SHARD, 0));
         assertThat(checker.awaitReply(SHARD, later.createAppend())).isInstanceOf(Reply.Applied.class);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void copyThatIsRestoredTwiceInOneSecondOfTheOperatorGetsTwoGenerations(boolean isWholeCopy) {
-        Simulation simulation = new Simulation(Profile.createFixed(2), Scenario.createRandom());
-        SimulatedCluster cluster = simulation.cluster;
-        EventQueue events = simulation.context.events();
-        GenerationChecker checker = new GenerationChecker(simulation);
-        RecoveryOperator operator = new RecoveryOperator(simulation);
-        operator.awaitConvergence();
-        events.runFor(2000);
-        cluster.getNodes().forEach(node -> node.crash(SimulatedNode.CrashMode.KILL));
-        List<MemoryDisk> copies = cluster.getNodes().stream()
-                .map(node -> node.disk.getFiles().copy(true))
-                .toList();
-        long operatorMillis = operator.clock.getWallMillis();
-        Set<Long> plannedGenerations = new TreeSet<>();
-        long previousGeneration = 0;
-
-        for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
-            cluster.getNodes().forEach(node -> node.crash(SimulatedNode.CrashMode.KILL));
-            cluster.getNodes().forEach(node -> RestoreTool.TAR.restore(copies.get(node.id - 1), node.disk.getFiles()));
-            simulation.healAll();
-            events.runFor(3000);
-            operator.clock.shiftWallClock(operatorMillis - operator.clock.getWallMillis());
-            plannedGenerations.add(operator.startGeneration(
-                            RecoveryOperator.Access.OFFLINE,
-                            new GenerationPlanner.Decision(Set.of(), Set.of(), isWholeCopy))
-                    .generation());
-            operator.reconcileKeys();
-            operator.awaitConvergence();
-
-            long generation = ((Reply.ShardInfo) checker.awaitReply(SHARD, new Request.Describe())).generation();
-            assertThat(generation).isGreaterThan(previousGeneration);
-            assertThat(((Reply.ShardInfo) checker.awaitReply(1, new Request.Describe())).generation())
-                    .isEqualTo(generation);
-            previousGeneration = generation;
-        }
-        assertThat(plannedGenerations).hasSize(1);
     }
 
     @ParameterizedTest
