@@ -15,3 +15,7 @@ Logged changes replay through this code, so it makes the same moves in the same 
 These are single runs of the test on a busy machine. The cost is up to one bit per shard and pair of nodes, during the computation.
 
 Test: `LargePlacementTest`, which also compares each placement with the released one. Script: `node-add-blocks-event-loops`.
+
+On three processors, the script does not reach the addition. Its five nodes use all of them, and its set-up timed out in 3 of 3 runs, one of them on tmpfs.
+1e01aa45 completed the set-up in one such run, with 0.2 to 2.6 s per append, and showed the bug. The cause of the difference is not established; each write now takes one more round trip.
+Collecting the status took 42 of a node's 157 profile samples. With a status every second the nodes became healthy sooner, but the set-up still timed out, so the interval is unchanged.
