@@ -1,8 +1,10 @@
 package io.fencelog.replica;
 
 import io.fencelog.api.ErrorCode;
+import io.fencelog.api.Limits;
 import io.fencelog.api.MessageStream;
 import io.fencelog.api.RequestId;
+import io.fencelog.api.ShardMessage;
 import io.fencelog.api.internal.MachineFailures;
 import io.fencelog.api.internal.MessageRepairs;
 import io.fencelog.protocol.Command;
@@ -25,11 +27,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Keeps an operator from correcting one orphan under two idempotency keys: the request ID of its message, and the prefix of
  * corrections plus the key of its cause. Each kind stores markers in the key index before its append, and is refused by those of the
  * other kind. A marker names the cause. If no record connects the message with its cause, equal appends count as the same correction.
+ * A correction is also refused if it has committed under the prefix of another generation, or would repeat a regained orphan.
  */
 final class CorrectionCheck {
     private final Replica replica;
@@ -44,6 +48,9 @@ final class CorrectionCheck {
         CAUSE
     }
 
+    /** An entry of the key index that refuses an append with {@code message}. Unless it is a marker, it must have a record. */
+    private record Conflict(KeyId id, boolean isMarker, String message) {}
+
     CorrectionCheck(Replica replica, ReplicaContext context, KeyRequests keys) {
         this.context = context;
         this.replica = replica;
@@ -56,6 +63,12 @@ final class CorrectionCheck {
     static KeyId createResendMarker(RequestId cause, int shard, byte[] messageKey) {
         return KeyId.ofCorrectionMarker(
                 "RESEND " + cause + " " + shard + " " + HexFormat.of().formatHex(messageKey));
+    }
+
+    /** Returns the marker of an orphan of {@code cause} with {@code messageKey}, which a recovery of {@code shard} has brought back. */
+    static KeyId createOrphanMarker(RequestId cause, int shard, byte[] messageKey) {
+        return KeyId.ofCorrectionMarker(
+                "ORPHAN " + cause + " " + shard + " " + HexFormat.of().formatHex(messageKey));
     }
 
     /** Answers with {@link Reply.Done} if {@code append} may commit. Its key is absent, and is a correction or names a lost message. */
@@ -77,13 +90,13 @@ final class CorrectionCheck {
         String digest = computeDigest(batch);
         String correctedKey = MessageRepairs.findCorrectedKey(key.text()).orElse(key.text());
         RequestId messageId = OrphanFilter.findLostMessageId(state, replica.getShard(), correctedKey);
+        List<Conflict> conflicts = new ArrayList<>(createPrefixConflicts(key, correctedKey, messageId != null));
         if (messageId != null) {
-            readCause(messageId)
-                    .thenAccept(cause -> storeMarkers(
-                            KeyKind.MESSAGE,
-                            List.of(cause.map(RequestId::toString).orElse(digest)),
-                            List.of(),
-                            callback));
+            readCause(messageId).thenAccept(cause -> {
+                List<String> subjects = List.of(cause.map(RequestId::toString).orElse(digest));
+                conflicts.addAll(createMarkerConflicts(KeyKind.CAUSE, subjects));
+                storeMarkers(createMarkers(KeyKind.MESSAGE, subjects), conflicts, callback);
+            });
             return;
         }
         List<RequestId> causes = new ArrayList<>();
@@ -91,7 +104,19 @@ final class CorrectionCheck {
         Optional.ofNullable(OrphanFilter.parseSessionRequestId(correctedKey)).ifPresent(causes::add);
         List<String> subjects = new ArrayList<>(List.of(digest));
         causes.forEach(cause -> subjects.add(cause.toString()));
-        storeMarkers(KeyKind.CAUSE, subjects, createResendMarkers(append, causes), callback);
+        conflicts.addAll(createMarkerConflicts(KeyKind.MESSAGE, subjects));
+        List<KeyId> markers = new ArrayList<>(createMarkers(KeyKind.CAUSE, subjects));
+        for (ShardMessage message : predictMessages(append)) {
+            for (RequestId cause : causes) {
+                markers.add(createResendMarker(cause, message.destinationShard(), message.key()));
+                conflicts.add(new Conflict(
+                        createOrphanMarker(cause, message.destinationShard(), message.key()),
+                        true,
+                        "a recovery of shard=%d has brought back the message that this correction would send again; omit this request, and in a ledger, post the missing debit instead"
+                                .formatted(message.destinationShard())));
+            }
+        }
+        storeMarkers(markers, conflicts, callback);
     }
 
     private static String computeDigest(RecordBatch batch) {
@@ -100,18 +125,14 @@ final class CorrectionCheck {
         return batch.getKeyLength() + "/" + HexFormat.of().formatHex(digest.digest());
     }
 
-    private List<KeyId> createResendMarkers(Command.Append append, List<RequestId> causes) {
-        List<KeyId> markers = new ArrayList<>();
+    private List<ShardMessage> predictMessages(Command.Append append) {
+        List<ShardMessage> messages = new ArrayList<>();
         try {
-            state.createMessageFinder()
-                    .predictMessages(
-                            append.batch(),
-                            (message, index) -> causes.forEach(cause ->
-                                    markers.add(createResendMarker(cause, message.destinationShard(), message.key()))));
+            state.createMessageFinder().predictMessages(append.batch(), (message, index) -> messages.add(message));
         } catch (Throwable exception) {
             MachineFailures.rethrowIfFatal(exception);
         }
-        return markers;
+        return messages;
     }
 
     /** Completes with nothing if the destination does not answer, or has no record of {@code messageId} that names its cause. */
@@ -139,16 +160,36 @@ final class CorrectionCheck {
     }
 
     /** The first lookup keeps a refused append from storing markers. By the second, one of two concurrent appends sees the other. */
-    private void storeMarkers(
-            KeyKind kind, List<String> subjects, List<KeyId> resendMarkers, Consumer<Reply> callback) {
-        KeyKind otherKind = kind == KeyKind.MESSAGE ? KeyKind.CAUSE : KeyKind.MESSAGE;
-        List<KeyId> conflicts = createMarkers(otherKind, subjects);
-        List<KeyId> markers = new ArrayList<>(createMarkers(kind, subjects));
-        markers.addAll(resendMarkers);
-        Runnable secondLookup = () ->
-                requireAbsence(conflicts.iterator(), otherKind, callback, () -> callback.accept(new Reply.Done()));
-        requireAbsence(
-                conflicts.iterator(), otherKind, callback, () -> storeKeys(markers.iterator(), callback, secondLookup));
+    private void storeMarkers(List<KeyId> markers, List<Conflict> conflicts, Consumer<Reply> callback) {
+        Runnable secondLookup = () -> requireAbsence(conflicts.iterator(), callback, () -> callback.accept(new Reply.Done()));
+        requireAbsence(conflicts.iterator(), callback, () -> storeKeys(markers.iterator(), callback, secondLookup));
+    }
+
+    private static List<Conflict> createMarkerConflicts(KeyKind otherKind, List<String> subjects) {
+        String message =
+                "this orphan may already be corrected under %s; omit this request, or send it under a new key if that correction was not posted or belongs to another orphan"
+                        .formatted(
+                                otherKind == KeyKind.MESSAGE
+                                        ? "the request ID of its credit or message"
+                                        : "`repair:GENERATION:` plus the key of its lost request");
+        return createMarkers(otherKind, subjects).stream()
+                .map(marker -> new Conflict(marker, true, message))
+                .toList();
+    }
+
+    /** Returns the keys that differ from {@code key} only in their prefix. The request ID of a message may also have none. */
+    private List<Conflict> createPrefixConflicts(IdempotencyKey key, String correctedKey, boolean isMessageId) {
+        return Stream.concat(
+                        isMessageId ? Stream.of(correctedKey) : Stream.empty(),
+                        state.listLostGenerations().stream()
+                                .map(generation -> MessageRepairs.KEY_PREFIX + generation + ":" + correctedKey))
+                .filter(text -> !text.equals(key.text()) && text.length() <= Limits.MAX_IDEMPOTENCY_KEY_LENGTH)
+                .map(text -> new Conflict(
+                        KeyId.of(key.recordKey(), text),
+                        false,
+                        "this correction has committed under idempotencyKey=%s; omit this request, or send it under a new key if that one was rejected"
+                                .formatted(text)))
+                .toList();
     }
 
     private static List<KeyId> createMarkers(KeyKind kind, List<String> subjects) {
@@ -167,30 +208,24 @@ final class CorrectionCheck {
         }
     }
 
-    private void requireAbsence(
-            Iterator<KeyId> markers, KeyKind kind, Consumer<Reply> failureCallback, Runnable action) {
+    private void requireAbsence(Iterator<Conflict> conflicts, Consumer<Reply> failureCallback, Runnable action) {
         if (refuseAfterTerm(failureCallback)) {
             return;
         }
-        if (!markers.hasNext()) {
+        if (!conflicts.hasNext()) {
             action.run();
             return;
         }
-        keys.searchIndex(markers.next(), lookup -> {
+        Conflict conflict = conflicts.next();
+        keys.searchIndex(conflict.id(), lookup -> {
             if (lookup == KeyLookup.Missing.UNKNOWN) {
                 failureCallback.accept(new Reply.Failure(
                         ErrorCode.UNAVAILABLE,
                         "the leader of shard=" + replica.getShard() + " cannot look up the earlier corrections"));
-            } else if (lookup instanceof KeyLookup.Settled) {
-                failureCallback.accept(new Reply.Failure(
-                        ErrorCode.INVALID_REQUEST,
-                        "this orphan may already be corrected under %s; omit this request, or send it under a new key if that correction was not posted or belongs to another orphan"
-                                .formatted(
-                                        kind == KeyKind.MESSAGE
-                                                ? "the request ID of its credit or message"
-                                                : "`repair:GENERATION:` plus the key of its lost request")));
+            } else if (lookup instanceof KeyLookup.Settled settled && (conflict.isMarker() || settled.offset() >= 0)) {
+                failureCallback.accept(new Reply.Failure(ErrorCode.INVALID_REQUEST, conflict.message()));
             } else {
-                requireAbsence(markers, kind, failureCallback, action);
+                requireAbsence(conflicts, failureCallback, action);
             }
         });
     }

@@ -338,7 +338,7 @@ final class PairRecovery {
                 .flatMap(record -> OrphanCalls.findCause(replica, record).stream()
                         .map(cause -> storeCause(cause)
                                 .thenCompose(isExcluded -> isExcluded
-                                        ? excludeCorrection(cause, record)
+                                        ? storeOrphanMarker(cause, record).thenCompose(done -> excludeCorrection(cause, record))
                                         : CompletableFuture.completedFuture(false))))
                 .toList();
         return Futures.collectResults(storedCauses)
@@ -464,6 +464,17 @@ final class PairRecovery {
                     ? lookup instanceof KeyLookup.Settled settled && settled.isLost()
                     : lookup == KeyLookup.Missing.ABSENT);
         });
+    }
+
+    /**
+     * A review finds an orphan while a correction of it may be in flight. Each stores its marker before it reads the other's, so at least
+     * one sees the other. Any other search ends before its generation admits a correction.
+     */
+    private CompletableFuture<Reply> storeOrphanMarker(RequestId cause, LogRecord orphan) {
+        return isReview
+                ? OrphanCalls.toFuture(callback ->
+                        keys.storeLostKey(CorrectionCheck.createOrphanMarker(cause, otherShard, orphan.key()), callback))
+                : CompletableFuture.completedFuture(new Reply.Done());
     }
 
     /** Completes with whether no correction of {@code cause} repeats {@code orphan}, and fails if the key index is incomplete. */

@@ -11,6 +11,7 @@ import io.fencelog.protocol.SessionId;
 import java.io.DataInput;
 import java.io.IOException;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -71,6 +72,10 @@ final class GenerationHistory {
 
     long getLostGeneration() {
         return lostGeneration;
+    }
+
+    List<Long> listLostGenerations() {
+        return List.copyOf(survivingOffsetByGeneration.keySet());
     }
 
     /** Returns {@code HISTORY_LOST} if one of {@code count} sequences may have been settled in lost history, or null. */

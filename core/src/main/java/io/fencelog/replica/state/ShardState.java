@@ -266,6 +266,12 @@ public final class ShardState {
         return generations.getLostGeneration();
     }
 
+    /** Returns every {@link #getLostGeneration} of this shard's history. */
+    public List<Long> listLostGenerations() {
+        checkNotLent();
+        return generations.listLostGenerations();
+    }
+
     /** Returns whether {@link Command.RecordRecoveryTime} is applied for {@link #getLostGeneration}. */
     public boolean hasRecoveryTime() {
         checkNotLent();

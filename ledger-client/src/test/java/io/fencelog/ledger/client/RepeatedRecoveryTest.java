@@ -550,6 +550,41 @@ class RepeatedRecoveryTest {
         assertThat(getBalance(PAYEE)).isEqualTo(1251);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void survivingCorrectionIsNotRepeatedUnderAnotherPrefix(boolean isCreditId) throws Exception {
+        createOrphan();
+        String key = isCreditId ? runAudit().orphanedCredits().get(0).requestId().toString() : "rent";
+        String firstKey = getCorrectionPrefix() + key;
+        postTransfer(firstKey, SUSPENSE_ACCOUNT, 1250);
+
+        restoreCopies(copyShard(PAYER_SHARD));
+
+        for (String prefix : isCreditId ? List.of("", getCorrectionPrefix()) : List.of(getCorrectionPrefix())) {
+            assertThatThrownBy(() -> postTransfer(prefix + key, SUSPENSE_ACCOUNT, 1250))
+                    .hasMessageContaining("has committed under idempotencyKey=" + firstKey);
+        }
+        postTransfer(firstKey, SUSPENSE_ACCOUNT, 1250);
+        assertThat(getBalance(PAYER)).isEqualTo(3750);
+    }
+
+    @Test
+    void correctionIsRefusedOnceItsOrphanHasReturned() throws Exception {
+        Copy payerCopy = copyShard(PAYER_SHARD);
+        Copy payeeCopy = copyShard(PAYEE_SHARD);
+        payTransfer("rent", PAYEE, 1250);
+        Copy creditedCopy = copyShard(PAYEE_SHARD);
+        restoreCopies(payerCopy, payeeCopy);
+        restoreCopies(creditedCopy);
+        payTransfer("later", PAYEE, 1);
+        String key = getCorrectionPrefix() + "rent";
+
+        assertThatThrownBy(() -> postTransfer(key, PAYEE, 1250)).hasMessageContaining("has brought back");
+
+        postTransfer(key, SUSPENSE_ACCOUNT, 1250);
+        assertThat(List.of(getBalance(PAYER), getBalance(PAYEE))).containsExactly(3749L, 1251L);
+    }
+
     private String getCorrectionPrefix() {
         return "repair:" + log.describe(PAYER_SHARD).join().generation() + ":";
     }
