@@ -11,9 +11,9 @@ If the credit is trimmed, lost or unreachable, the marker is a digest of the rec
 
 Rejected: omitting the orphan from the audit. That needs a scan of the payer's log, fails after a trim, and does not cover the second way.
 
-**Cost.** A missing debit waits for three calls to the payee's shard, or for the failure of the first, and for one more log entry. A correction logs two to five. Only an operator who uses both kinds of key is ever refused.
+**Cost.** A missing debit waits for three calls to the payee's shard, or for the failure of the first, and for one more log entry. A correction logs two to five. Only an operator who uses both kinds of key is refused by a marker.
 A marker precedes its append, so a refused append blocks the other key too, and two unidentified orphans with equal debits look like one. A new key then posts the debit.
 
-**Limit.** Without the credit, two debits that differ in their memo or suspense account both commit. The surviving files are then those of two different orphans, which need both.
+**Limit.** Without the credit, two debits that differ in their memo or suspense account both commit. The surviving files are then those of two different orphans, which need both. `replayed-missing-debit-repeats-correction --trim --other-account` shows it.
 
 **Tests.** `missingDebitIsPostedUnderOneOfItsTwoKeys` and `equalMissingDebitsOfAnUnidentifiedOrphanArePostedOnce` in `RepeatedRecoveryTest` fail without the fix, as do `audit-orders-second-missing-debit` and `replayed-missing-debit-repeats-correction`.
