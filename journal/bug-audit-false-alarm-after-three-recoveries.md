@@ -7,7 +7,8 @@ The original is then delivered, and the audit had a violation about the lost cre
 
 **Fix.** For an orphan of a stream that the source has discarded, `SessionReplayScan` computes the request IDs that the replays of its sessions' records would have. The record that matches is then compared like a keyed one.
 
-**Cost and limit.** Each pair with such orphans reads up to the last 65,536 records or 64 MiB, once per search. An unbounded scan would keep the shard closed for as long as its log takes to read.
-For an earlier or trimmed original the violation remains, and allows a repair only if an earlier audit listed the credit as orphaned.
+**Cost and limit.** Each pair with such orphans reads the last 65,536 records, but only the first 64 MiB of them, once per search. An unbounded scan would keep the shard closed for as long as its log takes to read.
+For an original outside that range the violation remains, and allows a repair only if an earlier audit listed the credit as orphaned. The script below shows it with `--false-alarm --long-log`.
+With `--trim`, the original is not delivered again, and the audit rightly reports a missing credit.
 
 **Tests.** `RepeatedRecoveryTest.auditOrdersNoPaymentForALostReplayWhoseSessionTransferIsDelivered` fails without the fix, as does `audit-orders-payment-of-redelivered-session-credit --false-alarm`.

@@ -161,7 +161,8 @@ final class CorrectionCheck {
 
     /** The first lookup keeps a refused append from storing markers. By the second, one of two concurrent appends sees the other. */
     private void storeMarkers(List<KeyId> markers, List<Conflict> conflicts, Consumer<Reply> callback) {
-        Runnable secondLookup = () -> requireAbsence(conflicts.iterator(), callback, () -> callback.accept(new Reply.Done()));
+        Runnable secondLookup =
+                () -> requireAbsence(conflicts.iterator(), callback, () -> callback.accept(new Reply.Done()));
         requireAbsence(conflicts.iterator(), callback, () -> storeKeys(markers.iterator(), callback, secondLookup));
     }
 

@@ -338,7 +338,8 @@ final class PairRecovery {
                 .flatMap(record -> OrphanCalls.findCause(replica, record).stream()
                         .map(cause -> storeCause(cause)
                                 .thenCompose(isExcluded -> isExcluded
-                                        ? storeOrphanMarker(cause, record).thenCompose(done -> excludeCorrection(cause, record))
+                                        ? storeOrphanMarker(cause, record)
+                                                .thenCompose(done -> excludeCorrection(cause, record))
                                         : CompletableFuture.completedFuture(false))))
                 .toList();
         return Futures.collectResults(storedCauses)
@@ -472,8 +473,8 @@ final class PairRecovery {
      */
     private CompletableFuture<Reply> storeOrphanMarker(RequestId cause, LogRecord orphan) {
         return isReview
-                ? OrphanCalls.toFuture(callback ->
-                        keys.storeLostKey(CorrectionCheck.createOrphanMarker(cause, otherShard, orphan.key()), callback))
+                ? OrphanCalls.toFuture(callback -> keys.storeLostKey(
+                        CorrectionCheck.createOrphanMarker(cause, otherShard, orphan.key()), callback))
                 : CompletableFuture.completedFuture(new Reply.Done());
     }
 

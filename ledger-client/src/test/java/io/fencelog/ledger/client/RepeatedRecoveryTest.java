@@ -554,7 +554,8 @@ class RepeatedRecoveryTest {
     @ValueSource(booleans = {false, true})
     void survivingCorrectionIsNotRepeatedUnderAnotherPrefix(boolean isCreditId) throws Exception {
         createOrphan();
-        String key = isCreditId ? runAudit().orphanedCredits().get(0).requestId().toString() : "rent";
+        String key =
+                isCreditId ? runAudit().orphanedCredits().get(0).requestId().toString() : "rent";
         String firstKey = getCorrectionPrefix() + key;
         postTransfer(firstKey, SUSPENSE_ACCOUNT, 1250);
 
