@@ -1,6 +1,6 @@
 # Open: a faulty state machine stops its node
 
-A model found these in the manual. `faulty-machine-stops-node` shows each. They cost availability, and no fix was built.
+A model found these in the manual. The script `faulty-machine-stops-node` shows each, as an expected failure. They cost availability, and no fix was built.
 
 | Fault | Obstacle |
 | --- | --- |

@@ -1,4 +1,4 @@
-# A full, lagging survivor keeps a recovered shard closed (open)
+# Open: a full, lagging survivor keeps a recovered shard closed
 
 A model found this, by an independent test of the operator's tools. One of five nodes was full and 54 MB behind, and three others were lost. `keys reconcile` waited
 for that node's `lost-history` files, although it had lost nothing. Nothing is lost or answered wrongly. `unsafe-recover` no longer waits for such a node.

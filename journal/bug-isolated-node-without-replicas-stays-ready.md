@@ -1,4 +1,4 @@
-# A node without replicas stays ready while it is cut off
+# Open: a node without replicas stays ready while it is cut off
 
 A model suspected this from the code, and another reproduced it: `tools/reproductions/run isolated-node-without-replicas-stays-ready`. For 10 s, `/readyz` gave no 503, while a read through the node got 503.
 A node with replicas became unready after 0.5 s. No answer is wrong, but a load balancer keeps sending calls to that node.
