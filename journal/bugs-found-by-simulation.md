@@ -165,3 +165,17 @@ Default seed 117817, one of 60,000, still fails `state-agreement`: a follower in
 The hash vote allows for such copies, but `WrongResults` does not model them.
 Seed 302656 shows the reverse, and still fails `diverged-replica-halts`: a correct snapshot replaces the diverged state before any vote.
 That replica never halts, so nothing rejects the wrong results that it has stored. Finding them needs a comparison before the install.
+
+## Implementation in 0.5.0
+
+1. Draws 1 to 5 replicas on up to 7 nodes, 1 to 4 ledger shards, 1 to 3 clients, and 2 to 11 kinds of fault. Files, caches
+   and queues are a few kilobytes, so snapshots, catch-up and recycling happen within seconds. Node timeouts are the defaults.
+2. Injects overlapping faults for up to 8 simulated seconds (60 in one seed of 40). Clients transfer, read, resolve and
+   trim throughout, and send a payment again under a new request ID after a never verdict. In one seed of ten, two nodes first
+   lead in turns without committing. In about one of seven, the followers are first down in turns until all have gaps, and the leader's disk is wiped.
+3. In half of the seeds, fails a minority permanently, by crashes, broken links and hung disks.
+   A new client must connect and commit on every shard within 5 seconds.
+4. Heals everything, and requires the same again. Then every payment must commit, and all replicas must converge, in one
+   seed of five after a last power loss.
+5. In about one seed of six, a leader then posts wrong transfers and refuses correct ones until it is outvoted. After `messages resume`
+   and `post-missing`, every transfer must be paid exactly once.

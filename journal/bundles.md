@@ -86,3 +86,10 @@ Steal time rose during these runs, so they do not compare 40 shards with five. W
 
 - Encoding and the objects on the way to the WAL were expected to be the cost of an entry. The cost was keeping it alive, and the cache misses of applying it.
 - Each change of order within an iteration looked like a saved hop. None moved the median.
+
+## Implementation in 0.5.0
+
+A bundle has a row per shard, which the follower accepts or rejects by that shard's Raft rules; only accepted rows reach its WAL.
+An entry of up to 64 KiB is compressed if that saves an eighth (`EntryCompression`), and is replicated, stored and read in that form.
+Recent entries stay in chunks of bytes, so that the collector marks no object per entry (`EntryList`). Apply is bound by cache misses, so it
+prefetches (`RecordPrefetcher`). Afterwards, the entry and its results are copied into the shard's [segments](../docs/storage.md).

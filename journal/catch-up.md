@@ -100,3 +100,15 @@ about 100 MB free, and serving catch-up raised the allocation rate enough to use
 | --- | --- | --- | --- | --- | --- |
 | Before | 57 to 75 | 65, 95 and 320 ms | 10 | 303 ms | passed |
 | `ShenandoahMinFreeThreshold=20`, with both changes above | 40 to 51 | none | 0 | 87 ms | passed |
+
+## Implementation in 0.5.0
+
+The leader reads evicted entries ahead, twice as fast as the log grows. If a follower stores them but does not gain, the leader limits that shard's
+appends to 8 MiB/s for half of the time (`AppendThrottle`). If the lag still grows for 5 s, the leader's status says that the node cannot catch up,
+and the leader halves the shard's throughput every 5 s, down to 8 MiB/s, until the follower gains.
+
+A snapshot holds neither records nor keys, and its receiver may be one of the majority that acknowledged them. So a trusted replica first
+applies and fsyncs the entries of its own log that the snapshot shows to be committed (`TailResolver`).
+
+Snapshots, records and keys use one transfer, in windows of up to 32 chunks (`ChunkReceiver`, `ChunkDonor`). A late chunk is fetched again only if a probe
+shows that it was lost. A donor's timeout does not run while its connection delivers data, here or in a recovery's copy of the log. Backups read from the same donor, one chunk per call.

@@ -24,3 +24,26 @@ One second before the pause had an unexplained 169 ms. The kill misses its goal 
 **Known limit.** A frame that is lost on a connection that still answers pings is noticed only at the request timeout.
 
 [The client's backlog](client-backlog.md) has since replaced the round-trip estimate and the order of Resolve and append.
+
+## Implementation in 0.5.0
+
+The client waits for one attempt of a request at a time, and accepts a late success of any earlier one. A timeout or a closed connection
+is `UNAVAILABLE`; only a node reports `NO_QUORUM`. `Unknown.cause()` has the last failure.
+
+Where any node would do, the client avoids those that are not ready or have owed a reply for 20 ms, unless they are over half. A node that
+returns gets its full share of calls after 4 s.
+
+| event | the client resends what is unacknowledged |
+| --- | --- |
+| the connection closes | at once, through another replica |
+| a node reports a leader with a higher term | at once, to that leader, unless a working follower holds the call |
+| a node reports that it is [not ready](../docs/architecture.md#health) | at once, through another node, unless the first one leads the shard |
+| a follower owes a reply and sends nothing | after 20 ms and two mean round trips, to the leader, unless that is quiet too |
+| a node owes a reply, and neither sends nor receives data | after 150 ms and two mean round trips, or five times that while another link carries a slow frame, through another replica |
+| a frame to or from a node is slow | after 150 ms in transit, through another replica, unless more links were slow in the last 30 s than a shard tolerates faults, which indicates a shared bottleneck |
+| a node answers pings but not the call | after the request timeout, through another node. A page of records that may be queued on a slow connection is awaited until a later ping returns, also past the deadline |
+| a retriable refusal | twice at once, then after 4 to 512 ms; a new leader ends the wait |
+| 32 consecutive refusals or timeouts from a shard, in one window | one request probes the shard every 50 ms. The others follow after a success or a new leader. Calls that were refused for a closed shard, a full disk, or missing keys or records wait apart from new ones |
+| `OVERLOADED` or `DISK_FULL` | after 4 to 512 ms, starting with one batch |
+
+After a reconnection, each window starts at 16 KiB and doubles per round trip.

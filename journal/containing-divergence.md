@@ -102,3 +102,15 @@ These options were rejected at first; both cases are [fixed since](bug-unchecked
 - Streams that ended with a loss of history are not compared, and a credit that 0.4.0 has already dropped is not found.
 - Matching reads both logs back to the disputed transfers, once per `post-missing`.
 - A corrupt table stays unnoticed until it changes a result or a snapshot is written.
+
+## Implementation in 0.5.0
+
+A snapshot may hold its donor's error, so a replica installs it only once a second one has reported the donor's hash, to it or to the donor. While hashes differ,
+a leader sends its log instead. An unconfirmed snapshot is installed only if the shard has no majority without the receiver, if that log is trimmed, or if the receiver is empty.
+
+Until a majority has confirmed such a copy:
+
+- A reply needs two states that are not copies, or else every voter that is caught up.
+- The copy adds no vote to a hash that another voter has, and the majority is of the remaining votes. So two correct replicas halt a wrong leader and all recipients of its snapshot.
+  If that halts most of the voters, the shard needs [`unsafe-recover`](../docs/recovery.md) from the correct ones.
+- It never counts against a replica that computed its state, so one error halts no correct replica.

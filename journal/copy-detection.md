@@ -67,3 +67,10 @@ With one rename per second, three real nodes lost a deposit silently: deposit, c
 back. The marker had kept its name and inode. A rename after every write would add a directory fsync to each commit. The marker is now also
 renamed at both ends of a pause of 20 ms, from a budget of 128 renames that refills at one per second. The same steps then end in `COPIED`,
 after a kill too. Under continuous load, a copy from the last second before the stop still leaves no evidence.
+
+## Implementation in 0.5.0
+
+The WAL records the name, inode number and birth time of the marker file. A node renames that file at each start, and about once a
+second while it writes. Within a budget of one more per second, it also does so at both ends of a pause of 20 ms.
+So a restored WAL names a marker that no longer existed, and the restore either creates it with another inode or leaves
+the newer one beside it.

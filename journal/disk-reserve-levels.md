@@ -41,3 +41,8 @@ Expiry copies the rest of a run. Runs with keys that have no time grow without a
 full. One scenario seed in seven showed it: a run of 404 KiB, 60% of it without a time, and 218 KiB free. Capping such runs at half the reserve would
 make each lookup of a random key probe a number of filters that is linear in the keys. So the headroom includes the largest such rest instead.
 It is 0 where all keys are of one kind. Space that another program takes from the headroom still blocks that run's expiry.
+
+## Implementation in 0.5.0
+
+A node learns of a quota that `statvfs` does not show when a write fails, and counts its free space from there until it restarts. While it is full by that count,
+the pool gives up three files, so that a trim can write its snapshot, and a test write at least every 16 s detects a raised quota.

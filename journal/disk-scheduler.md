@@ -46,3 +46,21 @@ fetched a snapshot or keys, at 2/1026 or 2/1282 of `catchUpBytesPerSecond`: 220 
 
 The guess had been that the weight starves backups. That was half of it: the share of one instant was frozen into a due time, for every kind of work. Each tick now converts the remaining wait to the
 current rate. Backups also have the limit to themselves, because they send while fetches receive; otherwise a long catch-up would still starve them.
+
+## Implementation in 0.5.0
+
+`DiskScheduler` divides a nominal 1 GiB/s among commits and the kinds of background work that are active, in proportion to their weights.
+
+| work | weight |
+| --- | --- |
+| commits | 64 from 1 MiB/s on, and less below; up to 640 while fsyncs take over three times the usual time plus 3 ms |
+| fetching a snapshot or keys | 1024 |
+| fetching history; scans of history | 256 each |
+| merging key runs; deleting files | 16 each |
+| rewriting segments; filling the pool | 4 each |
+| reading for a backup | 2 |
+| the scrub | 1 |
+
+Each kind gets at least twice the rate at which the WAL grows. What a node fetches stays within `catchUpBytesPerSecond`, and so does what it sends to backups.
+Work that commits wait for bypasses the scheduler: segment writes, key flushes, verdict lookups, evicted entries for a follower, the snapshot for a replica
+that a majority needs, a WAL file when none is free, a rewrite on a full disk, and a merge of a shard with over 24 runs. A snapshot is written without pauses, one direct write at a time.

@@ -56,3 +56,24 @@ its first leader and a fifth of all calls at once. That second had 88 and 66 bef
 In one run of `fleet-kill` the machine was saturated: p50 was 76, and the longest transfer took over 1,500 both before and after the kill. So that row measures the backlog there.
 The four survivors saw the closed connection within 25 of each other, and each needed 19 to 28 to give up its eight shards. Five shards had a leader after about 150,
 two after 230, and one after 290, all without a split vote.
+
+## Implementation in 0.5.0
+
+- Failure detection is per pair of nodes. One heartbeat lists all shards that its sender leads and in which it hears a
+  majority. A follower campaigns as soon as a shard leaves that list.
+- A follower starts a PreVote when the leader's connection closes, or after `failureTimeoutMillis` of silence. If continuous
+  traffic stops, two fifths of that suffice. Both timeouts are at least twice the longest recent stall of a peer that is as healthy as this node, up to
+  `quorumTimeoutMillis`. A stall counts for a quarter to a half of the node's uptime, and for an hour at most.
+- Replicas start 30 ms apart, by [health](../docs/architecture.md#health) and then in placement order, to avoid split votes. One that refuses a candidate for its shorter log starts at once.
+  If they overlap, one that wins its PreVote first
+  leaves about two round trips to each rival with a better log or an earlier position.
+- Term and vote are fsynced before any message that depends on them.
+- A new leader appends its **term fence**, and has no `LeaderService` until it has applied that entry.
+- A leader steps down without replies from a majority for `quorumTimeoutMillis` and two round trips, and lets the others campaign first.
+  It transfers its role when its health falls, and when the shard's preferred node is normal, has been in contact for `warmUpMillis` and stores entries about
+  as fast as the majority. That node gets its shards one by one, over another `warmUpMillis`. If its health keeps falling soon after they return,
+  they wait longer each time, for 256 s at most.
+- A [slow](../docs/architecture.md#health) leader steps down if a transfer fails, or if its majority's round trip is at least half of `quorumTimeoutMillis`, provided that its healthy followers are a majority.
+- Elections, forwarded calls and receipts of messages also add the measured round trip to their timeouts.
+- A peer connection is reset if a message stays unanswered for four times `quorumTimeoutMillis`. Idle connections are probed, so broken ones time out together.
+- While a WAL write has waited for over twice `quorumTimeoutMillis`, a node sends no Raft message, so its peers treat it as failed.

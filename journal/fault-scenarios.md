@@ -70,3 +70,9 @@ between. A lower limit would also stop transfers when all disks are slow. The ba
 that, in the last half of `warmUpMillis`, lacked an entry 50 ms after its commit. In one run each of that workload with 40 ms for 45 s, the
 node regained 8 leaders during the fault before, and none after. The machine was too busy to compare latencies.
 `SlowDiskScenarioTest` covers one slow disk and five.
+
+## Implementation in 0.5.0
+
+The proxy learns the sender and traffic class of each connection from its Hello. A rule selects directed links, and
+delays, drops, holds, stops reading or replays their frames. A close is passed on after the last frame, so a killed node
+is detected at once. A rule ends when the process that added it exits. The proxy logs to `DIR/proxy/server.log`.

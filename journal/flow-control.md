@@ -94,3 +94,40 @@ eighth of the calls' mean duration, it was 1.0 s. Calls under 32 ms are treated 
 and ended when that node gave up its leaders. The budget of appends reached zero at a disk backlog of 1.5 times `maxUncommittedBytes`, but leaders moved only at twice that limit.
 In between, the node led with one call at a time. Leaders now move at 1.25 times the limit, where a third of the budget remains. In `DiskBacklogScenarioTest`, pending
 payments fell from 635 to under 100. One run of the real scenario then had a longest wait of 1.7 s. A lower threshold would move leaders during bursts. The effect on an overload that saturates all disks was not measured.
+
+## Implementation in 0.5.0
+
+**Windows and budgets.** Each kind of traffic has its own bound on unanswered bytes, and none waits for one further down.
+
+| Traffic | Bound |
+| --- | --- |
+| Replication | `maxInFlightBytes` per follower and shard. For a follower behind the log cache, the window halves whenever it drops entries |
+| [Messages](../docs/architecture.md#message-delivery) | The destination shard divides 4 MiB among its sources |
+| Fences: Resolve and all other commands but Append | A budget of up to 2 MiB per node |
+| Appends | A budget of up to `maxUncommittedBytes`. It shrinks to one call at a time as uncommitted entries or the disk's backlog fill their memory |
+| Reads | A budget of up to 8 MiB |
+
+A call costs 256 bytes, its payload and an estimate of its reply (`CallClass`). Polls, which wait for a record or a credit, cost nothing.
+
+- A **budget** bounds the calls that a node has started. It is 512 KiB plus what the node answers in 20 ms. It grows further while the event loop,
+  apply and the disk queue for under 4 ms, or an eighth of a call's duration, because the calls then mostly wait for the network (`Budget`).
+- Beyond the budget, each shard and each connection has an equal share that no other can take: its **slot**. So neither a stalled shard nor a greedy client blocks the others.
+- The node grants each connection a **window** per class. All windows together hold about twice the budget while calls queue, and each may
+  hold that much while none do. The [Java client](../docs/java-client.md#backlogs) keeps the rest. HTTP has no window; it [reserves whole batches](../docs/http-api.md#batches).
+- Queued calls take turns by connection, and within one by shard. A fence never overtakes an append of its connection and shard, nor an append a Resolve of its session. All HTTP calls count as one
+  connection. A forwarded call counts only against the budget of the node that forwards it.
+- A call that has queued for 1 s, or whose connection has closed, gets `UNAVAILABLE` without being executed. So does a read that has then waited 500 ms for the disk. `OVERLOADED` means that a hard [limit](../docs/configuration.md#limits) was reached.
+
+**Iterations.** The event loop gives each step a slice of time, and continues an unfinished one in the next iteration (`TimeSlice`).
+
+| Step | Slice |
+| --- | --- |
+| 1. Read the sockets: votes, acknowledgements, entries and calls | 5 ms for clients, but at least 32 calls from each; what peers send is bounded by their budgets |
+| 2. Start fences, appends and reads | 1 ms each |
+| 3. Replicate; apply the shards that this node leads, and reply | 5 ms |
+| 4. Write the sockets | |
+| 5. Apply the other shards, unless `apply` threads do | 5 ms. New and likely leaders go first, then the followers that a majority needs, for half as long as they waited, from 5 to 50 ms |
+| 6. Start polls, whose output leaves with the next iteration | 0.1 ms |
+
+Calls that did not fit get half as long as they then waited, up to 5 ms. An entry is applied without interruption, so clients cut batches, and leaders
+entries, at 512 records. On the disk, [commits go first](../docs/storage.md#commits-go-first), and a follower that [catches up](../docs/architecture.md#catch-up) may slow its own shard's appends.

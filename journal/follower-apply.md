@@ -40,3 +40,12 @@ takes 1.3%, so it was left alone. Compression and decompression take 5.6%, but [
 - A recall first cancelled a batch that no worker had started. A test that read the state after every event then stopped the follower for good. A recall now applies one entry.
 - Recalling in the replica's accessor seemed to cover every reader. But a deposed leader's reads of the history hold the state directly, and look up sessions
   through a shared cursor when they complete.
+
+## Implementation in 0.5.0
+
+A follower's apply is outside the commit, so the loop lends those states to the `apply` threads, and recalls one within an entry if it needs it (`Applier`).
+With two processors or fewer, it applies them itself, as it does up to 16 KiB for which a leader's [replies wait](../docs/state-machines.md#divergence).
+It then begins with the shards that it is about to lead, and those whose majority it completes in the order of placement. A follower drops new entries while its node has too many unapplied ones.
+Apart from that, threads share no mutable replication state: they pass immutable values through queues.
+
+A **tick** runs the timeouts, every 5 ms under load. It visits a steady follower only every 100 ms, and when a peer fails (`ReplicaTicker`).

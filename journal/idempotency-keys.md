@@ -62,3 +62,15 @@ uncached filters were read once into the page cache, and seven readers replaced 
   still failed: its simulated client stood for release 0.3.0, which cannot send a key.
 - Three of twenty seeded bugs survived the first scenarios. An automatic snapshot had flushed the keys before one test's fault began, and no scenario
   had runs that outlived their log.
+
+## Implementation in 0.5.0
+
+Every replica adds each settled [idempotency key](../docs/idempotency-keys.md) to a memory table, and writes that as a sorted **run** when it is full and before each snapshot.
+Runs are merged in the background. They are sorted by time first, so a new UUIDv7 or ULID is compared with the newest runs only;
+a random key is tested against each run's Bloom filter. Lookups, merges, the scrub and `inspect` verify each page's checksum.
+
+- Only the leader looks a key up, after its term fence, and an answer ends with its term. The key is reserved from before the lookup until the index has it; repetitions and Resolves wait meanwhile.
+- An entry has 128 bits of its payload's SHA-256 digest, of which the letter case of a [padded counter](../docs/idempotency-keys.md#rules) replaces 16. One from before replicated format 4 has two CRCs, so its repetition is compared with the record while that is retained.
+- Lookups search memory tables too, and a run replaces its sources in one step.
+- A snapshot holds the number of keys, and takes effect once they are durable. Start-up deletes later runs and replays the log.
+- Each run covers a range of that count. With a range missing or damaged, a replica never answers "absent": it transfers its leadership, and fetches the range from a peer.

@@ -28,3 +28,10 @@ records as if they had survived. A replica now offers history only while it matc
 
 Stored commit indexes also exposed a gap: entries that were applied just before a snapshot was installed stayed unsynced after the history was
 complete. Filling the last gap now syncs them.
+
+## Implementation in 0.5.0
+
+`ConflictResolver` handles [lost history](../docs/guarantees.md#lost-history). A leader sends the checksum of the preceding entry until a
+follower has matched one. Where that entry is no longer in memory, and before a snapshot is fetched, the two compare digests
+from storage. `TailSaver` saves uncommitted entries of a lost history, and the replica accepts no replacement until that file is durable.
+`CommitMarks` stores each replica's commit index every 100 ms, so that a restarted replica knows which entries were committed.

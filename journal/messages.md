@@ -60,3 +60,10 @@ The scan of the log exists all the same, as `Backfill`: an upgrade needs it, and
 - State for every pair from the start would take 2.5 GB with 4,096 shards, so it is created on first use.
 - A probe that reached the new leader through the placement was answered, but the deliveries still went to the old one, for good. Three of 18,500 seeds found it, all with
   shards that shared no node. The leader now names itself in answer to a probe.
+
+## Implementation in 0.5.0
+
+On a busy node, a message waits up to 0.25 ms to share a frame with other traffic, and about 1 ms at most to share an entry with a client's command.
+After 250 ms without a receipt, a source sends only probes until the destination says where to continue. The first batch of a pair, and the last of a stream, needs its receipt before the next is sent.
+A pair that was ever used takes about 190 bytes of heap per replica, and no traffic while idle.
+When a pair sends while its backlog is 2 s old, or while its shard's backlog exceeds 4 MiB or an equal share of 16 MiB, its messages are **spilled** into the source's history, in chunks of about 16 KiB, of which the heap keeps about 100 bytes each.

@@ -51,3 +51,13 @@ The 5 s were still exceeded. In the traced trial of seed 9102, one shard's stall
 1.6 s of recovery, 0.4 s until its leader served, and about 1.3 s until the first acknowledgement. That last part is not traced.
 In seed 9111, loading took up to 3.5 s, 37 leaders were elected in the next second, and packet loss on all links then began. Other shards of that run were not traced.
 On `2282a96e`, seed 9102 took 3.9 s to load, 2.7 s more until 39 of 41 shards had leaders, and 2.3 s more until all committed. The two nodes whose traces were read fetched no snapshot.
+
+## Implementation in 0.5.0
+
+The probes already run during the load (`StartupMonitor`), so that the waits overlap it. A loading node answers probes and fetches from its WAL (`StartupDonor`).
+Its peers copy that log, and continue without it 1 s after a majority has loaded. They wait for the end of its load if they need an entry that has left its WAL, or if the WAL lacks the term of its last entry.
+A node that has read its WAL but cannot load its replicas, for example with a wrong `shards`, still answers for 2 s before it exits.
+
+Probes repeat every 100 ms, and every 10 ms for a running voter whose answer is awaited. A fetch asks for up to 64 chunks, and handles late ones as a [catch-up](../docs/architecture.md#catch-up) does (`RecoveryDonor`).
+After each timeout, a donor's chunks use the next of the connections BULK, REPLICATION and CONTROL; a snapshot that a majority needs uses the first two.
+Without a snapshot after 4 s, the replica changes its donor and doubles that time. `raft.RecoveryState` lists the steps.

@@ -185,3 +185,8 @@ On an idle machine, `4e70c746` had stalled for 4.8, 5.4 and 5.4 s with that seed
 
 **Neither change was kept** [at that time](bug-restart-stall-on-eight-cores.md). No run met the limit, and these runs cannot show what either costs at peak. The combination is the one to repeat on an idle machine.
 In its run, about 2.8 s passed between the last election and the end of the stall, and `bench` took 2.0 to 4.4 of the 8 cores during the restart. Deferring catch-up and rebalancing was not tried.
+
+## Implementation in 0.5.0
+
+A record or command counts as at least 128 bytes toward `snapshotIntervalBytes`. Snapshots come sooner, and without pauses between them, while the log that the node would
+replay exceeds both four times that setting and 0.6 times the size of its snapshots. With fewer than six processors, both limits and the snapshot's size count in proportion.

@@ -76,3 +76,10 @@ behind 10 ms links, both gave up their leaders within 0.6 s, and p99 was 11 to 1
 account, had no result, because bench did not finish within 100 s. The nodes logged no election, transfer or slowness between their start and the end of that time.
 
 `workloads/fleet-pause.json`, with 12 million accounts, had longest waits of 139 at the pause and 49 at its end.
+
+## Implementation in 0.5.0
+
+Heartbeats measure each link's round trip and losses, and each node measures how late its event loop runs. A node is **slow** if, for
+half a second, its loop or all of its links are delayed by 5 ms more than twice its peers' delay, or if most of its links keep losing
+heartbeats. A steady round trip of up to 25 ms and a loop that is busy with its own work do not count, and no node is slow unless its
+healthy peers are a majority (`SlownessDetector`). From a delay of 250 ms on, the median link counts instead of the best.

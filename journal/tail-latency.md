@@ -140,3 +140,12 @@ times, a second apart, for 80 to 250 ms. Both runs of a pair had the same pauses
 **This test shows no gain for clients.** The adaptive timeout avoided counted elections in one run of three, and lengthened the
 longest wait by 45 ms in two. The later pauses cost under 18 ms with either timeout, presumably because the node no longer led a
 shard. The adaptive timeout stays for a machine on which all nodes stall, which this test does not cover.
+
+## Implementation in 0.5.0
+
+On Linux, a node divides its processors between event loops and HTTP calls (half), WAL writers (3/16) and all other threads, so that a
+commit does not wait behind a compiler or collector thread. It does so if the machine has four processors for each node on it
+and four more, and suspends the division while its threads wait for processors. While it lasts, a busy event loop polls for up to 0.5 ms
+before it sleeps. `taskset` selects the processors to divide;
+`-Dfencelog.disableAffinity=true` leaves threads to the kernel. `bench` treats its own threads alike. The Java client and the
+embedded cluster set no affinity.

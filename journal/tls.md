@@ -124,3 +124,9 @@ A nightly backup lags by a day of records, so `FencelogConsumerLagging` ignores 
 one would change the replicated state. So a recording rule takes the time at which the lag last fell. Its first version took the latest
 time of any shard and replica: a backup that failed on 39 shards, or the restart of one node, reset it. It now takes the oldest shard, by the median
 of its replicas. `FencelogShardLeaderless` asks the followers too, because one unscraped leader used to fire it.
+
+## Implementation in 0.5.0
+
+A starting node answers calls with `UNAVAILABLE` until it has the revocations of a majority of the nodes; it fetches 256 per round trip, the newest first. After 1 s, its own list counts,
+and it waits for no unreachable node, except that a new or wiped node needs one peer. Once it serves, later fetches delay no call.
+Until it has that majority, it forwards calls only to peers whose revocations it has. A call that waited in its queues is checked again.

@@ -63,3 +63,9 @@ The pool now allocates whenever no file is free, which is one file earlier. Comp
 | 0.4.0 | 50, 112, 54, 56; two more results were garbled |
 
 The stalls are gone from these runs. The remaining gap was not traced. A candidate is that 0.4.0 wrote such entries once, and 0.5.0 writes them twice.
+
+## Implementation in 0.5.0
+
+Under heavy load, releases before 1e01aa45 left an entry's data in its WAL file and stored a reference in the segment. Such a segment is read as it is,
+and pins every WAL file from its first reference to its last. All shards share those files, so a trim of a few shards may free no space at once.
+When a run of files is twice as large as the data that pins it, or 1.25 times when space is low, the pinning segments are rewritten with their data.
