@@ -13,7 +13,7 @@ delayed command abandoned keys that were lost after it was sent, so `AbandonKeys
 A key whose entry was trimmed still counted as new. A second model found that this includes a cancellation that no trim follows, since compaction deletes the entries before the first retained record.
 The scan now counts the keys of the consecutive entries at the end of the log. If a gap starts below them, the leader logs `RecordKeyLoss` first, and absent keys get `HISTORY_LOST`.
 That refuses new keys without a time too, until an operator sets `acceptedKeyLossMillis`. A complete restoration refuses nothing.
-The script showed that clients got `FORBIDDEN` for that setting, because its type was listed as internal instead of as one of format 4. `IncompleteCopyCommandsTest` now sets it.
+The script `key-loss-cannot-be-accepted` showed that clients got `FORBIDDEN` for that setting, because its type was listed as internal instead of as one of format 4. `IncompleteCopyCommandsTest` now sets it.
 
 After that setting, every abandoned key counted as new. An absent UUIDv7 or ULID from before the abandonment now always gets `HISTORY_LOST`, as after a recovery. The cost is that such a key,
 if it was never sent, needs a replay or a new key. `KeyLossScenarioTest.acceptedLossStillRefusesAKeyFromBeforeTheAbandonment` fails without that. On processes: `trimmed-abandoned-key-pays-again --accept-loss --uuid7`.

@@ -7,4 +7,4 @@ On a connection that delivers partial frames, a page read times out only when a 
 
 The cost: such a read can outlast its deadline. An append that needs longer than the request timeout is still sent again, so a slower link needs a higher `requestTimeout`.
 
-`DelayedReadTest` and `SlowUploadTest` fail without the fix. On processes: `tools/reproductions/run subscription-stalls-on-slow-link`.
+`DelayedReadTest` and `SlowUploadTest` fail without the fix. On processes: `tools/reproductions/run subscription-stalls-on-slow-link large-append-stays-unknown-on-slow-link`.

@@ -9,4 +9,4 @@ The guess has become unnecessary: only a key with a time can expire, and [such a
 
 The cost: a key that expired in the lost history under a shorter retention gets `HISTORY_LOST` in place of `KEY_EXPIRED`.
 
-`LostExpiryScenarioTest.keyThatExpiredInTheLostHistoryCannotCommit` shows it. On processes: `tools/reproductions/run opening-expires-keys-by-removed-retention`.
+`LostExpiryScenarioTest.keyThatExpiredInTheLostHistoryCannotCommit` shows it. On processes: `tools/reproductions/run opening-expires-keys-by-removed-retention restore-of-earlier-backup-expires-valid-keys`.

@@ -10,4 +10,4 @@ does neither: its recovery needs the records, and its replays need their keys.
 The cost is one read per node and second while a trim is due, and one per step of a key clock; the shards of one tick share it. Without a reachable metadata shard,
 retention pauses and the disks fill. `fencelog trim` still works then.
 
-`StaleRetentionScenarioTest` and `ClosedShardRetentionScenarioTest` fail without the fix. On processes: `tools/reproductions/run stale-retention-trims-records stale-retention-expires-keys`.
+`StaleRetentionScenarioTest` and `ClosedShardRetentionScenarioTest` fail without the fix. On processes: `tools/reproductions/run stale-retention-trims-records stale-retention-expires-keys closed-shard-expires-keys-before-replay recovery-trims-past-lost-checkpoint`.

@@ -10,7 +10,6 @@ The cost is one `describe` for each such shard.
 A Java subscription with such a generation still waited. After a failed poll with a generation that the metadata does not list for its shard, it now describes the shard,
 and fails with `INVALID_REQUEST` if the shard is current and its generation is earlier. Other subscriptions make no further call.
 
-A model suspected a false loss from the code: if shard 1 is recovered in generation A and then shard 0 in B, `tail --generation A` reports A as discarded on shard 0. That stays.
-If shard 0 was recovered in A too, and its recovery in B started from a copy that predates A, the shard and the metadata end in the same state, and the loss is real. The message now names both causes.
+An earlier generation of another shard still [reports a false loss](bug-tail-reports-false-loss.md).
 
 Tests: `PartialRecoveryTest.tailWith*`, `subscriptionFailsWithAGenerationThatItsShardNeverHad` and the script `tail-omits-shard-of-earlier-generation`.
