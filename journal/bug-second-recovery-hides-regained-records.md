@@ -7,3 +7,6 @@ A manifest stored only what its history shares with the previous backup, and rea
 which it shares more (`RegainedRecords`, 20 bytes for such a shard, after all other fields). A manifest that was written without them is read as before.
 
 `ArchiveAcrossGenerationsTest.readsTrimmedRecordsThatSecondRecoveryRegains` and `tools/reproductions/run second-recovery-hides-regained-archived-records` show it.
+
+Another model found that this fix skipped a shard that had no record in the discarded generation, because the search of earlier backups ended at an empty one.
+`readsRegainedRecordsAfterAGenerationWithoutRecords` and the script `empty-generation-hides-regained-archived-records` show that.

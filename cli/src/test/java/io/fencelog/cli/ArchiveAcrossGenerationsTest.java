@@ -28,6 +28,9 @@ class ArchiveAcrossGenerationsTest {
     @TempDir
     File copy;
 
+    @TempDir
+    File emptyCopy;
+
     private EmbeddedCluster cluster;
 
     @BeforeEach
@@ -37,12 +40,11 @@ class ArchiveAcrossGenerationsTest {
                 .shards(1)
                 .stateMachine("ledger")
                 .start();
+        copyDataDirectory(emptyCopy);
         postDeposits(1, 2, 3);
         createBackup();
         runOnline("trim --shard 0 --before 3 --yes");
-        cluster.stopNode(1);
-        FileUtils.copyDirectory(cluster.getConfig().getNode(1).dataDirectory().toFile(), copy);
-        cluster.startNode(1);
+        copyDataDirectory(copy);
     }
 
     @AfterEach
@@ -97,9 +99,7 @@ class ArchiveAcrossGenerationsTest {
         postDeposits(4, 5);
         createBackup();
         runOnline("trim --shard 0 --before 5 --yes");
-        cluster.stopNode(1);
-        FileUtils.copyDirectory(cluster.getConfig().getNode(1).dataDirectory().toFile(), laterCopy);
-        cluster.startNode(1);
+        copyDataDirectory(laterCopy);
         postDeposits(60);
         createBackup();
         long generation = restoreCopy();
@@ -122,6 +122,17 @@ class ArchiveAcrossGenerationsTest {
     }
 
     @Test
+    void readsRegainedRecordsAfterAGenerationWithoutRecords() throws Exception {
+        for (File source : List.of(emptyCopy, copy)) {
+            long generation = restoreCopy(source);
+            runOnline("backup create --keep-checkpoint --generation " + generation + " --to " + backups);
+        }
+
+        assertThat(readAmounts("")).containsExactly(1, 2, 3);
+        runCommand(0, "backup verify " + backups);
+    }
+
+    @Test
     void runThatFailsWithHistoryLostDeletesKeptCheckpoint() throws Exception {
         postDeposits(40);
         createBackup();
@@ -132,6 +143,12 @@ class ArchiveAcrossGenerationsTest {
         runCommand(1, "backup create --to " + backups + " --timeout 1m --servers " + cluster.getServers());
 
         assertThat(CommandRunner.captureOutput(0, listCommand)).doesNotContain("fencelog-backup");
+    }
+
+    private void copyDataDirectory(File destination) throws IOException {
+        cluster.stopNode(1);
+        FileUtils.copyDirectory(cluster.getConfig().getNode(1).dataDirectory().toFile(), destination);
+        cluster.startNode(1);
     }
 
     private long restoreCopy() throws Exception {

@@ -164,7 +164,7 @@ public final class BackupJob {
             int shard, long generation, BackupManifest manifest, Consumer<HistoryLostException> lossListener) {
         BackupManifest.ShardCut last = manifest.cuts().get(shard);
         return querySurvivingOffset(shard, generation, last, lossListener).thenCompose(offset -> {
-            if (offset == 0 && last.generation() != 0 && last.endOffset() != 0) {
+            if (offset == 0 && last.generation() != 0 && (last.endOffset() != 0 || last.generation() != generation)) {
                 return findInheritedOffset(shard, generation, manifest);
             }
             if (last.generation() != generation) {
