@@ -15,5 +15,6 @@ Rejected: omitting the orphan from the audit. That needs a scan of the payer's l
 A marker precedes its append, so a refused append blocks the other key too, and two unidentified orphans with equal debits look like one. A new key then posts the debit.
 
 **Limit.** Without the credit, two debits that differ in their memo or suspense account both commit. The surviving files are then those of two different orphans, which need both. `replayed-missing-debit-repeats-correction --trim --other-account` shows it.
+By the code, a debit that an earlier release posted has no marker, so its other kind of key commits too. That was not run.
 
 **Tests.** `missingDebitIsPostedUnderOneOfItsTwoKeys` and `equalMissingDebitsOfAnUnidentifiedOrphanArePostedOnce` in `RepeatedRecoveryTest` fail without the fix, as do `audit-orders-second-missing-debit` and `replayed-missing-debit-repeats-correction`.

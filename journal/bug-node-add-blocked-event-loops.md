@@ -1,4 +1,4 @@
-# `node add` blocked the event loops
+# Partly open: `node add` blocked the event loops
 
 A model found this in an independent test of consensus. With 4,096 shards in three zones, adding a node stopped all writes for about 20 s.
 
@@ -20,3 +20,4 @@ On three processors, the script does not reach the addition. Its five nodes use 
 1e01aa45 completed the set-up in one such run, with 0.2 to 2.6 s per append, and showed the bug. The cause of the difference is not established; each write now takes one more round trip.
 Collecting the status took 42 of a node's 157 profile samples. With a status every second the nodes became healthy sooner, but the set-up still timed out, so the interval is unchanged.
 On eight processors of a busy machine, d9ae68b5 passed its one run, with loop lags of 1.5 to 2.3 s. But no write of the script committed within its 2 s for 13.3 s.
+The script checks only the loop lag, so no expected failure covers that stall.
