@@ -7,7 +7,6 @@ import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.CommandCursor;
 import io.fencelog.protocol.LittleEndian;
 import io.fencelog.protocol.ReplicatedFormat;
-import io.fencelog.replica.OutputHash;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInput;
 import java.io.DataOutput;

@@ -1,4 +1,4 @@
-package io.fencelog.replica;
+package io.fencelog.replica.messages;
 
 import io.fencelog.api.table.Hashing;
 import io.fencelog.protocol.LittleEndian;
