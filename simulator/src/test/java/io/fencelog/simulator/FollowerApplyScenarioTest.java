@@ -23,10 +23,13 @@ class FollowerApplyScenarioTest extends Scenario {
         CompletableFuture<Reply> page = sendCall(2, new Request.Read(0, 1, 1024, 0, 0));
         events.runFor(10);
         callWithRetries(new Request.TransferLeader(1), SHARD);
+        ActiveFault lag = network.dropPackets(packet -> packet.receiverId() == 2
+                && (packet.message() instanceof RaftMessage.AppendEntries
+                        || packet.message() instanceof RaftMessage.ResultQuery));
         commitPayments(1);
         long lastIndex = getLog(1).getCommitIndex();
-        // A leader sends no entries to a node whose disk hangs.
         deliverEntries(2, lastIndex, lastIndex);
+        assertThat(getReplica(2).getAppliedIndex()).isLessThan(lastIndex);
 
         simulation.waitUntil("entries-applied", () -> {
             assertThat(getReplica(2).isStateLent()).isFalse();
@@ -34,6 +37,7 @@ class FollowerApplyScenarioTest extends Scenario {
         });
 
         assertThat(page).isNotDone();
+        lag.heal();
         hungDisk.heal();
         assertThat(awaitReply(page)).isInstanceOf(Reply.Entries.class);
         commitPayments(1);
