@@ -7,7 +7,7 @@ That leader now logs a `StoreKey` for every unexpired key of its retained entrie
 The index already keeps the later entry of a repeated key. An entry that has a `StoreKey` is from after the upgrade, and is not repeated, so an interrupted restoration does not double the work of the next.
 A restoration by each node was not built: a trim may precede that node's first term.
 
-The cost, once, and only on a shard whose leader has such a run: a command and an index entry per retained key, while absent keys get `UNAVAILABLE`. A leader change starts it again. It was not measured on a large shard.
+The cost, once, and only on a shard whose leader has such a run: a command and an index entry per retained key, while absent keys get `UNAVAILABLE`. A leader change starts it again. In one run with 800,000 keys on three busy processors, that took 62 s, and the index grew from 37 to 74 MB.
 
 `KeyLossScenarioTest.keysThatAnEarlierReleaseAbandonedOnlyOnAFollowerAreRestored` fails without the fix. On processes: `tools/reproductions/run key-abandoned-on-second-replica-pays-again`.
 
