@@ -42,6 +42,21 @@ The median p99 of `production` is 14% higher. No run attributes that to one fix.
 
 The keyed `production` workload takes four times as long, which no run attributes to one fix. Before queries were confirmed, c116dceb had a peak p50 of 1.48, 1.32 and 1.46 ms, against 0.99, 1.02 and 0.98.
 
+## The last code of 0.5.0
+
+1e01aa45 and d9ae68b5 ran the peak workload alternately for 50 s. In three runs the host withheld much processor time, so only the others compare the releases.
+
+| measure | 1e01aa45 | d9ae68b5 |
+| --- | --- | --- |
+| processor time withheld, s | 116, 193, 7 | 224, 2, 3 |
+| commit p50, ms | 2.2, 1.79, 1.06 | 4.97, 1.70, 1.90 |
+| commit p99, ms | 8.7, 7.0, 3.3 | 43.9, 3.7, 4.2 |
+| commit p99.9, ms | 13.5, 11.3, 7.5 | 61.5, 7.4, 7.9 |
+| credit p99, ms | 14.0, 11.4, 6.5 | 83.3, 7.7, 8.7 |
+| server cores | 6.97, 7.06, 7.37 | 5.77, 6.83, 6.78 |
+
+On such a machine, 74d6e0ed passed each of the 13 `chaos` scenarios once at full size. The longest stall was 2.8 s, in `trimmed-verdicts`.
+
 ## Restarts on 8 cores
 
 Replies and messages now wait until [a majority has computed them](bug-diverged-leader-answers.md). These runs precede and follow that fix and several others; they did not alternate.
