@@ -4,17 +4,22 @@ import io.fencelog.api.StateMachine;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.EntryDigest;
 import io.fencelog.protocol.LogEntry;
+import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.StateDigest;
-import java.io.DataInput;
+import java.io.DataInputStream;
 import java.io.IOException;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The state hash at the latest {@link Command.CheckHash}, which nodes compare outside the log. */
-public final class HashCheck {
+public final class HashCheck implements StateSection {
+    private final LongSupplier stateHashSupplier;
     private StateDigest digest = new StateDigest(0, 0, EntryDigest.NO_CHECKSUM, 0);
     private boolean differsFromLoggedHash;
 
-    HashCheck() {}
+    HashCheck(LongSupplier stateHashSupplier) {
+        this.stateHashSupplier = stateHashSupplier;
+    }
 
     /** Returns null until this object has applied a check. The hash in a snapshot is no evidence about the restored state. */
     public @Nullable StateDigest findDigest() {
@@ -31,17 +36,25 @@ public final class HashCheck {
         return differsFromLoggedHash;
     }
 
-    void apply(Command.CheckHash command, LogEntry entry, long stateHash) {
-        differsFromLoggedHash = command.index() == digest.index() && command.stateHash() != digest.stateHash();
-        digest = new StateDigest(
-                entry.index(), entry.term(), EntryDigest.of(entry).checksum(), stateHash);
+    @Override
+    public void addCommands(CommandTable commands) {
+        commands.addWithEntry(Command.CheckHash.class, this::recordHash);
     }
 
-    StateMachine.Snapshot snapshot() {
+    private Reply recordHash(Command.CheckHash command, LogEntry entry) {
+        differsFromLoggedHash = command.index() == digest.index() && command.stateHash() != digest.stateHash();
+        digest = new StateDigest(
+                entry.index(), entry.term(), EntryDigest.of(entry).checksum(), stateHashSupplier.getAsLong());
+        return new Reply.Done();
+    }
+
+    @Override
+    public StateMachine.Snapshot snapshot() {
         return StateMachine.Snapshot.ofLongs(digest.index(), digest.stateHash());
     }
 
-    void restore(DataInput input) throws IOException {
+    @Override
+    public void restore(DataInputStream input) throws IOException {
         digest = new StateDigest(input.readLong(), 0, EntryDigest.NO_CHECKSUM, input.readLong());
     }
 }

@@ -1,17 +1,27 @@
 package io.fencelog.replica.state;
 
 import io.fencelog.api.StateMachine;
+import io.fencelog.protocol.Command;
 import io.fencelog.protocol.ReplicatedFormat;
-import java.io.DataInput;
+import io.fencelog.protocol.Reply;
+import java.io.DataInputStream;
 import java.io.IOException;
 
 /** The replicated versions of a shard. A replica halts instead of applying entries under a version that it lacks. */
-final class Versions {
+final class Versions implements StateSection {
     private final int supportedMachineVersion;
+    private final Listener listener;
     private int formatVersion = ReplicatedFormat.V1;
     private int machineVersion = 1;
 
-    Versions(int supportedMachineVersion) {
+    @FunctionalInterface
+    interface Listener {
+        /** See {@link StateSection#onVersionsRaised}. */
+        void onVersionsRaised(int previousFormatVersion, int previousMachineVersion);
+    }
+
+    Versions(int supportedMachineVersion, Listener listener) {
+        this.listener = listener;
         this.supportedMachineVersion = supportedMachineVersion;
     }
 
@@ -23,18 +33,37 @@ final class Versions {
         return machineVersion;
     }
 
-    void raise(long newFormatVersion, long newMachineVersion) {
+    boolean hasFormat(int minFormatVersion) {
+        return formatVersion >= minFormatVersion;
+    }
+
+    @Override
+    public void addCommands(CommandTable commands) {
+        commands.add(Command.RaiseVersion.class, this::applyRaise);
+    }
+
+    private Reply applyRaise(Command.RaiseVersion command) {
+        int previousFormatVersion = formatVersion;
+        int previousMachineVersion = machineVersion;
+        raise(command.formatVersion(), command.machineVersion());
+        listener.onVersionsRaised(previousFormatVersion, previousMachineVersion);
+        return new Reply.Done();
+    }
+
+    private void raise(long newFormatVersion, long newMachineVersion) {
         checkSupported("formatVersion", newFormatVersion, ReplicatedFormat.CURRENT);
         checkSupported("machineVersion", newMachineVersion, supportedMachineVersion);
         formatVersion = (int) Math.max(formatVersion, newFormatVersion);
         machineVersion = (int) Math.max(machineVersion, newMachineVersion);
     }
 
-    StateMachine.Snapshot snapshot() {
+    @Override
+    public StateMachine.Snapshot snapshot() {
         return StateMachine.Snapshot.ofLongs(formatVersion, machineVersion);
     }
 
-    void restore(DataInput input) throws IOException {
+    @Override
+    public void restore(DataInputStream input) throws IOException {
         raise(input.readLong(), input.readLong());
     }
 
