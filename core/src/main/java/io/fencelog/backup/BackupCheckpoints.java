@@ -1,7 +1,7 @@
 package io.fencelog.backup;
 
 import io.fencelog.api.Limits;
-import io.fencelog.replica.CheckpointQuota;
+import io.fencelog.replica.serve.CheckpointQuota;
 import java.util.HexFormat;
 
 /**

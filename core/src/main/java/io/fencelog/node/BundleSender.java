@@ -4,7 +4,7 @@ import io.fencelog.protocol.EntrySlice;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.TrafficClass;
-import io.fencelog.replica.PeerNetwork;
+import io.fencelog.replica.core.PeerNetwork;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;

@@ -2,8 +2,8 @@ package io.fencelog.node;
 
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Reply;
-import io.fencelog.replica.CheckpointQuota;
 import io.fencelog.replica.Replica;
+import io.fencelog.replica.serve.CheckpointQuota;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -3,7 +3,7 @@ package io.fencelog.node;
 import io.fencelog.protocol.Membership;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.TimeSource;
-import io.fencelog.replica.TimestampSource;
+import io.fencelog.replica.core.TimestampSource;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;

@@ -2,8 +2,8 @@ package io.fencelog.node;
 
 import io.fencelog.node.flow.TimeSlice;
 import io.fencelog.protocol.TimeSource;
-import io.fencelog.replica.ApplyWorkers;
 import io.fencelog.replica.Replica;
+import io.fencelog.replica.core.ApplyWorkers;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
@@ -75,7 +75,7 @@ final class FollowerApplyQueue {
         unappliedBytes = workerBytes + countUnappliedBytes(loopReplicas);
     }
 
-    /** See {@link io.fencelog.replica.ReplicaHost#getUnappliedBytes}. */
+    /** See {@link io.fencelog.replica.core.ReplicaHost#getUnappliedBytes}. */
     long getUnappliedBytes() {
         return unappliedBytes;
     }

@@ -13,7 +13,7 @@ import io.fencelog.protocol.TimeSource;
 import io.fencelog.protocol.admin.MetadataChange;
 import io.fencelog.raft.LogStatus;
 import io.fencelog.replica.Replica;
-import io.fencelog.replica.TimestampSource;
+import io.fencelog.replica.core.TimestampSource;
 import io.fencelog.storage.LostHistory;
 import java.util.ArrayDeque;
 import java.util.HashSet;

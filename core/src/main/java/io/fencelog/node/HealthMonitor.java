@@ -4,7 +4,7 @@ import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Health;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.replica.Replica;
-import io.fencelog.replica.Tuning;
+import io.fencelog.replica.core.Tuning;
 import io.fencelog.storage.ReserveLevel;
 import io.fencelog.storage.Storage;
 import java.util.Collection;

@@ -5,7 +5,7 @@ import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.Setting;
 import io.fencelog.raft.Leadership;
 import io.fencelog.replica.Replica;
-import io.fencelog.replica.Tuning;
+import io.fencelog.replica.core.Tuning;
 import java.util.List;
 import java.util.Map;
 

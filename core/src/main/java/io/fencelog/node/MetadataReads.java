@@ -4,7 +4,7 @@ import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.codec.MetadataCodec;
-import io.fencelog.replica.ReplicaHost;
+import io.fencelog.replica.core.ReplicaHost;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

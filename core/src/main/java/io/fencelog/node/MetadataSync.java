@@ -6,7 +6,7 @@ import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.ShardLeader;
 import io.fencelog.protocol.TrafficClass;
-import io.fencelog.replica.PeerNetwork;
+import io.fencelog.replica.core.PeerNetwork;
 import java.util.List;
 import java.util.stream.Stream;
 

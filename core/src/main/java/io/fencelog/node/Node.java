@@ -27,15 +27,17 @@ import io.fencelog.protocol.Setting;
 import io.fencelog.protocol.ShardLeader;
 import io.fencelog.protocol.admin.MetadataChange;
 import io.fencelog.raft.RaftContext;
-import io.fencelog.replica.Admission;
-import io.fencelog.replica.LostKeyDonor;
 import io.fencelog.replica.Replica;
-import io.fencelog.replica.ReplicaContext;
-import io.fencelog.replica.ReplicaHost;
-import io.fencelog.replica.StateGrowth;
-import io.fencelog.replica.StateVerifier;
-import io.fencelog.replica.TimestampSource;
-import io.fencelog.replica.Tuning;
+import io.fencelog.replica.ReplicaOwner;
+import io.fencelog.replica.core.Admission;
+import io.fencelog.replica.core.ReplicaContext;
+import io.fencelog.replica.core.ReplicaCore;
+import io.fencelog.replica.core.ReplicaHost;
+import io.fencelog.replica.core.StateGrowth;
+import io.fencelog.replica.core.StateVerifier;
+import io.fencelog.replica.core.TimestampSource;
+import io.fencelog.replica.core.Tuning;
+import io.fencelog.replica.transfer.LostKeyDonor;
 import io.fencelog.storage.LostHistory;
 import io.fencelog.storage.Storage;
 import java.util.LinkedHashSet;
@@ -92,7 +94,8 @@ public final class Node {
     private final MembershipReconciler reconciler;
     private final HeartbeatSender heartbeats;
     private final MetadataSync metadataSync;
-    private final MetadataReads metadataReads = new MetadataReads(new Host());
+    private final Host host = new Host();
+    private final MetadataReads metadataReads = new MetadataReads(host);
     private final RaftDispatcher raftDispatcher;
     private final ShardMaintenance maintenance;
     private final SnapshotScheduler snapshots;
@@ -257,7 +260,7 @@ public final class Node {
                 tuning.chunkBytes(),
                 tuning.logCacheBytes());
         replicaContext = new ReplicaContext(
-                new Host(),
+                host,
                 raftContext,
                 tuning,
                 environment.network(),
@@ -266,7 +269,7 @@ public final class Node {
                 admission,
                 environment.storage().getScheduler(),
                 environment.formatVersion());
-        ReplicaLoader.loadAll(replicaContext, environment.storage(), recoveryExecutor)
+        ReplicaLoader.loadAll(host, replicaContext, environment.storage(), recoveryExecutor)
                 .forEach(replicas::add);
         divergence.onReplicasLoaded();
         commitMarks = new CommitMarks(environment.storage(), replicas);
@@ -555,6 +558,7 @@ public final class Node {
                 replicas.add(new Replica(
                         shard,
                         environment.random().nextLong(),
+                        host,
                         replicaContext,
                         environment.storage().createShard(shard),
                         false));
@@ -569,7 +573,7 @@ public final class Node {
         }
     }
 
-    private final class Host implements ReplicaHost {
+    private final class Host implements ReplicaHost, ReplicaOwner {
         @Override
         public ClusterMetadata getMetadata() {
             return metadataStore.getMetadata();
@@ -596,7 +600,7 @@ public final class Node {
         }
 
         @Override
-        public @Nullable String findStateRefusal(Replica replica, StateGrowth growth) {
+        public @Nullable String findStateRefusal(ReplicaCore replica, StateGrowth growth) {
             return stateLimit.findRefusal(replica, growth);
         }
 

@@ -6,8 +6,8 @@ import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.ShardLeader;
 import io.fencelog.protocol.TimeSource;
 import io.fencelog.protocol.TrafficClass;
-import io.fencelog.replica.PeerNetwork;
 import io.fencelog.replica.Replica;
+import io.fencelog.replica.core.PeerNetwork;
 import org.jspecify.annotations.Nullable;
 
 /** Connects message delivery to the node's replicas, peers and state limit. */

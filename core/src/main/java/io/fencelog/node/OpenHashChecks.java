@@ -3,7 +3,7 @@ package io.fencelog.node;
 import io.fencelog.protocol.HashVote;
 import io.fencelog.protocol.StateDigest;
 import io.fencelog.raft.LogBase;
-import io.fencelog.replica.StateVerifier.Confirmation;
+import io.fencelog.replica.core.StateVerifier.Confirmation;
 import io.fencelog.replica.state.HashCheck;
 import java.util.Collection;
 import java.util.Comparator;

@@ -1,8 +1,8 @@
 package io.fencelog.node;
 
 import io.fencelog.protocol.LittleEndian;
-import io.fencelog.replica.IndexRange;
 import io.fencelog.replica.Replica;
+import io.fencelog.replica.core.IndexRange;
 import io.fencelog.storage.NodeValue;
 import io.fencelog.storage.Storage;
 import java.nio.ByteBuffer;

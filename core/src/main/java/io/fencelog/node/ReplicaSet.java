@@ -92,7 +92,7 @@ final class ReplicaSet {
     long getLongestConfirmationDelayMillis() {
         long delayMillis = 0;
         for (Replica replica : all) {
-            delayMillis = Math.max(delayMillis, replica.getConfirmationDelayMillis());
+            delayMillis = Math.max(delayMillis, replica.getConfirmation().getBacklogDelayMillis());
         }
         return delayMillis;
     }

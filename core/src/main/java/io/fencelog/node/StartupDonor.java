@@ -6,7 +6,7 @@ import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.Membership;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.TrafficClass;
-import io.fencelog.replica.PeerNetwork;
+import io.fencelog.replica.core.PeerNetwork;
 import io.fencelog.storage.CommitMark;
 import io.fencelog.storage.StoredLog;
 import java.util.ArrayList;

@@ -2,7 +2,8 @@ package io.fencelog.node;
 
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.replica.Replica;
-import io.fencelog.replica.StateGrowth;
+import io.fencelog.replica.core.ReplicaCore;
+import io.fencelog.replica.core.StateGrowth;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -125,7 +126,7 @@ final class StateLimit {
 
     /** A record affects the members of its shard. An epoch is opened on every shard, so it affects all peers. */
     @Nullable
-    String findRefusal(Replica replica, StateGrowth growth) {
+    String findRefusal(ReplicaCore replica, StateGrowth growth) {
         if (refusalMasksByNode.isEmpty()) {
             return null;
         }

@@ -3,7 +3,7 @@ package io.fencelog.node;
 import io.fencelog.node.delivery.DeliveryStatus;
 import io.fencelog.protocol.Setting;
 import io.fencelog.replica.Replica;
-import io.fencelog.replica.Tuning;
+import io.fencelog.replica.core.Tuning;
 import io.fencelog.storage.LostHistoryFile;
 import io.fencelog.storage.Storage;
 import java.util.ArrayList;

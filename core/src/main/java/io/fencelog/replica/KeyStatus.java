@@ -1,5 +1,6 @@
 package io.fencelog.replica;
 
+import io.fencelog.replica.dataloss.OrphanStatus;
 import io.fencelog.replica.state.KeyState;
 import io.fencelog.replica.state.RecoveryStage;
 import io.fencelog.storage.keys.KeyIndex;

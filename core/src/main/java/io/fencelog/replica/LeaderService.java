@@ -9,10 +9,31 @@ import io.fencelog.protocol.Request;
 import io.fencelog.protocol.admin.MetadataChange;
 import io.fencelog.raft.Leader;
 import io.fencelog.raft.RaftLog;
+import io.fencelog.replica.confirm.Confirmation;
+import io.fencelog.replica.core.AppliedState;
+import io.fencelog.replica.core.ReplicaContext;
+import io.fencelog.replica.core.ReplicaCore;
+import io.fencelog.replica.dataloss.DataLossService;
+import io.fencelog.replica.dataloss.KeyLossFilter;
+import io.fencelog.replica.serve.BackupCuts;
+import io.fencelog.replica.serve.BackupDonor;
+import io.fencelog.replica.serve.CheckpointRequests;
+import io.fencelog.replica.serve.DeliveryWaits;
+import io.fencelog.replica.serve.DestinationChecks;
+import io.fencelog.replica.serve.GrowthFilter;
+import io.fencelog.replica.serve.KeyExpiry;
+import io.fencelog.replica.serve.KeyRequests;
+import io.fencelog.replica.serve.LeaderTask;
+import io.fencelog.replica.serve.ProposalQueue;
+import io.fencelog.replica.serve.ReadQueue;
+import io.fencelog.replica.serve.RequestHandlers;
+import io.fencelog.replica.serve.RequestValidator;
+import io.fencelog.replica.serve.SessionOpener;
+import io.fencelog.replica.serve.SessionRequests;
 import io.fencelog.replica.state.ShardState;
-import io.fencelog.storage.segment.HistoryGap;
+import io.fencelog.replica.transfer.CatchUp;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,52 +43,76 @@ final class LeaderService {
     final ProposalQueue proposals;
     final ReadQueue reads;
     final DeliveryWaits deliveryWaits;
-    final KeyExpiry keyExpiry;
-    final KeyAbandonment keyAbandonment;
-    final SpellingScan spellingScan;
-    final LostKeyImport lostKeys;
-    final OrphanSearch orphans;
-    final OpeningReport openingReport;
-    final BackupCuts backupCuts;
-    private final BackupDonor backupDonor;
+    final DataLossService dataLoss;
 
-    private final Replica replica;
+    private final ReplicaCore replica;
     private final RaftLog log;
     private final ShardState state;
+    private final Confirmation confirmation;
     private final RequestValidator validator;
-    private final SessionOpener opener;
     private final SessionRequests sessions;
     private final KeyRequests keys;
-    private final OrphanFilter orphanFilter;
-    private final GrowthFilter growth;
     private final DestinationChecks destinations;
-    private final CheckpointRequests checkpoints;
+    private final BackupCuts backupCuts;
+    private final BackupDonor backupDonor;
+    private final List<LeaderTask> tasks = new ArrayList<>();
+    private final RequestHandlers handlers = new RequestHandlers(this::proposeOrRead);
 
-    LeaderService(Replica replica, ReplicaContext context, AppliedState applied, Leader leader) {
+    LeaderService(
+            ReplicaCore replica,
+            ReplicaContext context,
+            AppliedState applied,
+            Leader leader,
+            CatchUp catchUp,
+            Confirmation confirmation) {
         this.leader = leader;
         this.replica = replica;
+        this.confirmation = confirmation;
         log = replica.getRaft().getLog();
         state = applied.state;
         validator = new RequestValidator(
                 replica.getShard(), context.host().getMetadata().shardCount());
         proposals = new ProposalQueue(context, leader, log, state);
         reads = new ReadQueue(context, applied, leader, log);
-        checkpoints = new CheckpointRequests(applied.state, proposals, reads);
-        opener = new SessionOpener(replica.getShard(), context.host(), proposals, replica::requestFlush);
-        growth = new GrowthFilter(replica, context.host());
+        CheckpointRequests checkpoints = new CheckpointRequests(applied.state, proposals, reads);
+        SessionOpener opener = new SessionOpener(replica.getShard(), context.host(), proposals, replica::requestFlush);
+        GrowthFilter growth = new GrowthFilter(replica, context.host());
         sessions = new SessionRequests(replica, context, applied, proposals, opener, growth);
-        keys = new KeyRequests(replica, context, proposals, growth);
-        openingReport = new OpeningReport(replica, context);
-        orphans = new OrphanSearch(replica, context, proposals, keys);
-        orphanFilter = new OrphanFilter(replica, context, proposals, keys, sessions, orphans);
-        keyExpiry = new KeyExpiry(replica, context, proposals);
-        keyAbandonment = new KeyAbandonment(replica, context, proposals);
-        spellingScan = new SpellingScan(replica, context, proposals);
-        lostKeys = new LostKeyImport(replica, context, proposals);
+        keys = new KeyRequests(replica, context, proposals, growth, new KeyLossFilter(replica, context));
+        KeyExpiry keyExpiry = new KeyExpiry(replica, context, proposals);
+        dataLoss = new DataLossService(replica, context, catchUp, confirmation, proposals, keys, keyExpiry, sessions);
         destinations = new DestinationChecks(replica, context);
         deliveryWaits = new DeliveryWaits(replica, context, applied);
         backupCuts = new BackupCuts(replica, context, proposals, reads);
-        backupDonor = new BackupDonor(replica);
+        backupDonor = new BackupDonor(replica, catchUp.getDonor());
+
+        tasks.addAll(List.of(destinations, deliveryWaits, opener, checkpoints, keys, keyExpiry));
+        tasks.addAll(dataLoss.getTasks());
+        tasks.add(backupCuts);
+
+        handlers.addReplayable(Command.Append.class, this::checkAndAppend);
+        handlers.addReplayable(Command.Resolve.class, this::resolve);
+        handlers.add(Request.LookUpKey.class, this::lookUpKey);
+        handlers.add(Command.GrantEpoch.class, sessions::grantEpoch);
+        handlers.add(Command.Open.class, sessions::open);
+        handlers.add(Command.Close.class, sessions::close);
+        handlers.add(Command.SetCheckpoint.class, checkpoints::add);
+        handlers.add(Command.Administer.class, this::administer);
+        handlers.add(Command.Trim.class, this::trim);
+        handlers.add(Command.RestartStream.class, this::restartStream);
+        handlers.add(Request.AwaitDelivery.class, deliveryWaits::awaitAtSource);
+        handlers.add(Request.AwaitReceipt.class, deliveryWaits::awaitReceipt);
+        handlers.add(
+                Request.CheckGrowth.class, (check, callback) -> callback.accept(growth.findGrowingMessages(check)));
+        handlers.add(BackupRequest.class, this::serveBackup);
+        handlers.add(Request.TransferLeader.class, (transfer, callback) -> serveTransfer(transfer.nodeId(), callback));
+        dataLoss.addHandlers(handlers);
+    }
+
+    void tick() {
+        reads.servePolls();
+        confirmation.tick();
+        tasks.forEach(LeaderTask::tick);
     }
 
     void serve(Request request, Consumer<Reply> callback) {
@@ -81,7 +126,7 @@ final class LeaderService {
     private void serve(Request request, boolean isReplay, Consumer<Reply> callback) {
         if (!isReplay && request instanceof Command.AbandonRecords command) {
             // Precedes the next check: a confirmed copy awaits its learners, which cannot vote while they have a gap.
-            abandonRecords(command, callback);
+            dataLoss.abandonRecords(command, callback);
             return;
         }
         if (replica.isAwaitingGeneration()) {
@@ -98,107 +143,68 @@ final class LeaderService {
             callback.accept(new Reply.Failure(ErrorCode.INVALID_REQUEST, String.valueOf(exception.getMessage())));
             return;
         }
-        if (request instanceof Command.Append append) {
-            DestinationChecks.Appender appender =
-                    (checked, refusal, consumer) -> append(checked, refusal, isReplay, consumer);
-            destinations.append(append, appender, callback);
-        } else if (request instanceof Command command && !state.supports(command.getType())) {
+        if (request instanceof Command command && !state.supports(command.getType())) {
             callback.accept(state.createUnsupportedFailure(command.getType()));
-        } else if (request instanceof Command.Resolve resolve
-                && resolve.session().isMessageStream()) {
-            deliveryWaits.awaitAtDestination(resolve, callback);
-        } else if (request instanceof Command.Administer administer
-                && MetadataChange.getMinFormatVersion(administer.change()) > state.getFormatVersion()) {
-            callback.accept(new Reply.Failure(
-                    ErrorCode.UNAVAILABLE, "this change needs release 0.4.0 on every replica of the metadata shard"));
-        } else if (request instanceof Command.Resolve resolve
-                && resolve.session().isKeyed()) {
-            keys.resolve(resolve, isReplay, callback);
-        } else if (request instanceof Command.ReconcileKeys reconciliation) {
-            reconcileKeys(reconciliation, reconciliation.generation(), Set.of(), callback);
-        } else if (request instanceof Command.OpenShard opening) {
-            openShard(opening, callback);
-        } else if (request instanceof Command.AbandonKeys abandonment) {
-            keyAbandonment.abandonKeys(abandonment, callback);
-        } else if (request instanceof Command.Trim && spellingScan.blocksTrims()) {
-            callback.accept(spellingScan.createTrimRefusal());
-        } else if (request instanceof Command.Trim && keyAbandonment.blocksTrims()) {
-            callback.accept(new Reply.Failure(
-                    ErrorCode.UNAVAILABLE,
-                    "a trim waits until the leader has restored the abandoned idempotency keys from the records"));
-        } else if (request instanceof Command.FinishOrphans finish) {
-            orphans.skipOrphans(finish, callback);
-        } else if (request instanceof Command.RestartStream && backupCuts.isHoldingMessages()) {
-            callback.accept(new Reply.Failure(
-                    ErrorCode.UNAVAILABLE, "a backup holds the messages of shard=" + replica.getShard()));
-        } else if (request instanceof Request.LookUpKey lookup) {
-            lookUpKey(lookup, callback);
-        } else if (request instanceof Command.Resolve resolve) {
-            sessions.resolve(resolve, callback);
-        } else if (request instanceof Command.GrantEpoch grant) {
-            sessions.grantEpoch(grant, callback);
-        } else if (request instanceof Command.Open open) {
-            sessions.open(open, callback);
-        } else if (request instanceof Command.Close close) {
-            sessions.close(close, callback);
-        } else if (request instanceof Command.SetCheckpoint change) {
-            checkpoints.add(change, callback);
-        } else if (request instanceof Command command) {
-            proposals.add(command, callback);
-        } else if (request instanceof Request.AwaitDelivery delivery) {
-            deliveryWaits.awaitAtSource(delivery, callback);
-        } else if (request instanceof Request.AwaitReceipt receipt) {
-            deliveryWaits.awaitReceipt(receipt, callback);
-        } else if (request instanceof Request.CheckGrowth check) {
-            callback.accept(growth.findGrowingMessages(check));
-        } else if (request instanceof BackupRequest backup) {
-            serveBackup(backup, callback);
-        } else if (request instanceof Request.TransferLeader transfer) {
-            serveTransfer(transfer.nodeId(), callback);
         } else {
-            reads.add(request, callback);
+            handlers.handleRequest(request, isReplay, callback);
         }
     }
 
     /** Answers every waiting request. Proposed commands may still commit under the next leader. */
     void stop(Reply.Failure failure) {
-        destinations.failAll(failure);
-        deliveryWaits.failAll(failure);
-        opener.failAll(failure);
-        checkpoints.failAll(failure);
-        keys.failAll(failure);
-        keyAbandonment.failAll(failure);
+        tasks.forEach(task -> task.failAll(failure));
         proposals.failAll(failure);
         reads.failAll(failure);
     }
 
-    private void openShard(Command.OpenShard opening, Consumer<Reply> callback) {
-        reconcileKeys(opening, opening.generation(), opening.parseLostNodeIds(), reply -> {
-            Reply refusal = reply instanceof Reply.Done
-                    ? state.getKeys().findIgnoredTime(replica.getShard(), opening.newKeysSinceMillis())
-                    : null;
-            callback.accept(refusal == null ? reply : refusal);
-        });
+    private void proposeOrRead(Request request, Consumer<Reply> callback) {
+        if (request instanceof Command command) {
+            proposals.add(command, callback);
+        } else {
+            reads.add(request, callback);
+        }
     }
 
-    private void reconcileKeys(Command command, long generation, Set<Integer> lostNodeIds, Consumer<Reply> callback) {
-        Reply.Failure refusal = lostKeys.findOpeningRefusal(lostNodeIds);
+    private void checkAndAppend(Command.Append append, boolean isReplay, Consumer<Reply> callback) {
+        DestinationChecks.Appender appender =
+                (checked, refusal, consumer) -> append(checked, refusal, isReplay, consumer);
+        destinations.append(append, appender, callback);
+    }
+
+    private void resolve(Command.Resolve resolve, boolean isReplay, Consumer<Reply> callback) {
+        if (resolve.session().isMessageStream()) {
+            deliveryWaits.awaitAtDestination(resolve, callback);
+        } else if (resolve.session().isKeyed()) {
+            keys.resolve(resolve, isReplay, callback);
+        } else {
+            sessions.resolve(resolve, callback);
+        }
+    }
+
+    private void administer(Command.Administer administer, Consumer<Reply> callback) {
+        if (MetadataChange.getMinFormatVersion(administer.change()) > state.getFormatVersion()) {
+            callback.accept(new Reply.Failure(
+                    ErrorCode.UNAVAILABLE, "this change needs release 0.4.0 on every replica of the metadata shard"));
+        } else {
+            proposals.add(administer, callback);
+        }
+    }
+
+    private void trim(Command.Trim trim, Consumer<Reply> callback) {
+        Reply.Failure refusal = dataLoss.findTrimRefusal();
         if (refusal == null) {
-            keyExpiry.restoreHorizon(
-                    generation,
-                    callback,
-                    () -> proposals.add(command, reply -> openingReport.sendReport(() -> callback.accept(reply))));
+            proposals.add(trim, callback);
         } else {
             callback.accept(refusal);
         }
     }
 
-    private void abandonRecords(Command.AbandonRecords command, Consumer<Reply> callback) {
-        Reply.Failure refusal = replica.getCatchUp().getLostRecords().findRefusal(HistoryGap.of(command));
-        if (refusal == null) {
-            proposals.add(command, callback);
+    private void restartStream(Command.RestartStream restart, Consumer<Reply> callback) {
+        if (backupCuts.isHoldingMessages()) {
+            callback.accept(new Reply.Failure(
+                    ErrorCode.UNAVAILABLE, "a backup holds the messages of shard=" + replica.getShard()));
         } else {
-            callback.accept(refusal);
+            proposals.add(restart, callback);
         }
     }
 
@@ -221,7 +227,7 @@ final class LeaderService {
             boolean isReplay,
             Consumer<Reply> callback) {
         if (KeyedBatch.isKeyed(append.batch())) {
-            orphanFilter.append(append, refusal, isReplay, callback);
+            dataLoss.appendKeyed(append, refusal, isReplay, callback);
         } else {
             sessions.append(append, refusal, callback);
         }

@@ -1,8 +1,6 @@
 package io.fencelog.replica;
 
 import io.fencelog.api.ErrorCode;
-import io.fencelog.api.StateMachine;
-import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
@@ -14,63 +12,49 @@ import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
-import io.fencelog.raft.HardState;
 import io.fencelog.raft.Leader;
 import io.fencelog.raft.Leadership;
 import io.fencelog.raft.LogBase;
-import io.fencelog.raft.LogStatus;
 import io.fencelog.raft.PeerProbes;
 import io.fencelog.raft.Raft;
-import io.fencelog.raft.RaftLog;
+import io.fencelog.raft.RaftOwner;
+import io.fencelog.replica.confirm.Confirmation;
+import io.fencelog.replica.core.AppliedState;
+import io.fencelog.replica.core.ApplyWorkers;
+import io.fencelog.replica.core.IndexRange;
+import io.fencelog.replica.core.ReplicaContext;
+import io.fencelog.replica.core.ReplicaCore;
+import io.fencelog.replica.core.ReplicaMetrics;
+import io.fencelog.replica.dataloss.OrphanStatus;
 import io.fencelog.replica.messages.MessageCommands;
 import io.fencelog.replica.state.EntryBuilder;
-import io.fencelog.replica.state.RecordReader;
-import io.fencelog.replica.state.RecoveryStage;
-import io.fencelog.replica.state.ShardState;
-import io.fencelog.storage.ReserveLevel;
+import io.fencelog.replica.transfer.CatchUp;
 import io.fencelog.storage.ShardStore;
-import io.fencelog.storage.keys.KeyIndex;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One shard on one node. It feeds {@link Raft}, applies what commits, and serves requests while it leads. */
-public final class Replica {
+public final class Replica extends ReplicaCore {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
 
     /** A follower applies this much on the event loop while its leader's replies wait. A worker takes up to two ticks. */
     private static final int MAX_IMMEDIATE_APPLY_BYTES = 16 << 10;
 
-    private final int shard;
-    private final ReplicaContext context;
-    private final ShardStore store;
-    private final RaftLog log;
+    private final ReplicaOwner owner;
     private final UncommittedRecordCounter uncommitted;
-    private final Raft raft;
-    private final Applier applier;
-    private final SnapshotSaver snapshots;
     private final CatchUp catchUp;
-    private final UnconfirmedReplies unconfirmedReplies;
-    private final ResultReporter resultReporter;
-    private final ConfirmationQuorum quorum;
-    private final UnconfirmedQueries unconfirmedQueries;
-    private final QueryRunner queryRunner;
+    private final Confirmation confirmation;
 
     private @Nullable LeaderService service;
-    /** Set when the state machine fails. A halted replica takes no further part in its shard. */
-    private @Nullable String haltReason;
-
     private int reportedLeaderId = NodeInfo.NO_NODE;
     private long reportedTerm;
     private @Nullable IntConsumer sendListener;
-    private IntPredicate stoppedPairs = destinationShard -> false;
     private boolean tickRequested;
     private boolean flushRequested;
     private boolean applyRequested;
@@ -85,28 +69,18 @@ public final class Replica {
     }
 
     /** Creates a replica. If {@code stored}, blocks while it loads the snapshot and replays the log. */
-    public Replica(int shard, long bootId, ReplicaContext context, ShardStore store, boolean stored) {
-        this.shard = shard;
-        this.context = context;
-        this.store = store;
-        log = new RaftLog(store);
+    public Replica(
+            int shard, long bootId, ReplicaOwner owner, ReplicaContext context, ShardStore store, boolean stored) {
+        super(shard, bootId, context, store, stored, Confirmation.createQueryRunner(context));
+        this.owner = owner;
         uncommitted = new UncommittedRecordCounter(log);
-        // Twice the window leaves room for repeated checks.
-        queryRunner =
-                new QueryRunner(2 * UnconfirmedQueries.computeWindowBytes(context), context.time()::getMonotonicMillis);
-        applier = new Applier(shard, context, store, log, queryRunner);
-
-        HardState hardState = stored ? applier.recover() : HardState.EMPTY;
-        raft = new Raft(
-                shard, bootId, context.raft(), new ReplicaRaftOwner(this, context, store), store, log, hardState);
-        snapshots = new SnapshotSaver(shard, context, store, log, applier);
         catchUp = new CatchUp(this, context, store);
-        quorum = new ConfirmationQuorum(this, context);
-        unconfirmedQueries = new UnconfirmedQueries(this, context, quorum);
-        unconfirmedReplies = new UnconfirmedReplies(this, context, applier, quorum);
-        resultReporter = new ResultReporter(this, context, applier);
-        applier.setHashListener(unconfirmedReplies::onEntryApplied);
-        haltReason = applier.getFailure();
+        confirmation = new Confirmation(this, context, applier, queryRunner);
+    }
+
+    @Override
+    protected RaftOwner createRaftOwner() {
+        return new ReplicaRaftOwner(this, context, store);
     }
 
     /** Writes the first state of a founding member. */
@@ -122,21 +96,19 @@ public final class Replica {
                 : 0;
         boolean dropped = entryCount > 0 && (context.admission().isStorageSaturated() || isApplySaturated());
         if (message instanceof RaftMessage.ResultReport report) {
-            quorum.setCopied(senderId, report.copied());
-            unconfirmedReplies.onReport(senderId, report);
+            confirmation.onReport(senderId, report);
             requestFlush();
         } else if (message instanceof RaftMessage.QueryReport report) {
-            quorum.setCopied(senderId, report.copied());
-            unconfirmedQueries.onReport(senderId, report);
+            confirmation.onReport(senderId, report);
             requestFlush();
         } else if (haltReason == null && !dropped) {
             if (message instanceof RaftMessage.ResultQuery query) {
-                resultReporter.onQuery(senderId, query);
+                confirmation.onResultQuery(senderId, query);
             }
             raft.onMessage(senderId, message);
             onRaftInput();
             if (message instanceof RaftMessage.QueryCheck check && senderId == getLeaderId()) {
-                addQueryCheck(check);
+                queryRunner.addCheck(check);
             }
         }
     }
@@ -145,7 +117,7 @@ public final class Replica {
         requestTick();
         catchUp.onMessage(senderId, message);
         if (service != null && message instanceof CatchUpMessage.ChunkReply reply) {
-            service.lostKeys.onReply(senderId, reply);
+            service.dataLoss.onReply(senderId, reply);
         }
     }
 
@@ -189,10 +161,11 @@ public final class Replica {
         raft.probePeers();
     }
 
+    @Override
     public void requestTick() {
         if (!tickRequested) {
             tickRequested = true;
-            context.host().requestTick(this);
+            owner.requestTick(this);
         }
     }
 
@@ -215,16 +188,7 @@ public final class Replica {
         raft.tick();
         onRaftInput();
         if (service != null) {
-            service.reads.servePolls();
-            unconfirmedQueries.tick();
-            service.deliveryWaits.serveWaits();
-            service.keyExpiry.tick();
-            service.keyAbandonment.tick();
-            service.spellingScan.tick();
-            service.lostKeys.tick();
-            service.orphans.tick();
-            service.openingReport.tick();
-            service.backupCuts.tick();
+            service.tick();
         }
         snapshots.tick();
         catchUp.tick();
@@ -259,7 +223,7 @@ public final class Replica {
         return haltReason == null && raft.getLeader() == null && sendListener == null && !applier.hasPendingReads();
     }
 
-    /** See {@link Applier#lendState}. Requires {@link #canLendState}. */
+    /** See {@code Applier.lendState}. Requires {@link #canLendState}. */
     public void lendState(ApplyWorkers workers) {
         applier.lendState(workers);
     }
@@ -269,7 +233,7 @@ public final class Replica {
         return applier.isStateLent();
     }
 
-    /** Returns false while a {@link ReplicaHost#requestApply} has entries left. */
+    /** Returns false while a {@link ReplicaOwner#requestApply} has entries left. */
     public boolean tryEndApplyRequest() {
         if (applier.getFailure() != null || isAwaitedForResults()) {
             requestFlush();
@@ -285,37 +249,34 @@ public final class Replica {
 
     /** Ends a flush: a leader applies entries until {@code isOver}, and answers the requests that waited for them. */
     public NextFlush finishFlush(BooleanSupplier isOver) {
-        if (unconfirmedReplies.isSaturated()) {
-            unconfirmedReplies.flush();
-        }
+        confirmation.flushIfSaturated();
         boolean canApply = false;
         if (isAwaitedForResults()) {
             applier.recallFinishedState();
         }
         if (hasUnappliedEntries()) {
             if (raft.getLeader() != null || shard == ClusterMetadata.METADATA_SHARD || canReportAtOnce(isOver)) {
-                canApply = unconfirmedReplies.permitsApply() && applyEntries(isOver);
+                canApply = confirmation.permitsApply() && applyEntries(isOver);
             } else if (!applyRequested) {
                 applyRequested = true;
-                context.host().requestApply(this);
+                owner.requestApply(this);
             }
         }
         if (haltReason == null && applier.getFailure() != null) {
             halt(applier.getFailure());
         }
 
-        if (haltReason == null && queryRunner.hasChecks()) {
-            reportQueryAnswers();
+        if (haltReason == null) {
+            confirmation.reportQueryAnswers();
         }
         boolean due = haltReason == null && tryStartService();
         if (service != null) {
-            due |= !unconfirmedReplies.isSaturated()
-                    && service.reads.serveConfirmed(unconfirmedReplies::isSaturated, unconfirmedQueries::isSaturated);
+            due |= !confirmation.isSaturated()
+                    && service.reads.serveConfirmed(confirmation::isSaturated, confirmation::areQueriesSaturated);
             service.deliveryWaits.serveDelivered();
         }
         if (haltReason == null) {
-            unconfirmedReplies.flush();
-            resultReporter.flush();
+            confirmation.flush();
         }
         if (service != null) {
             // Replies can produce new requests for this shard, such as the append that waited for an Open.
@@ -330,10 +291,10 @@ public final class Replica {
 
     /** Returns whether the last flush left reads for the next one, which no event will announce. */
     public boolean hasReadBacklog() {
-        return service != null && service.reads.hasBacklog() && !unconfirmedReplies.isSaturated();
+        return service != null && service.reads.hasBacklog() && !confirmation.isSaturated();
     }
 
-    /** Serves a client's request. Requires {@link #isServing}. */
+    @Override
     public void serve(Request request, Consumer<Reply> callback) {
         if (isTied()) {
             callback.accept(
@@ -343,17 +304,11 @@ public final class Replica {
                                     + " have different states, and no majority decides; restart the wrong ones on empty directories"));
             return;
         }
-        Objects.requireNonNull(service).serve(request, reply -> {
-            if (request instanceof Request.Query query && UnconfirmedQueries.isOutcome(reply)) {
-                unconfirmedQueries.addQuery(false, query.query(), reply, callback);
-            } else {
-                unconfirmedReplies.addReply(reply, callback);
-            }
-        });
+        Objects.requireNonNull(service).serve(request, reply -> confirmation.holdReply(request, reply, callback));
         requestFlush();
     }
 
-    /** Proposes a command of the node's own, whose reply is not needed. Requires {@link #isServing}. */
+    @Override
     public void propose(Command command) {
         Objects.requireNonNull(service).proposals.add(command, reply -> {});
         requestFlush();
@@ -364,66 +319,16 @@ public final class Replica {
         return isServing() && getState().hasMessages() && !isAwaitingGeneration();
     }
 
-    /** Returns whether this replica serves an open shard. A closed one needs its records and keys for the recovery. */
-    public boolean canEnforceRetention() {
-        return isServing() && !isAwaitingGeneration() && getState().getRecoveryStage() == RecoveryStage.OPEN;
-    }
-
     /** Examines the orphans at {@code destinationShard}, and then restarts the pair's stream. Only a serving leader does so. */
     public void reviewPair(int destinationShard) {
         if (service != null) {
-            service.orphans.reviewPair(destinationShard);
+            service.dataLoss.reviewPair(destinationShard);
         }
-    }
-
-    /** Sets what tells whether the pair with a destination has stopped. */
-    public void setStoppedPairs(IntPredicate stoppedPairs) {
-        this.stoppedPairs = stoppedPairs;
-    }
-
-    boolean isPairStopped(int destinationShard) {
-        return stoppedPairs.test(destinationShard);
     }
 
     /** Sets what receives the destinations of the messages that each flush has sent. */
     public void setSendListener(@Nullable IntConsumer listener) {
         sendListener = listener;
-    }
-
-    /** Tells {@code callback} whether a majority has computed this leader's results and messages so far, within a timeout. */
-    public void confirmResults(Consumer<Boolean> callback) {
-        if (isServing()) {
-            unconfirmedReplies.addBarrier(reply -> callback.accept(reply instanceof Reply.Done));
-        } else {
-            callback.accept(false);
-        }
-    }
-
-    /**
-     * Tells {@code callback} whether a majority has the same results as this leader, and rebuilds messages with the same
-     * {@code hash} from {@code entries}. If it rebuilds others, another voter must deliver them, so this one transfers its role.
-     */
-    public void confirmRecovery(List<AppliedEntry> entries, byte[] hash, Consumer<Boolean> callback) {
-        confirmRecovery(MessageRecovery.encodePage(entries), hash, callback);
-    }
-
-    /** As {@link #confirmRecovery(List, byte[], Consumer)}, for an input of {@link MessageRecovery#runCheck}. */
-    void confirmRecovery(byte[] check, byte[] hash, Consumer<Boolean> callback) {
-        confirmResults(isConfirmed -> {
-            LeaderService current = service;
-            if (!isConfirmed || current == null || hasDisputedResults()) {
-                callback.accept(false);
-                return;
-            }
-            Reply.Value answer = new Reply.Value(hash);
-            unconfirmedQueries.addQuery(true, check, answer, reply -> {
-                boolean isMatch = reply instanceof Reply.Value value && Arrays.equals(value.bytes(), hash);
-                if (!isMatch && reply instanceof Reply.Value) {
-                    boolean unused = getMembership().voters().stream().anyMatch(current.leader::transferTo);
-                }
-                callback.accept(isMatch);
-            });
-        });
     }
 
     /** Returns the message commands that join this leader's next entry. Requires {@link #canExchangeMessages}. */
@@ -438,37 +343,8 @@ public final class Replica {
         }
     }
 
-    /** Returns {@code DISK_FULL} if this node, or a node that a majority needs, has no space for {@code level}; otherwise null. */
-    public Reply.@Nullable Failure findDiskRefusal(ReserveLevel level) {
-        return context.admission().findDiskRefusal(getMembership(), level);
-    }
-
-    /** See {@link Admission#tryClaimSpace}. */
-    public boolean tryClaimSpace(ReserveLevel level, long bytes) {
-        return context.admission().tryClaimSpace(getMembership(), level, bytes);
-    }
-
-    /** Returns {@code failure}, with any {@link #findDiskRefusal} at the start of its message. */
-    public Reply.Failure addDiskCause(ReserveLevel level, Reply.Failure failure) {
-        Reply.Failure refusal = findDiskRefusal(level);
-        return refusal == null
-                ? failure
-                : new Reply.Failure(failure.code(), refusal.message() + "; " + failure.message());
-    }
-
     public long getUnappliedMessageBytes() {
         return service == null ? 0 : service.proposals.getUnappliedMessageBytes();
-    }
-
-    public RecordReader getRecordReader() {
-        return applier.getApplied().reader;
-    }
-
-    /** Starts to write a snapshot of the applied state, unless one is being written. */
-    public void saveSnapshot() {
-        if (haltReason == null) {
-            snapshots.save();
-        }
     }
 
     /** Drops about {@code bytes} of applied entries from memory. Only with {@code overridePin} may that end a pin. */
@@ -478,7 +354,7 @@ public final class Replica {
         applier.evictLog(bytes, Math.min(getAppliedIndex(), pinnedIndex));
     }
 
-    /** See {@link ConflictResolver#prepareRemoval}. */
+    /** See {@code ConflictResolver.prepareRemoval}. */
     public void prepareRemoval(int leaderId, Runnable callback) {
         requestTick();
         catchUp.prepareRemoval(leaderId, callback);
@@ -489,58 +365,8 @@ public final class Replica {
         applier.recallState();
         haltReason = reason;
         catchUp.stopSnapshotTransfers();
-        unconfirmedReplies.failAll();
+        confirmation.failReplies();
         stopService(new Reply.Failure(ErrorCode.SHARD_HALTED, reason));
-    }
-
-    public int getShard() {
-        return shard;
-    }
-
-    /** Returns the consensus state, for this package and for checkers. {@code ArchitectureTest} keeps nodes off it. */
-    public Raft getRaft() {
-        return raft;
-    }
-
-    public long getTerm() {
-        return raft.getTerm();
-    }
-
-    /** Returns the leader that this replica is in contact with, or {@link NodeInfo#NO_NODE}. */
-    public int getLeaderId() {
-        return raft.getLeaderId();
-    }
-
-    /** Returns the latest membership in the log, committed or not. */
-    public Membership getMembership() {
-        return log.getMembership();
-    }
-
-    /** Returns an index from which {@link #getMembership} is in effect. */
-    public long getMembershipIndex() {
-        return log.getMembershipIndex();
-    }
-
-    public LogBase getCommittedPrefix() {
-        return log.getBaseAt(log.getCommitIndex());
-    }
-
-    /** See {@link RaftLog#restoreCommitIndex}. */
-    public void restoreCommitIndex(long index, long term) {
-        log.restoreCommitIndex(index, term);
-    }
-
-    public boolean isLogEmpty() {
-        return log.getLastIndex() == 0;
-    }
-
-    public boolean isRecovering() {
-        return raft.isRecovering();
-    }
-
-    /** Returns whether this replica has recovered, or does not trust its disk. */
-    public boolean isDiskVerified() {
-        return !raft.isRecovering() || !raft.getDiskTrust().isTrusted();
     }
 
     /** Records evidence that the disk was rolled back. */
@@ -548,7 +374,7 @@ public final class Replica {
         raft.recordLoss();
     }
 
-    /** See {@link Raft#observeGeneration}. */
+    @Override
     public void observeGeneration(long generation) {
         if (haltReason == null && generation > Generation.of(getTerm())) {
             raft.observeGeneration(generation);
@@ -573,30 +399,9 @@ public final class Replica {
         onRaftInput();
     }
 
-    /** Returns whether the generation of the term is not applied yet. Until it is, a leader refuses every request. */
-    public boolean isAwaitingGeneration() {
-        return Generation.of(getTerm()) > getState().getLostGeneration();
-    }
-
-    public LogStatus getLogStatus() {
-        return raft.getLogStatus();
-    }
-
-    /** Returns null unless {@link #isServing}. */
+    @Override
     public @Nullable Leadership findLeadership() {
         return service == null ? null : service.leader;
-    }
-
-    public ShardState getState() {
-        return applier.getApplied().state;
-    }
-
-    public StateMachine getMachine() {
-        return applier.getApplied().machine;
-    }
-
-    public long getAppliedIndex() {
-        return applier.getAppliedIndex();
     }
 
     /** Returns whether the replay at start-up computed other results than the segments hold. */
@@ -614,27 +419,9 @@ public final class Replica {
         return applier.getMismatchedIndexes();
     }
 
-    /** See {@link StateVerifier#isTied}. A tied leader refuses every request. */
-    public boolean isTied() {
-        return context.host().getStateVerifier().isTied(shard);
-    }
-
-    /** See {@link StateVerifier#hasDisputedResults}. Such a replica gives no records or keys to peers. */
-    public boolean hasDisputedResults() {
-        return context.host().getStateVerifier().hasDisputedResults(shard);
-    }
-
-    public @Nullable String getHaltReason() {
-        return haltReason;
-    }
-
-    /** Returns whether this replica leads and has applied its term fence. A failed apply ends that before the flush does. */
+    @Override
     public boolean isServing() {
         return service != null && applier.getFailure() == null;
-    }
-
-    public boolean isLeading() {
-        return haltReason == null && raft.getLeader() != null;
     }
 
     /** Returns whether the shard's next write waits for this replica to apply its log, as its new or likely leader. */
@@ -644,10 +431,6 @@ public final class Replica {
                 : isLeading() && service == null;
     }
 
-    public SnapshotSaver getSnapshots() {
-        return snapshots;
-    }
-
     public ReplicaStatus getStatus() {
         return ReplicaStatusCollector.collectStatus(context.raft().nodeId(), this, uncommitted.countRecords());
     }
@@ -655,10 +438,6 @@ public final class Replica {
     /** Returns the heap size of the applied entries in memory. */
     public long getCachedBytes() {
         return haltReason == null ? applier.getCachedBytes(getAppliedIndex()) : 0;
-    }
-
-    public boolean isHistoryComplete() {
-        return store.getGaps().isEmpty() && hasAllKeys();
     }
 
     /** Returns whether this replica lacks entries, records or keys that a peer may have. */
@@ -678,33 +457,12 @@ public final class Replica {
         return !hasAllKeys() || getKeyIndex().needsRestoration() || getState().needsSpellingScan();
     }
 
-    public boolean hasAllKeys() {
-        return getKeyIndex().getGaps().isEmpty();
-    }
-
-    long countMissingKeys() {
-        return getKeyIndex().getGaps().stream()
-                .mapToLong(gap -> gap.endOrdinal() - gap.fromOrdinal())
-                .sum();
-    }
-
-    KeyIndex getKeyIndex() {
-        return store.getKeyIndex();
-    }
-
     public long countMissingRecords() {
         return catchUp.countMissingRecords();
     }
 
-    ShardStore getStore() {
-        return store;
-    }
-
-    List<Integer> findLivePeerIds() {
-        return getMembership().getMembers().stream()
-                .filter(nodeId -> nodeId != context.raft().nodeId()
-                        && context.raft().peers().isAlive(nodeId))
-                .toList();
+    public Confirmation getConfirmation() {
+        return confirmation;
     }
 
     CatchUp getCatchUp() {
@@ -713,7 +471,7 @@ public final class Replica {
 
     @Nullable
     OrphanStatus findOrphanStatus() {
-        return service == null ? null : service.orphans.findStatus();
+        return service == null ? null : service.dataLoss.findOrphanStatus();
     }
 
     int countWaitingRequests() {
@@ -721,44 +479,19 @@ public final class Replica {
                 ? 0
                 : service.proposals.getWaitingCount()
                         + service.reads.getWaitingCount()
-                        + unconfirmedReplies.getCount()
-                        + unconfirmedQueries.getCount();
+                        + confirmation.countHeldReplies();
     }
 
-    /** As {@link ReplicaHost#callShard}. {@code callback} may use the state, also after this replica has stopped leading. */
-    void callShard(int otherShard, Request request, Consumer<Reply> callback) {
-        context.host().callShard(otherShard, request, reply -> {
-            applier.recallState();
-            callback.accept(reply);
-        });
-    }
-
-    /** As {@link ReplicaHost#readMetadata}, but {@code callback} may use the state. */
-    void readMetadata(Consumer<@Nullable ClusterMetadata> callback) {
-        context.host().readMetadata(metadata -> {
-            applier.recallState();
-            callback.accept(metadata);
-        });
-    }
-
-    void addQueryCheck(RaftMessage.QueryCheck check) {
-        queryRunner.addCheck(check);
-        requestFlush();
-    }
-
-    /** See {@link StateVerifier#isStateCopied}. */
-    boolean isStateCopied() {
-        return context.host().getStateVerifier().isStateCopied(shard);
-    }
-
-    void requestFlush() {
+    @Override
+    public void requestFlush() {
         if (!flushRequested) {
             flushRequested = true;
-            context.host().requestFlush(this);
+            owner.requestFlush(this);
         }
     }
 
-    void installSnapshot(LogBase base, long donorTerm, AppliedState loaded) {
+    @Override
+    public void installSnapshot(LogBase base, long donorTerm, AppliedState loaded) {
         if (haltReason != null) {
             return;
         }
@@ -772,7 +505,7 @@ public final class Replica {
                     shard,
                     base.index(),
                     getAppliedIndex());
-            unconfirmedReplies.failAll();
+            confirmation.failReplies();
             applier.replaceState(loaded);
             snapshots.onSnapshotInstalled();
             catchUp.onSnapshotInstalled();
@@ -781,38 +514,18 @@ public final class Replica {
         onRaftInput();
     }
 
+    @Override
+    public void requestReset() {
+        owner.resetReplica(this);
+    }
+
     private boolean hasLeaderChanged() {
         return raft.getLeaderId() != reportedLeaderId || raft.getTerm() != reportedTerm;
     }
 
     /** Returns whether a leader's replies wait for this replica to apply its log. */
     public boolean isAwaitedForResults() {
-        return resultReporter.hasOpenQuery() || queryRunner.hasChecks();
-    }
-
-    /** See {@link UnconfirmedReplies#getBacklogDelayMillis}. */
-    public long getConfirmationDelayMillis() {
-        return unconfirmedReplies.getBacklogDelayMillis();
-    }
-
-    private void reportQueryAnswers() {
-        applier.runQueryChecks();
-        for (QueryRunner.Answer answer : queryRunner.takeAnswers()) {
-            RaftMessage.QueryReport report = new RaftMessage.QueryReport(
-                    shard,
-                    0,
-                    answer.check().term(),
-                    answer.check().checkId(),
-                    answer.index(),
-                    answer.hash(),
-                    isStateCopied(),
-                    answer.bytes());
-            if (isLeading()) {
-                unconfirmedQueries.onReport(context.raft().nodeId(), report);
-            } else if (getLeaderId() != NodeInfo.NO_NODE) {
-                context.raft().peers().send(getLeaderId(), report);
-            }
-        }
+        return confirmation.isAwaitedByLeader();
     }
 
     private boolean canReportAtOnce(BooleanSupplier isOver) {
@@ -846,7 +559,7 @@ public final class Replica {
             requestTick();
             reportedLeaderId = raft.getLeaderId();
             reportedTerm = raft.getTerm();
-            context.host().onLeaderChanged(this);
+            owner.onLeaderChanged(this);
         }
     }
 
@@ -867,12 +580,12 @@ public final class Replica {
                     getState().getTimestampMillis(), List.of(new Command.RaiseVersion(context.formatVersion(), 1))));
             return true;
         }
-        service = new LeaderService(this, context, applier.getApplied(), leader);
+        service = new LeaderService(this, context, applier.getApplied(), leader, catchUp, confirmation);
         context.metrics()
                 .count(
                         leader.isTransferred() ? ReplicaMetrics.Event.LEADER_TRANSFERS : ReplicaMetrics.Event.ELECTIONS,
                         1);
-        context.host().onLeaderChanged(this);
+        owner.onLeaderChanged(this);
         return true;
     }
 
@@ -881,7 +594,7 @@ public final class Replica {
         service = null;
         if (stopped != null) {
             stopped.stop(failure);
-            unconfirmedQueries.failAll(failure);
+            confirmation.failQueries(failure);
         }
     }
 }

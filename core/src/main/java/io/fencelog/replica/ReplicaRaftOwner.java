@@ -2,6 +2,8 @@ package io.fencelog.replica;
 
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.raft.RaftOwner;
+import io.fencelog.replica.core.ReplicaContext;
+import io.fencelog.replica.core.ReplicaMetrics;
 import io.fencelog.storage.ShardStore;
 import java.util.List;
 import java.util.function.Consumer;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Reply;
-import io.fencelog.replica.ReplicaHost;
+import io.fencelog.replica.core.ReplicaHost;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;

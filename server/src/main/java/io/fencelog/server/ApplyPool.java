@@ -1,6 +1,6 @@
 package io.fencelog.server;
 
-import io.fencelog.replica.ApplyWorkers;
+import io.fencelog.replica.core.ApplyWorkers;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;

@@ -7,7 +7,7 @@ import io.fencelog.protocol.ClientMessage;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.RaftMessage;
-import io.fencelog.replica.Tuning;
+import io.fencelog.replica.core.Tuning;
 import io.fencelog.server.net.NodeInput;
 import io.fencelog.server.net.NodeLoop;
 import java.util.Objects;

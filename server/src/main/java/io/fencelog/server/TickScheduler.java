@@ -1,7 +1,7 @@
 package io.fencelog.server;
 
 import io.fencelog.node.Node;
-import io.fencelog.replica.Tuning;
+import io.fencelog.replica.core.Tuning;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;

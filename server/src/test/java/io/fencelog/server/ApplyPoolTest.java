@@ -3,7 +3,7 @@ package io.fencelog.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.fencelog.replica.ApplyWorkers;
+import io.fencelog.replica.core.ApplyWorkers;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

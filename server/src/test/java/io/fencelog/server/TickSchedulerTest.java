@@ -2,7 +2,7 @@ package io.fencelog.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fencelog.replica.Tuning;
+import io.fencelog.replica.core.Tuning;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
 import java.util.List;

@@ -7,7 +7,7 @@ import io.fencelog.protocol.ChunkRequest.FetchSnapshot;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.Setting;
-import io.fencelog.replica.ReplicaMetrics;
+import io.fencelog.replica.core.ReplicaMetrics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

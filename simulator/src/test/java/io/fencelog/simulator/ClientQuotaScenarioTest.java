@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fencelog.api.Sharding;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Reply;
-import io.fencelog.replica.StateGrowth;
+import io.fencelog.replica.core.StateGrowth;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;

@@ -1,6 +1,6 @@
 package io.fencelog.simulator;
 
-import io.fencelog.replica.ReplicaMetrics;
+import io.fencelog.replica.core.ReplicaMetrics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -14,7 +14,7 @@ import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.StateDigest;
-import io.fencelog.replica.ReplicaMetrics;
+import io.fencelog.replica.core.ReplicaMetrics;
 import io.fencelog.storage.disk.MemoryDisk;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -11,7 +11,7 @@ import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.RecordVerdict.Status;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
-import io.fencelog.replica.ReplicaMetrics;
+import io.fencelog.replica.core.ReplicaMetrics;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

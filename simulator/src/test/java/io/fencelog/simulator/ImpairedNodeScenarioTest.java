@@ -7,7 +7,7 @@ import io.fencelog.api.TimeoutPolicy;
 import io.fencelog.client.core.ClientOptions;
 import io.fencelog.protocol.Health;
 import io.fencelog.protocol.Setting;
-import io.fencelog.replica.ReplicaMetrics;
+import io.fencelog.replica.core.ReplicaMetrics;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;

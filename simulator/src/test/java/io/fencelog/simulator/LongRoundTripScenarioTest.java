@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
-import io.fencelog.replica.ReplicaMetrics;
+import io.fencelog.replica.core.ReplicaMetrics;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;

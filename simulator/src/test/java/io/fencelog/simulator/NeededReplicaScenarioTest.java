@@ -8,7 +8,7 @@ import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Setting;
 import io.fencelog.protocol.TrafficClass;
-import io.fencelog.replica.ReplicaMetrics;
+import io.fencelog.replica.core.ReplicaMetrics;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

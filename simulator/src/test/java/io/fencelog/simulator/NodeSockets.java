@@ -6,7 +6,7 @@ import io.fencelog.protocol.Message;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.TrafficClass;
-import io.fencelog.replica.PeerNetwork;
+import io.fencelog.replica.core.PeerNetwork;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.fencelog.simulator;
 
-import io.fencelog.replica.Tuning;
+import io.fencelog.replica.core.Tuning;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.file.StorageOptions;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.fencelog.simulator;
 
-/** Situations that a range of seeds must reach, besides every {@link io.fencelog.replica.ReplicaMetrics.Event}. */
+/** Situations that a range of seeds must reach, besides every {@link io.fencelog.replica.core.ReplicaMetrics.Event}. */
 enum RareState {
     /** An entry that a majority had fsynced was replaced (Raft section 5.4.2). */
     MAJORITY_HELD_TAIL_TRUNCATED,

@@ -8,7 +8,7 @@ import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.RecordVerdict.Status;
 import io.fencelog.raft.DiskTrust;
-import io.fencelog.replica.ReplicaMetrics;
+import io.fencelog.replica.core.ReplicaMetrics;
 import io.fencelog.storage.disk.MemoryDisk;
 import java.util.List;
 import java.util.Set;

@@ -7,6 +7,9 @@ import io.fencelog.raft.DiskTrust;
 import io.fencelog.raft.Raft;
 import io.fencelog.raft.RaftLog;
 import io.fencelog.replica.Replica;
+import io.fencelog.replica.core.AppliedState;
+import io.fencelog.replica.core.Applier;
+import io.fencelog.replica.core.ReplicaCore;
 import io.fencelog.replica.state.ShardState;
 import io.fencelog.storage.LostHistoryFile;
 import java.io.IOException;
@@ -263,20 +266,21 @@ final class ReplicaChecker {
 
     /** {@link Replica#getState} would recall a state that this loop iteration has lent. Its worker has not started yet. */
     static long readState(Replica replica, ToLongFunction<ShardState> getter) {
-        ShardState state = (ShardState) readField(readField(readField(replica, "applier"), "applied"), "state");
+        Object applier = readField(ReplicaCore.class, replica, "applier");
+        ShardState state = ((AppliedState) readField(Applier.class, applier, "applied")).state;
         state.setLent(false);
         long value = getter.applyAsLong(state);
         state.setLent(replica.isStateLent());
         return value;
     }
 
-    private static Object readField(Object owner, String name) {
+    private static Object readField(Class<?> type, Object owner, String name) {
         try {
-            Field field = owner.getClass().getDeclaredField(name);
+            Field field = type.getDeclaredField(name);
             field.setAccessible(true);
             return field.get(owner);
         } catch (ReflectiveOperationException exception) {
-            throw new LinkageError(owner.getClass() + " has no field " + name, exception);
+            throw new LinkageError(type + " has no field " + name, exception);
         }
     }
 

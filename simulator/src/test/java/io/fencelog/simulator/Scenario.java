@@ -19,7 +19,7 @@ import io.fencelog.protocol.SessionId;
 import io.fencelog.protocol.Setting;
 import io.fencelog.raft.RaftLog;
 import io.fencelog.replica.Replica;
-import io.fencelog.replica.StateGrowth;
+import io.fencelog.replica.core.StateGrowth;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -1,6 +1,6 @@
 package io.fencelog.simulator;
 
-import io.fencelog.replica.ApplyWorkers;
+import io.fencelog.replica.core.ApplyWorkers;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;

@@ -10,7 +10,7 @@ import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.RecordVerdict.Status;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Setting;
-import io.fencelog.replica.ReplicaMetrics;
+import io.fencelog.replica.core.ReplicaMetrics;
 import io.fencelog.storage.LostHistoryFile;
 import io.fencelog.storage.disk.DiskFullException;
 import io.fencelog.storage.disk.MemoryDisk;

@@ -12,7 +12,7 @@ import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.Reply;
 import io.fencelog.replica.ReplicaRole;
 import io.fencelog.replica.ReplicaStatus;
-import io.fencelog.replica.Tuning;
+import io.fencelog.replica.core.Tuning;
 import io.fencelog.server.ClusterInitializer;
 import io.fencelog.server.FencelogServer;
 import io.fencelog.server.ServerOptions;

@@ -5,7 +5,7 @@ import io.fencelog.api.ShardMessage;
 import io.fencelog.api.internal.MachineFailures;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.Reply;
-import io.fencelog.replica.MessageRecovery;
+import io.fencelog.replica.core.MessageRecovery;
 import io.fencelog.replica.messages.MessageQueue;
 import io.fencelog.replica.state.ShardState;
 import java.util.ArrayList;
@@ -145,7 +145,7 @@ final class Backfill {
             return;
         }
         reading = true;
-        source.replica.confirmRecovery(page.entries(), hash, isConfirmed -> {
+        source.replica.getConfirmation().confirmRecovery(page.entries(), hash, isConfirmed -> {
             reading = false;
             if (isConfirmed && !source.isClosed()) {
                 transmitPage(page.entries(), messages);

@@ -86,7 +86,7 @@ final class PairSender {
             return;
         }
         requestedCount = sentCount;
-        source.replica.confirmResults(isConfirmed -> {
+        source.replica.getConfirmation().confirmResults(isConfirmed -> {
             if (isConfirmed) {
                 source.onMessagesConfirmed(route.destinationShard, sentCount);
             } else if (requestedCount == sentCount) {

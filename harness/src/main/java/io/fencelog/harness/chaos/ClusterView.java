@@ -2,9 +2,9 @@ package io.fencelog.harness.chaos;
 
 import io.fencelog.harness.cluster.LocalCluster;
 import io.fencelog.protocol.NodeInfo;
-import io.fencelog.replica.ReplicaMetrics;
 import io.fencelog.replica.ReplicaRole;
 import io.fencelog.replica.ReplicaStatus;
+import io.fencelog.replica.core.ReplicaMetrics;
 import io.fencelog.server.status.StatusClient;
 import io.fencelog.server.status.StatusReport;
 import io.fencelog.testkit.Polling;

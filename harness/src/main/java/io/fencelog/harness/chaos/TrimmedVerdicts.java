@@ -5,7 +5,7 @@ import io.fencelog.api.internal.Futures;
 import io.fencelog.harness.bench.fault.ActiveFault;
 import io.fencelog.harness.bench.workload.Fault;
 import io.fencelog.harness.bench.workload.FaultTarget;
-import io.fencelog.replica.ReplicaMetrics;
+import io.fencelog.replica.core.ReplicaMetrics;
 import java.util.List;
 
 /** Resolves requests after a trim, a snapshot installation and a restart of all nodes, on the node that installed it. */

@@ -13,7 +13,7 @@ import io.fencelog.ledger.CreditMatch;
 import io.fencelog.ledger.LedgerOperation.Credit;
 import io.fencelog.ledger.LedgerStatus;
 import io.fencelog.ledger.MissingCredits;
-import io.fencelog.replica.OrphanStatus;
+import io.fencelog.replica.dataloss.OrphanStatus;
 import io.fencelog.testkit.EmbeddedCluster;
 import io.fencelog.testkit.Polling;
 import java.io.IOException;

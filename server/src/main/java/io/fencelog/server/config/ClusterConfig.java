@@ -3,7 +3,7 @@ package io.fencelog.server.config;
 import io.fencelog.api.Limits;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.NodeInfo;
-import io.fencelog.replica.Tuning;
+import io.fencelog.replica.core.Tuning;
 import io.fencelog.storage.file.StorageOptions;
 import java.nio.file.Path;
 import java.util.Collections;

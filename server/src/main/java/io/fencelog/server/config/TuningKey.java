@@ -2,7 +2,7 @@ package io.fencelog.server.config;
 
 import io.fencelog.api.Limits;
 
-/** Overrides one component of {@link io.fencelog.replica.Tuning} or of the storage options. The keys belong to the {@code tuning} section. */
+/** Overrides one component of {@link io.fencelog.replica.core.Tuning} or of the storage options. The keys belong to the {@code tuning} section. */
 public enum TuningKey implements NumericKey {
     HEARTBEAT_MILLIS("heartbeatMillis", 5, 10_000),
     FAILURE_TIMEOUT_MILLIS("failureTimeoutMillis", 20, 60_000),

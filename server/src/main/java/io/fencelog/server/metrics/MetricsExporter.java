@@ -2,7 +2,7 @@ package io.fencelog.server.metrics;
 
 import io.fencelog.protocol.ClusterIdentity;
 import io.fencelog.protocol.TimeSource;
-import io.fencelog.replica.CheckpointQuota;
+import io.fencelog.replica.serve.CheckpointQuota;
 import io.fencelog.server.service.NodeService;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;

@@ -1,9 +1,9 @@
 package io.fencelog.server.metrics;
 
 import io.fencelog.protocol.NodeInfo;
-import io.fencelog.replica.OrphanStatus;
 import io.fencelog.replica.ReplicaRole;
 import io.fencelog.replica.ReplicaStatus;
+import io.fencelog.replica.dataloss.OrphanStatus;
 import io.fencelog.server.service.ServerStatus;
 import io.fencelog.storage.ReserveLevel;
 import java.util.ArrayList;

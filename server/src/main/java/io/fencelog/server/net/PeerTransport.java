@@ -8,7 +8,7 @@ import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.TimeSource;
 import io.fencelog.protocol.TrafficClass;
 import io.fencelog.protocol.transport.MessageChannel;
-import io.fencelog.replica.PeerNetwork;
+import io.fencelog.replica.core.PeerNetwork;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.EnumMap;

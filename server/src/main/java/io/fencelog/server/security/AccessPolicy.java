@@ -10,7 +10,7 @@ import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.admin.MetadataChange;
-import io.fencelog.replica.CheckpointQuota;
+import io.fencelog.replica.serve.CheckpointQuota;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 

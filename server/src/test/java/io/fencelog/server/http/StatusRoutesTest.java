@@ -4,9 +4,9 @@ import static io.fencelog.server.status.TestStatuses.createReplica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.protocol.Health;
-import io.fencelog.replica.ReplicaMetrics;
 import io.fencelog.replica.ReplicaRole;
 import io.fencelog.replica.ReplicaStatus;
+import io.fencelog.replica.core.ReplicaMetrics;
 import io.fencelog.server.service.ServerStatus;
 import io.fencelog.server.status.StatusReport;
 import java.io.IOException;

@@ -1,0 +1,19 @@
+package io.fencelog.replica;
+
+/** The node that schedules a {@link Replica}, and reacts to its changes. */
+public interface ReplicaOwner {
+    /** Replaces {@code replica} and all of its stored data with an empty, untrusted replica. */
+    void resetReplica(Replica replica);
+
+    /** Schedules {@link Replica#beginFlush} and {@link Replica#finishFlush} for the end of this loop iteration. */
+    void requestFlush(Replica replica);
+
+    /** Has every tick visit {@code replica}, until {@link Replica#tryEndTickRequest}. */
+    void requestTick(Replica replica);
+
+    /** Has the committed entries of a follower applied, until {@link Replica#tryEndApplyRequest}. */
+    void requestApply(Replica replica);
+
+    /** Reports that the replica's known leader changed, or that it started to serve. */
+    void onLeaderChanged(Replica replica);
+}

@@ -1,0 +1,301 @@
+package io.fencelog.replica.confirm;
+
+import io.fencelog.api.ErrorCode;
+import io.fencelog.protocol.RaftMessage;
+import io.fencelog.protocol.Reply;
+import io.fencelog.raft.Peers;
+import io.fencelog.replica.core.Applier;
+import io.fencelog.replica.core.ReplicaContext;
+import io.fencelog.replica.core.ReplicaCore;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds a leader's replies until a majority of the voters has computed the same results, so that a diverged leader returns none.
+ * A hash covers all earlier results and messages, so a report at any later index confirms a reply too.
+ */
+final class UnconfirmedReplies {
+    /** Exceeds the time in which a hash check halts a diverged leader. */
+    private static final long TIMEOUT_MILLIS = 3000;
+
+    /** Committed results stay valid after the term, so a leadership transfer need not fail their replies. */
+    private static final long FORMER_LEADER_TIMEOUT_MILLIS = 200;
+
+    private static final long RETRY_MILLIS = 20;
+    private static final int OBJECT_BYTES = 48;
+
+    private final ReplicaCore replica;
+    private final ReplicaContext context;
+    private final Applier applier;
+    private final ConfirmationQuorum quorum;
+    private final Deque<HeldReply> replies = new ArrayDeque<>();
+
+    /** The hash of this replica's results at the index of each held reply, and wherever it changed since the first. */
+    private final NavigableMap<Long, Long> hashesByIndex = new TreeMap<>();
+
+    private final Map<Integer, Voter> votersById = new HashMap<>();
+    private OptionalLong confirmedHash = OptionalLong.empty();
+
+    /** A majority has computed this replica's results through this index. */
+    private long confirmedIndex;
+
+    private record HeldReply(
+            long index, long resultsHash, long startMillis, long bytes, Reply reply, Consumer<Reply> callback) {}
+
+    private static final class Voter {
+        long matchedIndex;
+        long queriedIndex;
+        long retryMillis;
+        int backlogMillis;
+
+        /** The lowest report beyond this replica's applied index. */
+        RaftMessage.@Nullable ResultReport pendingReport;
+    }
+
+    UnconfirmedReplies(ReplicaCore replica, ReplicaContext context, Applier applier, ConfirmationQuorum quorum) {
+        this.quorum = quorum;
+        this.replica = replica;
+        this.context = context;
+        this.applier = applier;
+    }
+
+    /** Passes {@code reply} to {@code callback} once the results so far are confirmed, or else a failure with an unknown outcome. */
+    void addReply(Reply reply, Consumer<Reply> callback) {
+        if (isConfirmed(applier.getResultsHash())) {
+            confirmedIndex = applier.getAppliedIndex();
+        }
+        boolean hasStoredResults = reply instanceof Reply.Verdicts || reply instanceof Reply.Entries;
+        if (hasStoredResults && replica.hasDisputedResults()) {
+            callback.accept(createFailure());
+        } else if (!(hasStoredResults || reply instanceof Reply.Applied || reply instanceof Reply.Value)
+                || !needsConfirmation()
+                || isConfirmedPage(reply)) {
+            callback.accept(reply);
+        } else if (replica.getHaltReason() != null
+                || (!replies.isEmpty() && !context.admission().canHoldReply(reply))) {
+            callback.accept(createFailure());
+        } else {
+            holdReply(reply, callback);
+        }
+    }
+
+    /** Passes {@link Reply.Done} to {@code callback} once the results and messages so far are confirmed, or else a failure. */
+    void addBarrier(Consumer<Reply> callback) {
+        if (needsConfirmation()) {
+            holdReply(new Reply.Done(), callback);
+        } else {
+            callback.accept(new Reply.Done());
+        }
+    }
+
+    /** Returns whether the leader may apply entries. A saturated one does so only to reach the reports that may complete a majority. */
+    boolean permitsApply() {
+        if (!isSaturated()) {
+            return true;
+        }
+        long index = replies.getFirst().index();
+        return hasMajority(voter -> voter.matchedIndex >= index || voter.pendingReport != null);
+    }
+
+    /** Returns whether the leader must pause its reads. */
+    boolean isSaturated() {
+        return !replies.isEmpty() && context.admission().areHeldRepliesSaturated();
+    }
+
+    void onEntryApplied(long index, long resultsHash) {
+        if (!replies.isEmpty() && hashesByIndex.lastEntry().getValue() != resultsHash) {
+            hashesByIndex.put(index, resultsHash);
+        }
+    }
+
+    void onReport(int senderId, RaftMessage.ResultReport report) {
+        Voter voter = getVoter(senderId);
+        voter.backlogMillis = report.backlogMillis();
+        if (report.index() <= applier.getAppliedIndex()) {
+            compareReport(voter, report);
+        } else if (voter.pendingReport == null || report.index() < voter.pendingReport.index()) {
+            voter.pendingReport = report;
+        }
+    }
+
+    /** Sends the replies that are confirmed or have expired, and asks the voters about the others. */
+    void flush() {
+        long timeoutMillis = replica.isServing() ? TIMEOUT_MILLIS : FORMER_LEADER_TIMEOUT_MILLIS;
+        while (!replies.isEmpty()) {
+            HeldReply first = replies.getFirst();
+            if (isConfirmed(first.resultsHash())) {
+                completeFirst(first.reply());
+            } else if (hasMajorityAt(first.index())) {
+                context.admission().recordConfirmationDelay(getBacklogDelayMillis());
+                confirmedHash = OptionalLong.of(first.resultsHash());
+                confirmedIndex = first.index();
+                completeFirst(first.reply());
+            } else if (context.getNowMillis() - first.startMillis() >= timeoutMillis) {
+                completeFirst(createFailure());
+            } else {
+                hashesByIndex.headMap(first.index()).clear();
+                sendQueries(replies.getLast().index());
+                return;
+            }
+        }
+    }
+
+    /** Fails the held replies and forgets the reports, because the state has halted or is being replaced. */
+    void failAll() {
+        votersById.clear();
+        confirmedIndex = 0;
+        while (!replies.isEmpty()) {
+            completeFirst(createFailure());
+        }
+    }
+
+    /**
+     * Returns how long the oldest reply has waited for the voters' backlogs, beyond a round trip and their workers' ticks. Their
+     * reports bound it, because a replication connection may be far slower than the heartbeats that measure round trips.
+     */
+    long getBacklogDelayMillis() {
+        if (replies.isEmpty()) {
+            return 0;
+        }
+        long roundTripMillis = 0;
+        for (int nodeId : replica.getMembership().voters()) {
+            if (nodeId != context.raft().nodeId()) {
+                roundTripMillis =
+                        Math.max(roundTripMillis, context.raft().peers().getRoundTripMillis(nodeId));
+            }
+        }
+        long delayMillis = context.getNowMillis() - replies.getFirst().startMillis() - roundTripMillis - RETRY_MILLIS;
+        return delayMillis <= 0 ? 0 : Math.min(delayMillis, getMajorityBacklogMillis());
+    }
+
+    int getCount() {
+        return replies.size();
+    }
+
+    private void holdReply(Reply reply, Consumer<Reply> callback) {
+        HeldReply held = new HeldReply(
+                applier.getAppliedIndex(),
+                applier.getResultsHash(),
+                context.getNowMillis(),
+                OBJECT_BYTES + countBytes(reply),
+                reply,
+                callback);
+        replies.add(held);
+        hashesByIndex.put(held.index(), held.resultsHash());
+        context.admission().addHeldReplyBytes(held.bytes());
+        replica.requestFlush();
+    }
+
+    private boolean needsConfirmation() {
+        return quorum.needsPeers() && !isConfirmed(applier.getResultsHash());
+    }
+
+    private boolean isConfirmedPage(Reply reply) {
+        return reply instanceof Reply.Entries page
+                && !page.entries().isEmpty()
+                && page.entries().get(page.entries().size() - 1).entry().index() <= confirmedIndex;
+    }
+
+    private boolean isConfirmed(long resultsHash) {
+        return confirmedHash.isPresent() && confirmedHash.getAsLong() == resultsHash;
+    }
+
+    private boolean hasMajorityAt(long index) {
+        for (Voter voter : votersById.values()) {
+            if (voter.pendingReport != null && voter.pendingReport.index() <= applier.getAppliedIndex()) {
+                compareReport(voter, voter.pendingReport);
+                voter.pendingReport = null;
+            }
+        }
+        return hasMajority(voter -> voter.matchedIndex >= index);
+    }
+
+    /** Returns the longest reported backlog within the fastest majority. */
+    private long getMajorityBacklogMillis() {
+        return replica.getMembership().voters().stream()
+                .mapToLong(nodeId -> nodeId == context.raft().nodeId()
+                                || context.raft().peers().isAlive(nodeId)
+                        ? getVoter(nodeId).backlogMillis
+                        : Long.MAX_VALUE)
+                .sorted()
+                .skip(replica.getMembership().getMajority() - 1)
+                .findFirst()
+                .orElse(0);
+    }
+
+    private boolean hasMajority(Predicate<Voter> condition) {
+        return quorum.isMetBy(nodeId -> nodeId == context.raft().nodeId() || condition.test(getVoter(nodeId)));
+    }
+
+    private void compareReport(Voter voter, RaftMessage.ResultReport report) {
+        Map.Entry<Long, Long> own = hashesByIndex.floorEntry(report.index());
+        if (own != null && own.getValue() == report.resultsHash()) {
+            voter.matchedIndex = Math.max(voter.matchedIndex, report.index());
+        }
+    }
+
+    private void sendQueries(long index) {
+        Peers peers = context.raft().peers();
+        // A former leader's term may not be durable yet.
+        long term = replica.isLeading() ? replica.getTerm() : 0;
+        for (int nodeId : replica.getMembership().voters()) {
+            Voter voter = getVoter(nodeId);
+            if (nodeId != context.raft().nodeId()
+                    && voter.matchedIndex < index
+                    && (voter.queriedIndex < index || context.getNowMillis() >= voter.retryMillis)
+                    && peers.isAlive(nodeId)
+                    && !peers.isCongested(nodeId)) {
+                voter.queriedIndex = index;
+                voter.retryMillis = context.getNowMillis() + RETRY_MILLIS + peers.getRoundTripMillis(nodeId);
+                peers.send(nodeId, new RaftMessage.ResultQuery(replica.getShard(), term, index));
+            }
+        }
+    }
+
+    private void completeFirst(Reply reply) {
+        HeldReply held = replies.removeFirst();
+        if (replies.isEmpty()) {
+            hashesByIndex.clear();
+        }
+        context.admission().addHeldReplyBytes(-held.bytes());
+        held.callback().accept(reply);
+    }
+
+    private Voter getVoter(int nodeId) {
+        return votersById.computeIfAbsent(nodeId, unused -> new Voter());
+    }
+
+    private Reply createFailure() {
+        String haltReason = replica.getHaltReason();
+        if (haltReason != null) {
+            return new Reply.Failure(ErrorCode.SHARD_HALTED, haltReason);
+        }
+        return new Reply.Failure(
+                replica.isServing() ? ErrorCode.NO_QUORUM : ErrorCode.LEADER_CHANGED,
+                "no majority of shard=" + replica.getShard() + " has confirmed the results of node="
+                        + context.raft().nodeId());
+    }
+
+    private static long countBytes(Reply reply) {
+        if (reply instanceof Reply.Applied applied) {
+            return applied.results().length;
+        } else if (reply instanceof Reply.Verdicts verdicts) {
+            return verdicts.verdicts().stream()
+                    .mapToLong(verdict -> OBJECT_BYTES + verdict.result().length)
+                    .sum();
+        } else if (reply instanceof Reply.Entries page) {
+            return page.entries().stream()
+                    .mapToLong(applied -> OBJECT_BYTES + applied.entry().data().length + applied.results().length)
+                    .sum();
+        }
+        return reply instanceof Reply.Value value ? value.bytes().length : 0;
+    }
+}

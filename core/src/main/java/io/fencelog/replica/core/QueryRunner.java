@@ -1,0 +1,161 @@
+package io.fencelog.replica.core;
+
+import io.fencelog.api.Limits;
+import io.fencelog.protocol.RaftMessage;
+import io.fencelog.replica.state.ShardState;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.LongSupplier;
+
+/**
+ * Runs the checks of {@code UnconfirmedQueries} between two entries, on the thread that applies them, so that no apply pauses.
+ * It drops what exceeds its memory or {@link #EXPIRY_MILLIS}, and the leader repeats that.
+ *
+ * <p>Invariant: the fields after {@link #maxBytes} are lent with the state, and the others belong to the event loop.
+ */
+public final class QueryRunner {
+    private static final int OBJECT_BYTES = 128;
+    private static final byte[] NO_ANSWER = new byte[0];
+
+    /** Counts from the receipt of a check. It also bounds how long a backlog of checks delays replication. */
+    private static final long EXPIRY_MILLIS = 750;
+
+    private final LongSupplier clockMillis;
+    private final List<ReceivedCheck> receivedChecks = new ArrayList<>();
+    private List<Answer> collectedAnswers = new ArrayList<>();
+
+    /** An upper bound of the size of the checks that have not run. */
+    private long queuedBytes;
+
+    private long term;
+    private final long maxBytes;
+
+    private final NavigableSet<ReceivedCheck> scheduledChecks = new TreeSet<>(Comparator.comparing(
+            ReceivedCheck::check,
+            Comparator.comparingLong(RaftMessage.QueryCheck::index)
+                    .thenComparingLong(RaftMessage.QueryCheck::checkId)));
+    private final List<Answer> answers = new ArrayList<>();
+    private long scheduledBytes;
+    private long scheduledTerm;
+    private long answerBytes;
+
+    /** The outcome of {@code check} after the entry at {@code index}, with the fields of a {@link RaftMessage.QueryReport}. */
+    @SuppressWarnings("ArrayRecordComponent")
+    public record Answer(RaftMessage.QueryCheck check, long index, long hash, byte[] bytes) {}
+
+    private record ReceivedCheck(RaftMessage.QueryCheck check, long expiryMillis) {}
+
+    /** {@code clockMillis} is monotonic, and the thread that applies calls it too. */
+    public QueryRunner(long maxBytes, LongSupplier clockMillis) {
+        this.clockMillis = clockMillis;
+        this.maxBytes = maxBytes;
+    }
+
+    /** Returns the answer in an array of its own, because the machine may reuse its array. */
+    public static byte[] runQuery(ShardState state, byte[] query) {
+        byte[] answer = state.query(query);
+        Limits.checkRange("query result length", answer.length, 0, Limits.MAX_PAYLOAD_BYTES);
+        return answer.clone();
+    }
+
+    /** Never returns {@link RaftMessage.QueryReport#FAILED}. */
+    public static long hashAnswer(byte[] answer) {
+        return ByteBuffer.wrap(createDigest().digest(answer)).getLong() >>> 1 | 1;
+    }
+
+    /** A CRC would be the same for all answers of one length that end with their own CRC. */
+    static MessageDigest createDigest() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException exception) {
+            throw new IllegalStateException("the JVM has no SHA-256", exception);
+        }
+    }
+
+    /** Forgets the checks of earlier terms, whose indexes a recovery may have discarded. */
+    public void setTerm(long currentTerm) {
+        if (currentTerm != term) {
+            term = currentTerm;
+            receivedChecks.clear();
+            collectedAnswers.clear();
+        }
+    }
+
+    public void addCheck(RaftMessage.QueryCheck check) {
+        if (check.term() == term && queuedBytes < maxBytes) {
+            receivedChecks.add(new ReceivedCheck(check, clockMillis.getAsLong() + EXPIRY_MILLIS));
+            queuedBytes += countBytes(check);
+        }
+    }
+
+    public boolean hasChecks() {
+        return queuedBytes > 0 || !collectedAnswers.isEmpty();
+    }
+
+    /** Returns the answers to the checks of the current term since the last call. */
+    public List<Answer> takeAnswers() {
+        List<Answer> taken = collectedAnswers;
+        collectedAnswers = new ArrayList<>();
+        return taken;
+    }
+
+    /** Schedules the received checks, and runs those that are due. Requires that {@code state} is not lent. */
+    void synchronize(ShardState state, long appliedIndex) {
+        if (queuedBytes == 0) {
+            return;
+        }
+        if (scheduledTerm != term) {
+            scheduledTerm = term;
+            scheduledChecks.clear();
+            answers.clear();
+            scheduledBytes = 0;
+        }
+        for (ReceivedCheck received : receivedChecks) {
+            // A repeated check replaces its earlier copy, and so renews the expiry.
+            scheduledBytes += scheduledChecks.remove(received) ? 0 : countBytes(received.check());
+            scheduledChecks.add(received);
+        }
+        receivedChecks.clear();
+        runChecks(state, appliedIndex);
+        collectedAnswers.addAll(answers);
+        answers.clear();
+        answerBytes = 0;
+        queuedBytes = scheduledBytes;
+    }
+
+    /** Runs the scheduled checks through {@code appliedIndex}. Called by the thread that has {@code state}. */
+    void runChecks(ShardState state, long appliedIndex) {
+        while (!scheduledChecks.isEmpty() && scheduledChecks.first().check().index() <= appliedIndex) {
+            ReceivedCheck received = scheduledChecks.first();
+            RaftMessage.QueryCheck check = received.check();
+            scheduledChecks.remove(received);
+            scheduledBytes -= countBytes(check);
+            if (answerBytes < maxBytes && clockMillis.getAsLong() < received.expiryMillis()) {
+                answers.add(runCheck(state, appliedIndex, check));
+            }
+        }
+    }
+
+    private Answer runCheck(ShardState state, long appliedIndex, RaftMessage.QueryCheck check) {
+        try {
+            byte[] answer =
+                    check.recovery() ? MessageRecovery.runCheck(state, check.query()) : runQuery(state, check.query());
+            answerBytes += answer.length;
+            long hash = hashAnswer(answer);
+            return new Answer(check, appliedIndex, hash, hash == check.answerHash() ? NO_ANSWER : answer);
+        } catch (Throwable exception) {
+            // As on the leader, a failed query halts nothing.
+            return new Answer(check, appliedIndex, RaftMessage.QueryReport.FAILED, NO_ANSWER);
+        }
+    }
+
+    private static long countBytes(RaftMessage.QueryCheck check) {
+        return (long) OBJECT_BYTES + check.query().length;
+    }
+}

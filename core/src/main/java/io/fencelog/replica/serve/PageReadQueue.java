@@ -1,0 +1,77 @@
+package io.fencelog.replica.serve;
+
+import io.fencelog.api.ErrorCode;
+import io.fencelog.protocol.Reply;
+import io.fencelog.replica.state.RecordReader;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * The calls of one shard that wait for a page from the disk. They expire before their callers time out, so the disk reads only
+ * pages that are still awaited. The node's own reads bypass this queue.
+ */
+final class PageReadQueue {
+    static final long EXPIRY_MILLIS = 500;
+
+    private static final Reply EXPIRY = new Reply.Failure(
+            ErrorCode.UNAVAILABLE,
+            "the read was not executed, because it waited for the disk for " + EXPIRY_MILLIS + " ms");
+
+    private final RecordReader reader;
+    private final LongSupplier clockMillis;
+    private final Queue<WaitingRead> waitingReads = new ArrayDeque<>();
+    private int activeCount;
+    private boolean isStarting;
+
+    private record WaitingRead(
+            long fromOffset, int maxRecords, int maxBytes, long deadlineMillis, Consumer<Reply> callback) {}
+
+    PageReadQueue(RecordReader reader, LongSupplier clockMillis) {
+        this.reader = reader;
+        this.clockMillis = clockMillis;
+    }
+
+    /** As {@link RecordReader#read}, but may answer {@code UNAVAILABLE} without reading. */
+    void readPage(long fromOffset, int maxRecords, int maxBytes, Consumer<Reply> callback) {
+        if (reader.needsStore(fromOffset)) {
+            waitingReads.add(new WaitingRead(
+                    fromOffset, maxRecords, maxBytes, clockMillis.getAsLong() + EXPIRY_MILLIS, callback));
+            startReads();
+        } else {
+            reader.read(fromOffset, maxRecords, maxBytes, callback);
+        }
+    }
+
+    void expireReads() {
+        while (!waitingReads.isEmpty() && waitingReads.element().deadlineMillis() < clockMillis.getAsLong()) {
+            waitingReads.remove().callback().accept(EXPIRY);
+        }
+    }
+
+    void failAll(Reply.Failure failure) {
+        while (!waitingReads.isEmpty()) {
+            waitingReads.remove().callback().accept(failure);
+        }
+    }
+
+    private void startReads() {
+        // After a trim, each waiting read completes at once, and would otherwise start the next recursively.
+        if (isStarting) {
+            return;
+        }
+        isStarting = true;
+        expireReads();
+        while (activeCount < RecordReader.MAX_ACTIVE_PAGE_READS && !waitingReads.isEmpty()) {
+            WaitingRead read = waitingReads.remove();
+            activeCount++;
+            reader.read(read.fromOffset(), read.maxRecords(), read.maxBytes(), reply -> {
+                activeCount--;
+                startReads();
+                read.callback().accept(reply);
+            });
+        }
+        isStarting = false;
+    }
+}
