@@ -4,7 +4,7 @@ import io.fencelog.cli.admin.NodeChanges;
 import io.fencelog.client.FencelogTransport;
 import io.fencelog.client.admin.ClusterAdmin;
 import io.fencelog.harness.cluster.LocalCluster;
-import io.fencelog.node.MembershipChecks;
+import io.fencelog.node.membership.MembershipChecks;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.server.config.ConfigFile;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package io.fencelog.cli;
 
-import io.fencelog.node.GenerationPlanner;
+import io.fencelog.node.generation.GenerationPlanner;
 import io.fencelog.raft.Survivor;
 import io.fencelog.replica.ReplicaStatus;
 import io.fencelog.server.recovery.OfflineRecovery;

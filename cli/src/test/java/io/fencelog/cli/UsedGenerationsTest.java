@@ -2,7 +2,7 @@ package io.fencelog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fencelog.node.GenerationPlanner.Plan;
+import io.fencelog.node.generation.GenerationPlanner.Plan;
 import io.fencelog.protocol.Generation;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,11 +2,45 @@ package io.fencelog.node;
 
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.StateMachine;
+import io.fencelog.node.call.CallHandler;
+import io.fencelog.node.call.CallRouter;
+import io.fencelog.node.call.ClientConnection;
+import io.fencelog.node.call.Forwarder;
+import io.fencelog.node.call.GrowthChecks;
+import io.fencelog.node.call.LeaderDirectory;
+import io.fencelog.node.call.ShardCalls;
+import io.fencelog.node.core.Interval;
+import io.fencelog.node.core.LoopClock;
+import io.fencelog.node.core.MetadataReads;
+import io.fencelog.node.core.MetadataStore;
+import io.fencelog.node.core.NodeContext;
+import io.fencelog.node.core.ReplicaSet;
 import io.fencelog.node.delivery.MessageDelivery;
+import io.fencelog.node.divergence.DivergenceDetector;
+import io.fencelog.node.enrollment.Enrollment;
+import io.fencelog.node.enrollment.MetadataSync;
 import io.fencelog.node.flow.CallLimits;
 import io.fencelog.node.flow.CallScheduler;
 import io.fencelog.node.flow.TimeSlice;
+import io.fencelog.node.generation.GenerationStarter;
+import io.fencelog.node.health.HealthMonitor;
+import io.fencelog.node.health.HeartbeatSender;
+import io.fencelog.node.health.LeaderPolicy;
+import io.fencelog.node.health.LoopMeter;
+import io.fencelog.node.health.SlownessDetector;
+import io.fencelog.node.maintenance.ShardMaintenance;
+import io.fencelog.node.maintenance.SnapshotScheduler;
+import io.fencelog.node.membership.MembershipReconciler;
 import io.fencelog.node.metadata.MetadataMachine;
+import io.fencelog.node.peer.ClusterClock;
+import io.fencelog.node.peer.DiskLimit;
+import io.fencelog.node.peer.DiskPositions;
+import io.fencelog.node.peer.PeerTable;
+import io.fencelog.node.peer.StateLimit;
+import io.fencelog.node.startup.CommitMarks;
+import io.fencelog.node.startup.NodeEnvironment;
+import io.fencelog.node.startup.ReplicaLoader;
+import io.fencelog.node.startup.StartupMonitor;
 import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.ChunkRequest;
 import io.fencelog.protocol.ClientMessage;
@@ -54,7 +88,7 @@ import org.jspecify.annotations.Nullable;
  * iteration. Only the constructor blocks.
  */
 public final class Node {
-    public static final int TICK_MILLIS = 5;
+    public static final int TICK_MILLIS = LoopClock.TICK_MILLIS;
 
     /** About one transfer. */
     private static final int APPLIED_BYTES_PER_MICRO = 100;
@@ -121,6 +155,18 @@ public final class Node {
         this.environment = environment;
         followers = new FollowerApplyQueue(environment.applyWorkers(), environment.time());
         clock = new LoopClock(environment.time());
+        metadataStore = new MetadataStore(environment.storage(), seedMetadata);
+        NodeContext context = new NodeContext(
+                nodeId,
+                tuning,
+                metadataStore,
+                replicas,
+                clock,
+                environment.time(),
+                environment.random(),
+                environment.storage(),
+                environment.network(),
+                environment.metrics());
         positions = new DiskPositions(environment.storage(), environment.time());
         peers = new PeerTable(tuning, environment.network(), clock, positions);
         applySlice = new TimeSlice(environment.time(), TimeSlice.MAX_NANOS);
@@ -129,47 +175,18 @@ public final class Node {
         diskLimit = new DiskLimit(nodeId, environment.storage(), peers);
         ticker = new ReplicaTicker(replicas, peers);
         clusterClock = new ClusterClock(nodeId, environment.time(), clock);
-        divergence = new DivergenceDetector(nodeId, replicas, environment.network(), environment.storage());
+        divergence = new DivergenceDetector(context);
         stateLimit = new StateLimit(nodeId, tuning.maxStateBytes(), replicas, peers);
-        metadataStore = new MetadataStore(environment.storage(), seedMetadata);
-        health = new HealthMonitor(
-                nodeId,
-                tuning,
-                metadataStore,
-                replicas,
-                clock,
-                peers,
-                loop,
-                slowness,
-                divergence,
-                environment.storage(),
-                environment.admission());
-        enrollment = new Enrollment(
-                nodeId,
-                metadataStore,
-                replicas,
-                clock,
-                environment.storage(),
-                environment.network(),
-                environment.admission(),
-                environment.random());
+        health = new HealthMonitor(context, peers, loop, slowness, divergence, environment.admission());
+        enrollment = new Enrollment(context, environment.admission());
         heartbeatInterval = new Interval(tuning.heartbeatMillis());
-        directory = new LeaderDirectory(nodeId, metadataStore, replicas, environment.random());
-        forwarder = new Forwarder(
-                tuning, clock, peers, environment.network(), environment.random(), environment.metrics(), directory);
-        leaderPolicy = new LeaderPolicy(nodeId, tuning, metadataStore, replicas, clock, peers, health);
-        router = new CallRouter(nodeId, metadataStore, replicas, clock, directory, forwarder, health);
-        shardCalls = new ShardCalls(nodeId, metadataStore, replicas, clock, router, forwarder);
+        directory = new LeaderDirectory(context);
+        forwarder = new Forwarder(context, peers, directory);
+        leaderPolicy = new LeaderPolicy(context, peers, health);
+        router = new CallRouter(context, directory, forwarder, health);
+        shardCalls = new ShardCalls(context, router, forwarder);
         generations = new GenerationStarter(
-                nodeId,
-                metadataStore,
-                replicas,
-                clock,
-                peers,
-                clusterClock,
-                environment.time(),
-                shardCalls,
-                environment.storage().getLostHistory());
+                context, peers, clusterClock, shardCalls, environment.storage().getLostHistory());
         Admission admission = new Admission(environment.storage(), tuning, diskLimit::findRefusal);
         CallLimits callLimits = new CallLimits(
                 tuning.maxUncommittedBytes(),
@@ -183,69 +200,19 @@ public final class Node {
                 seedMetadata.shardCount(),
                 admission::getMemoryUsage,
                 environment.storage()::getWalBacklogBytes);
-        callHandler = new CallHandler(
-                callScheduler,
-                metadataStore,
-                replicas,
-                environment.network(),
-                environment.metrics(),
-                router,
-                shardCalls,
-                generations);
+        callHandler = new CallHandler(context, callScheduler, router, shardCalls, generations::forceRecovery);
         growthChecks = new GrowthChecks(replicas, stateLimit, shardCalls);
-        delivery = new MessageDelivery(new NodeDeliveryHost(
-                nodeId,
-                metadataStore,
-                replicas,
-                clock,
-                peers,
-                stateLimit,
-                environment.network(),
-                environment.time(),
-                directory));
-        reconciler =
-                new MembershipReconciler(nodeId, metadataStore, replicas, peers, environment.storage(), leaderPolicy);
+        delivery = new MessageDelivery(new NodeDeliveryHost(context, peers, stateLimit, directory));
+        reconciler = new MembershipReconciler(context, peers, leaderPolicy);
         int machineVersion = environment.stateMachines().get().getSupportedVersion();
-        heartbeats = new HeartbeatSender(
-                nodeId,
-                metadataStore,
-                replicas,
-                peers,
-                positions,
-                slowness,
-                stateLimit,
-                diskLimit,
-                environment.network(),
-                environment.time(),
-                machineVersion);
-        metadataSync =
-                new MetadataSync(nodeId, metadataStore, replicas, clock, environment.network(), seedMetadata.nodes());
+        heartbeats = new HeartbeatSender(context, peers, positions, slowness, stateLimit, diskLimit, machineVersion);
+        metadataSync = new MetadataSync(context, seedMetadata.nodes());
         raftDispatcher = new RaftDispatcher(
                 replicas, peers, positions, enrollment, directory, forwarder, reconciler, metadataSync);
-        maintenance = new ShardMaintenance(
-                nodeId,
-                metadataStore,
-                metadataReads,
-                replicas,
-                peers,
-                divergence,
-                environment.storage(),
-                machineVersion);
-        snapshots = new SnapshotScheduler(
-                metadataStore, replicas, clock, environment.random(), environment.loaderThreadCount());
+        maintenance = new ShardMaintenance(context, metadataReads, peers, divergence, machineVersion);
+        snapshots = new SnapshotScheduler(context, environment.loaderThreadCount());
         statusCollector = new StatusCollector(
-                nodeId,
-                tuning,
-                metadataStore,
-                replicas,
-                peers,
-                stateLimit,
-                clusterClock,
-                divergence,
-                enrollment,
-                health,
-                environment.storage(),
-                environment.admission());
+                context, peers, stateLimit, clusterClock, divergence, enrollment, health, environment.admission());
         RaftContext raftContext = new RaftContext(
                 nodeId,
                 clock,
@@ -302,11 +269,11 @@ public final class Node {
     /** Takes over from the {@code monitor} that ran during the construction. Precedes every other input. */
     public void finishStartup(StartupMonitor monitor) {
         clock.skipElapsedTime();
-        monitor.passProbesTo(raftDispatcher);
+        monitor.forEachProbes(raftDispatcher::adoptProbes);
     }
 
     public void onPeerMessage(int senderId, PeerMessage message) {
-        if (StartupMonitor.STARTUP_POLL.equals(message)) {
+        if (MetadataSync.STARTUP_POLL.equals(message)) {
             // The peer is not alive yet: until it has loaded its replicas, it discards what it receives.
             replicas.getAll().forEach(replica -> replica.onPeerLoading(senderId));
         } else if (StartupMonitor.isFromRunningNode(message)) {

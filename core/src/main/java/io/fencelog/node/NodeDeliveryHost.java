@@ -1,6 +1,13 @@
 package io.fencelog.node;
 
+import io.fencelog.node.call.LeaderDirectory;
+import io.fencelog.node.core.LoopClock;
+import io.fencelog.node.core.MetadataStore;
+import io.fencelog.node.core.NodeContext;
+import io.fencelog.node.core.ReplicaSet;
 import io.fencelog.node.delivery.DeliveryHost;
+import io.fencelog.node.peer.PeerTable;
+import io.fencelog.node.peer.StateLimit;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.ShardLeader;
@@ -22,24 +29,15 @@ final class NodeDeliveryHost implements DeliveryHost {
     private final TimeSource time;
     private final LeaderDirectory directory;
 
-    NodeDeliveryHost(
-            int localNodeId,
-            MetadataStore metadataStore,
-            ReplicaSet replicas,
-            LoopClock clock,
-            PeerTable peers,
-            StateLimit stateLimit,
-            PeerNetwork network,
-            TimeSource time,
-            LeaderDirectory directory) {
-        this.localNodeId = localNodeId;
-        this.metadataStore = metadataStore;
-        this.replicas = replicas;
-        this.clock = clock;
+    NodeDeliveryHost(NodeContext context, PeerTable peers, StateLimit stateLimit, LeaderDirectory directory) {
+        localNodeId = context.nodeId();
+        metadataStore = context.metadataStore();
+        replicas = context.replicas();
+        clock = context.clock();
         this.peers = peers;
         this.stateLimit = stateLimit;
-        this.network = network;
-        this.time = time;
+        network = context.network();
+        time = context.time();
         this.directory = directory;
     }
 

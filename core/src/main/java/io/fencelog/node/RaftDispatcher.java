@@ -1,5 +1,13 @@
 package io.fencelog.node;
 
+import io.fencelog.node.call.Forwarder;
+import io.fencelog.node.call.LeaderDirectory;
+import io.fencelog.node.core.ReplicaSet;
+import io.fencelog.node.enrollment.Enrollment;
+import io.fencelog.node.enrollment.MetadataSync;
+import io.fencelog.node.membership.MembershipReconciler;
+import io.fencelog.node.peer.DiskPositions;
+import io.fencelog.node.peer.PeerTable;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.ShardLeader;

@@ -1,5 +1,7 @@
 package io.fencelog.node;
 
+import io.fencelog.node.core.ReplicaSet;
+import io.fencelog.node.peer.PeerTable;
 import io.fencelog.replica.Replica;
 import java.util.ArrayDeque;
 import java.util.Collection;

@@ -1,6 +1,16 @@
 package io.fencelog.node;
 
+import io.fencelog.node.core.MetadataStore;
+import io.fencelog.node.core.NodeContext;
+import io.fencelog.node.core.ReplicaSet;
 import io.fencelog.node.delivery.DeliveryStatus;
+import io.fencelog.node.divergence.DivergenceDetector;
+import io.fencelog.node.enrollment.Enrollment;
+import io.fencelog.node.enrollment.PeerAdmission;
+import io.fencelog.node.health.HealthMonitor;
+import io.fencelog.node.peer.ClusterClock;
+import io.fencelog.node.peer.PeerTable;
+import io.fencelog.node.peer.StateLimit;
 import io.fencelog.protocol.Setting;
 import io.fencelog.replica.Replica;
 import io.fencelog.replica.Tuning;
@@ -26,29 +36,25 @@ final class StatusCollector {
     private final PeerAdmission admission;
 
     StatusCollector(
-            int localNodeId,
-            Tuning tuning,
-            MetadataStore metadataStore,
-            ReplicaSet replicas,
+            NodeContext context,
             PeerTable peers,
             StateLimit stateLimit,
             ClusterClock clusterClock,
             DivergenceDetector divergence,
             Enrollment enrollment,
             HealthMonitor health,
-            Storage storage,
             PeerAdmission admission) {
-        this.localNodeId = localNodeId;
-        this.tuning = tuning;
-        this.metadataStore = metadataStore;
-        this.replicas = replicas;
+        localNodeId = context.nodeId();
+        tuning = context.tuning();
+        metadataStore = context.metadataStore();
+        replicas = context.replicas();
         this.peers = peers;
         this.stateLimit = stateLimit;
         this.clusterClock = clusterClock;
         this.divergence = divergence;
         this.enrollment = enrollment;
         this.health = health;
-        this.storage = storage;
+        storage = context.storage();
         this.admission = admission;
     }
 

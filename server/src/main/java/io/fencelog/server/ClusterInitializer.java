@@ -2,7 +2,7 @@ package io.fencelog.server;
 
 import io.fencelog.api.internal.Futures;
 import io.fencelog.node.Node;
-import io.fencelog.node.UnverifiedFounders;
+import io.fencelog.node.enrollment.UnverifiedFounders;
 import io.fencelog.node.metadata.Placement;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.NodeInfo;

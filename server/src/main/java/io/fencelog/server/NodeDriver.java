@@ -1,8 +1,8 @@
 package io.fencelog.server;
 
-import io.fencelog.node.ClientConnection;
 import io.fencelog.node.Node;
-import io.fencelog.node.StartupMonitor;
+import io.fencelog.node.call.ClientConnection;
+import io.fencelog.node.startup.StartupMonitor;
 import io.fencelog.protocol.ClientMessage;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.PeerMessage;

@@ -1,8 +1,8 @@
 package io.fencelog.server;
 
-import io.fencelog.node.NodeObservation;
 import io.fencelog.node.NodeStatus;
 import io.fencelog.node.delivery.DeliveryStatus;
+import io.fencelog.node.membership.NodeObservation;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Health;
 import io.fencelog.protocol.TimeSource;

@@ -15,7 +15,7 @@ import io.fencelog.backup.BackupOptions;
 import io.fencelog.backup.BackupVerifier;
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.ledger.LedgerStateMachine;
-import io.fencelog.node.GenerationPlanner;
+import io.fencelog.node.generation.GenerationPlanner;
 import io.fencelog.protocol.BackupLayouts;
 import io.fencelog.protocol.BackupRequest;
 import io.fencelog.protocol.Chunk;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.ErrorCode;
 import io.fencelog.client.core.ClientEpoch;
-import io.fencelog.node.GenerationPlanner;
+import io.fencelog.node.generation.GenerationPlanner;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.KeyTimes;
 import io.fencelog.protocol.RecordBatch;

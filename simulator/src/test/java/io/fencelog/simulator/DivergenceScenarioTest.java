@@ -3,7 +3,7 @@ package io.fencelog.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.ledger.LedgerOperation;
-import io.fencelog.node.GenerationPlanner;
+import io.fencelog.node.generation.GenerationPlanner;
 import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.Chunk;
 import io.fencelog.protocol.ChunkRequest.FetchHistory;

@@ -2,7 +2,7 @@ package io.fencelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fencelog.node.UnverifiedFounders;
+import io.fencelog.node.enrollment.UnverifiedFounders;
 import io.fencelog.protocol.ClusterIdentity;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.storage.disk.MemoryDisk;

@@ -7,7 +7,7 @@ import io.fencelog.api.ErrorCode;
 import io.fencelog.api.RequestId;
 import io.fencelog.api.Sharding;
 import io.fencelog.client.core.ClientEpoch;
-import io.fencelog.node.GenerationPlanner;
+import io.fencelog.node.generation.GenerationPlanner;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Generation;

@@ -2,7 +2,7 @@ package io.fencelog.simulator;
 
 import io.fencelog.api.RequestId;
 import io.fencelog.client.core.ClientEpoch;
-import io.fencelog.node.GenerationPlanner;
+import io.fencelog.node.generation.GenerationPlanner;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;

@@ -2,7 +2,7 @@ package io.fencelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fencelog.node.GenerationPlanner;
+import io.fencelog.node.generation.GenerationPlanner;
 import io.fencelog.protocol.ChunkRequest.FetchHistory;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.KeyCursor;

@@ -2,11 +2,11 @@ package io.fencelog.simulator;
 
 import io.fencelog.ledger.LedgerStateMachine;
 import io.fencelog.node.Node;
-import io.fencelog.node.NodeEnvironment;
-import io.fencelog.node.PeerAdmission;
-import io.fencelog.node.StartupMonitor;
+import io.fencelog.node.enrollment.PeerAdmission;
 import io.fencelog.node.flow.CallLimits;
 import io.fencelog.node.flow.TimeSlice;
+import io.fencelog.node.startup.NodeEnvironment;
+import io.fencelog.node.startup.StartupMonitor;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.PeerMessage;

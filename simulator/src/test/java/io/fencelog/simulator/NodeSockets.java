@@ -1,6 +1,6 @@
 package io.fencelog.simulator;
 
-import io.fencelog.node.PeerAdmission;
+import io.fencelog.node.enrollment.PeerAdmission;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.PeerMessage;

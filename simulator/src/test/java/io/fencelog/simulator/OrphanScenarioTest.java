@@ -6,7 +6,7 @@ import io.fencelog.api.ErrorCode;
 import io.fencelog.api.Sharding;
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.ledger.LedgerQuery;
-import io.fencelog.node.GenerationPlanner;
+import io.fencelog.node.generation.GenerationPlanner;
 import io.fencelog.node.metadata.MetadataMachine;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;

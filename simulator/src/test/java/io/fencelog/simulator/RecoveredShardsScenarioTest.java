@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fencelog.api.HistoryLostException;
 import io.fencelog.backup.BackupOptions;
-import io.fencelog.node.GenerationPlanner;
+import io.fencelog.node.generation.GenerationPlanner;
 import io.fencelog.protocol.Command;
 import io.fencelog.raft.Survivor;
 import io.fencelog.storage.disk.MemoryDisk;

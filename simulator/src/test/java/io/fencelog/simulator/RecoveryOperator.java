@@ -1,9 +1,9 @@
 package io.fencelog.simulator;
 
 import io.fencelog.client.core.ClientOptions;
-import io.fencelog.node.GenerationPlanner;
 import io.fencelog.node.Node;
 import io.fencelog.node.NodeStatus;
+import io.fencelog.node.generation.GenerationPlanner;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.CommandType;

@@ -2,7 +2,7 @@ package io.fencelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fencelog.node.PeerAdmission;
+import io.fencelog.node.enrollment.PeerAdmission;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.NodeIdentity;

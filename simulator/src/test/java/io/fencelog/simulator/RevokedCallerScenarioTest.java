@@ -3,7 +3,7 @@ package io.fencelog.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.ErrorCode;
-import io.fencelog.node.ClientConnection;
+import io.fencelog.node.call.ClientConnection;
 import io.fencelog.protocol.ClientMessage;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.NodeInfo;

@@ -1,7 +1,7 @@
 package io.fencelog.simulator;
 
-import io.fencelog.node.ClientConnection;
 import io.fencelog.node.Node;
+import io.fencelog.node.call.ClientConnection;
 import io.fencelog.protocol.ClientMessage;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.Reply;

@@ -1,7 +1,7 @@
 package io.fencelog.simulator;
 
-import io.fencelog.node.MembershipChecks;
-import io.fencelog.node.NodeObservation;
+import io.fencelog.node.membership.MembershipChecks;
+import io.fencelog.node.membership.NodeObservation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

@@ -3,7 +3,7 @@ package io.fencelog.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.fencelog.node.GenerationPlanner;
+import io.fencelog.node.generation.GenerationPlanner;
 import io.fencelog.protocol.ChunkRequest.FetchHistory;
 import io.fencelog.protocol.ChunkRequest.FetchKeys;
 import io.fencelog.protocol.ClusterMetadata;

@@ -1,6 +1,6 @@
 package io.fencelog.cli.admin;
 
-import io.fencelog.node.MembershipChecks;
+import io.fencelog.node.membership.MembershipChecks;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.replica.ReplicaStatus;

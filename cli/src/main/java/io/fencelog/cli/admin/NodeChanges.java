@@ -2,7 +2,7 @@ package io.fencelog.cli.admin;
 
 import io.fencelog.api.internal.Futures;
 import io.fencelog.client.admin.ClusterAdmin;
-import io.fencelog.node.MembershipChecks;
+import io.fencelog.node.membership.MembershipChecks;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.NodeInfo;
 import java.util.List;

@@ -3,8 +3,8 @@ package io.fencelog.server.http;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.fencelog.api.internal.Futures;
-import io.fencelog.node.MembershipChecks;
-import io.fencelog.node.NodeObservation;
+import io.fencelog.node.membership.MembershipChecks;
+import io.fencelog.node.membership.NodeObservation;
 import io.fencelog.protocol.ClusterIdentity;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.NodeInfo;

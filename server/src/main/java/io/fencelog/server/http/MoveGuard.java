@@ -1,7 +1,7 @@
 package io.fencelog.server.http;
 
 import io.fencelog.api.ErrorCode;
-import io.fencelog.node.MembershipChecks;
+import io.fencelog.node.membership.MembershipChecks;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.TimeSource;

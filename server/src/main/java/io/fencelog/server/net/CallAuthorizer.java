@@ -2,7 +2,7 @@ package io.fencelog.server.net;
 
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.Limits;
-import io.fencelog.node.ClientConnection;
+import io.fencelog.node.call.ClientConnection;
 import io.fencelog.protocol.BackupRequest;
 import io.fencelog.protocol.CallClass;
 import io.fencelog.protocol.Command;

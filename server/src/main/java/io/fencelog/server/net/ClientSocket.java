@@ -1,7 +1,7 @@
 package io.fencelog.server.net;
 
 import io.fencelog.api.ErrorCode;
-import io.fencelog.node.ClientConnection;
+import io.fencelog.node.call.ClientConnection;
 import io.fencelog.node.flow.TimeSlice;
 import io.fencelog.protocol.ClientMessage;
 import io.fencelog.protocol.Message;

@@ -1,6 +1,6 @@
 package io.fencelog.server.net;
 
-import io.fencelog.node.ClientConnection;
+import io.fencelog.node.call.ClientConnection;
 import io.fencelog.protocol.ClientMessage;
 import io.fencelog.protocol.PeerMessage;
 

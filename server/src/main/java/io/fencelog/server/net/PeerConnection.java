@@ -1,7 +1,7 @@
 package io.fencelog.server.net;
 
 import io.fencelog.api.ErrorCode;
-import io.fencelog.node.PeerAdmission;
+import io.fencelog.node.enrollment.PeerAdmission;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.NodeIdentity;
 import io.fencelog.protocol.NodeInfo;

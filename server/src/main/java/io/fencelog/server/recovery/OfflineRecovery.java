@@ -1,8 +1,8 @@
 package io.fencelog.server.recovery;
 
-import io.fencelog.node.GenerationPlanner;
 import io.fencelog.node.Node;
-import io.fencelog.node.OfflineMetadata;
+import io.fencelog.node.enrollment.OfflineMetadata;
+import io.fencelog.node.generation.GenerationPlanner;
 import io.fencelog.protocol.ClusterIdentity;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.NodeInfo;

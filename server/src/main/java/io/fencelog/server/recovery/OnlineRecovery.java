@@ -1,7 +1,7 @@
 package io.fencelog.server.recovery;
 
 import io.fencelog.api.Limits;
-import io.fencelog.node.GenerationPlanner;
+import io.fencelog.node.generation.GenerationPlanner;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.NodeInfo;

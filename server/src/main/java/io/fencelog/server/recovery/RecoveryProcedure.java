@@ -1,6 +1,6 @@
 package io.fencelog.server.recovery;
 
-import io.fencelog.node.GenerationPlanner;
+import io.fencelog.node.generation.GenerationPlanner;
 import io.fencelog.protocol.TimeSource;
 import java.io.IOException;
 import java.util.Set;

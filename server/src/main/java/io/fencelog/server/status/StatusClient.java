@@ -1,7 +1,7 @@
 package io.fencelog.server.status;
 
 import io.fencelog.api.internal.Futures;
-import io.fencelog.node.NodeObservation;
+import io.fencelog.node.membership.NodeObservation;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.transport.TlsContexts;
 import io.fencelog.protocol.transport.TlsFiles;

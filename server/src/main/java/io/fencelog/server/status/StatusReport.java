@@ -1,7 +1,7 @@
 package io.fencelog.server.status;
 
-import io.fencelog.node.NodeObservation;
 import io.fencelog.node.delivery.DeliveryStatus;
+import io.fencelog.node.membership.NodeObservation;
 import io.fencelog.protocol.Health;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.replica.ReplicaMetrics;

@@ -3,7 +3,7 @@ package io.fencelog.server.net;
 import static io.fencelog.server.net.TestNode.takeNext;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fencelog.node.PeerAdmission;
+import io.fencelog.node.enrollment.PeerAdmission;
 import io.fencelog.protocol.ClusterIdentity;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Message;

@@ -2,8 +2,8 @@ package io.fencelog.server.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fencelog.node.ClientConnection;
-import io.fencelog.node.PeerAdmission;
+import io.fencelog.node.call.ClientConnection;
+import io.fencelog.node.enrollment.PeerAdmission;
 import io.fencelog.node.flow.TimeSlice;
 import io.fencelog.protocol.ClientMessage;
 import io.fencelog.protocol.ClusterIdentity;

@@ -3,7 +3,7 @@ package io.fencelog.server.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
-import io.fencelog.node.GenerationPlanner;
+import io.fencelog.node.generation.GenerationPlanner;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.replica.ReplicaRole;
 import io.fencelog.replica.ReplicaStatus;

@@ -3,8 +3,8 @@ package io.fencelog.server.status;
 import static io.fencelog.server.status.TestStatuses.createReplica;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fencelog.node.MembershipChecks;
-import io.fencelog.node.NodeObservation;
+import io.fencelog.node.membership.MembershipChecks;
+import io.fencelog.node.membership.NodeObservation;
 import io.fencelog.protocol.Health;
 import io.fencelog.replica.ReplicaRole;
 import java.util.List;

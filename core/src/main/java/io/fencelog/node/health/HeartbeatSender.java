@@ -1,0 +1,98 @@
+package io.fencelog.node.health;
+
+import io.fencelog.node.core.MetadataStore;
+import io.fencelog.node.core.NodeContext;
+import io.fencelog.node.core.ReplicaSet;
+import io.fencelog.node.peer.DiskLimit;
+import io.fencelog.node.peer.DiskPositions;
+import io.fencelog.node.peer.PeerTable;
+import io.fencelog.node.peer.StateLimit;
+import io.fencelog.protocol.Health;
+import io.fencelog.protocol.PeerMessage;
+import io.fencelog.protocol.ShardLeader;
+import io.fencelog.protocol.TimeSource;
+import io.fencelog.protocol.TrafficClass;
+import io.fencelog.replica.PeerNetwork;
+import io.fencelog.replica.Replica;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Sends heartbeats to the nodes that share a shard with this one, so the idle cost follows the number of peers. */
+public final class HeartbeatSender {
+    private final int localNodeId;
+    private final MetadataStore metadataStore;
+    private final ReplicaSet replicas;
+    private final PeerTable peers;
+    private final DiskPositions positions;
+    private final SlownessDetector slowness;
+    private final StateLimit stateLimit;
+    private final DiskLimit diskLimit;
+    private final PeerNetwork network;
+    private final TimeSource time;
+    private final int machineVersion;
+    private final Set<Integer> peerIds = new TreeSet<>();
+
+    public HeartbeatSender(
+            NodeContext context,
+            PeerTable peers,
+            DiskPositions positions,
+            SlownessDetector slowness,
+            StateLimit stateLimit,
+            DiskLimit diskLimit,
+            int machineVersion) {
+        localNodeId = context.nodeId();
+        metadataStore = context.metadataStore();
+        replicas = context.replicas();
+        this.peers = peers;
+        this.positions = positions;
+        this.slowness = slowness;
+        this.stateLimit = stateLimit;
+        this.diskLimit = diskLimit;
+        network = context.network();
+        time = context.time();
+        this.machineVersion = machineVersion;
+    }
+
+    public void updatePeers() {
+        peerIds.clear();
+        for (Replica replica : replicas.getAll()) {
+            peerIds.addAll(replica.getMembership().getMembers());
+            peerIds.addAll(metadataStore.getMetadata().getPlacement(replica.getShard()));
+        }
+        peerIds.remove(localNodeId);
+        peers.setMonitoredPeers(peerIds);
+    }
+
+    public Set<Integer> getPeerIds() {
+        return peerIds;
+    }
+
+    public void send(Health health, Set<Integer> additionalPeerIds) {
+        List<ShardLeader> leaders = new ArrayList<>();
+        for (Replica replica : replicas.getAll()) {
+            // A leader that sends but does not receive would otherwise keep its followers until the quorum timeout.
+            if (replica.isLeading() && peers.isMajorityAlive(replica.getMembership(), localNodeId)) {
+                leaders.add(new ShardLeader(replica.getShard(), replica.getTerm(), localNodeId));
+            }
+        }
+        Set<Integer> receiverIds = new TreeSet<>(peerIds);
+        receiverIds.addAll(additionalPeerIds);
+        for (int peerId : receiverIds) {
+            network.send(
+                    peerId,
+                    TrafficClass.CONTROL,
+                    new PeerMessage.Heartbeat(
+                            positions.getDurablePosition(peerId),
+                            positions.getPeerPosition(peerId),
+                            metadataStore.getMetadata().version(),
+                            machineVersion,
+                            health,
+                            stateLimit.getOwnRefusalMask() | diskLimit.getOwnRefusalMask(),
+                            time.getWallMillis(),
+                            slowness.createTiming(peerId),
+                            leaders));
+        }
+    }
+}

@@ -1,0 +1,173 @@
+package io.fencelog.node.health;
+
+import io.fencelog.node.core.LoopClock;
+import io.fencelog.node.core.MetadataStore;
+import io.fencelog.node.core.NodeContext;
+import io.fencelog.node.core.ReplicaSet;
+import io.fencelog.node.peer.PeerTable;
+import io.fencelog.protocol.Health;
+import io.fencelog.protocol.NodeInfo;
+import io.fencelog.protocol.Setting;
+import io.fencelog.raft.Leadership;
+import io.fencelog.replica.Replica;
+import io.fencelog.replica.Tuning;
+import java.util.List;
+import java.util.Map;
+
+/** Decides which replica of a shard should lead: who campaigns first, and when a leader transfers its role. */
+public final class LeaderPolicy {
+    private static final long ELECTION_STAGGER_MILLIS = 30;
+
+    private final int localNodeId;
+    private final Tuning tuning;
+    private final MetadataStore metadataStore;
+    private final ReplicaSet replicas;
+    private final LoopClock clock;
+    private final PeerTable peers;
+    private final HealthMonitor health;
+    private long stopMillis = Long.MAX_VALUE;
+
+    public LeaderPolicy(NodeContext context, PeerTable peers, HealthMonitor health) {
+        localNodeId = context.nodeId();
+        tuning = context.tuning();
+        metadataStore = context.metadataStore();
+        replicas = context.replicas();
+        clock = context.clock();
+        this.peers = peers;
+        this.health = health;
+    }
+
+    public void tick() {
+        for (Replica replica : replicas.getAll()) {
+            if (replica.isServing() && !replica.isHistoryComplete()) {
+                transferAway(replica, true);
+            }
+        }
+        if (health.isStopping()) {
+            stopMillis = Math.min(stopMillis, clock.getNowMillis());
+        }
+        if (health.shouldMoveLeaders()) {
+            // Peers that are impaired too, as on a shared slow disk, do not qualify, so leaders do not circulate.
+            for (Replica replica : replicas.getAll()) {
+                // A shard that arrives during the shutdown may come from a peer that is stopping too.
+                Leadership leader = replica.findLeadership();
+                transferAway(replica, health.isStopping() && leader != null && leader.getStartMillis() < stopMillis);
+                if (leader != null && health.isSlowerThanPeers()) {
+                    leader.stepDownIfTransferFails(
+                            nodeId -> peers.getHealth(nodeId).isReliable());
+                }
+            }
+        }
+    }
+
+    /** Ranks the live nodes by health, and then by placement order. All of them compute the same ranks. */
+    public long getElectionDelayMillis(int shard) {
+        boolean preferredToThis = true;
+        int rank = 0;
+        for (int nodeId : metadataStore.getMetadata().getPlacement(shard)) {
+            if (nodeId == localNodeId) {
+                preferredToThis = false;
+            } else if (peers.isAlive(nodeId)) {
+                int comparison = peers.getHealth(nodeId).compareTo(health.getHealth());
+                rank += comparison > 0 || (comparison == 0 && preferredToThis) ? 1 : 0;
+            }
+        }
+        return (rank + (lacksRecordsOrKeys(shard) ? metadataStore.getMetadata().replicaCount() : 0))
+                * ELECTION_STAGGER_MILLIS;
+    }
+
+    /**
+     * Returns whether {@code replica} follows, and is among the first live nodes of its placement that form a majority with the
+     * leader. If those apply their backlogs first, a shard can answer before the other nodes have applied theirs.
+     */
+    public boolean isPreferredFollower(Replica replica) {
+        int leaderId = replica.getLeaderId();
+        int earlierCount = leaderId == NodeInfo.NO_NODE ? 0 : 1;
+        for (int nodeId : metadataStore.getMetadata().getPlacement(replica.getShard())) {
+            if (nodeId == localNodeId) {
+                return !replica.isLeading()
+                        && earlierCount < replica.getMembership().getMajority();
+            }
+            earlierCount += nodeId != leaderId && peers.isAlive(nodeId) ? 1 : 0;
+        }
+        return false;
+    }
+
+    /** Moves at most one shard toward its preferred leader, so that a returning node takes on load gradually. */
+    public void balance() {
+        if (metadataStore.getMetadata().getSetting(Setting.LEADER_BALANCING) == 0) {
+            return;
+        }
+        for (Replica replica : replicas.getAll()) {
+            Leadership leader = replica.findLeadership();
+            // A preferred node behind a slow link loses the election that a transfer starts. If each new leader
+            // transferred at once, the shard would change leaders forever and commit nothing.
+            if (leader == null || clock.getNowMillis() - leader.getStartMillis() < tuning.warmUpMillis()) {
+                continue;
+            }
+            for (int nodeId : metadataStore.getMetadata().getPlacement(replica.getShard())) {
+                if (nodeId == localNodeId) {
+                    break;
+                }
+                if (isTransferDue(replica.getShard(), nodeId)
+                        && !hasLaggedRecently(nodeId)
+                        && leader.transferTo(nodeId)) {
+                    return;
+                }
+            }
+        }
+    }
+
+    /**
+     * Spaces the transfers of all leaders to one node, the first ones most widely: until a process has led a shard, it has
+     * not compiled a leader's code. See journal/slow-nodes.md.
+     */
+    private boolean isTransferDue(int shard, int targetId) {
+        long eligibleMillis = peers.getEligibleMillis(targetId);
+        if (eligibleMillis < 0) {
+            return false;
+        }
+        double elapsedShare = (double) eligibleMillis / Math.max(1, tuning.warmUpMillis());
+        int earlierCount = 0;
+        int totalCount = 1;
+        for (Map.Entry<Integer, List<Integer>> placement :
+                metadataStore.getMetadata().placement().entrySet()) {
+            if (placement.getValue().indexOf(targetId) == 0) {
+                totalCount++;
+                earlierCount += placement.getKey() > shard ? 1 : 0;
+            }
+        }
+        return elapsedShare * elapsedShare * totalCount >= earlierCount;
+    }
+
+    /**
+     * A slow disk may impair its node only at times, and would gain and lose leaders in between. The comparison is with
+     * the other replicas, so leaders are still balanced when all disks are slow.
+     */
+    private boolean hasLaggedRecently(int nodeId) {
+        long sinceMillis = clock.getNowMillis() - tuning.warmUpMillis() / 2;
+        return replicas.getAll().stream()
+                .map(Replica::findLeadership)
+                .anyMatch(leader -> leader != null && leader.getLastLagMillis(nodeId) > sinceMillis);
+    }
+
+    /** Starts a transfer to the most preferred peer. If {@code required}, one that is still warming up qualifies too. */
+    public void transferAway(Replica replica, boolean required) {
+        Leadership leader = replica.findLeadership();
+        if (leader == null) {
+            return;
+        }
+        List<Integer> placement = metadataStore.getMetadata().getPlacement(replica.getShard());
+        if (placement.stream()
+                        .filter(nodeId -> peers.getHealth(nodeId) == Health.NORMAL)
+                        .noneMatch(leader::transferTo)
+                && required) {
+            placement.forEach(leader::transferTo);
+        }
+    }
+
+    private boolean lacksRecordsOrKeys(int shard) {
+        Replica replica = replicas.find(shard);
+        return replica != null && !replica.isHistoryComplete();
+    }
+}

@@ -1,0 +1,110 @@
+package io.fencelog.node.maintenance;
+
+import io.fencelog.node.core.LoopClock;
+import io.fencelog.node.core.MetadataStore;
+import io.fencelog.node.core.NodeContext;
+import io.fencelog.node.core.ReplicaSet;
+import io.fencelog.protocol.NodeInfo;
+import io.fencelog.protocol.Setting;
+import io.fencelog.replica.Replica;
+import java.util.Comparator;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Starts one snapshot at a time, at random intervals, so that neither shards nor nodes write theirs together. */
+public final class SnapshotScheduler {
+    private static final long MAX_SPACING_MILLIS = 600;
+    // Snapshots start early while the log that a restart would replay, in all replicas, exceeds both of these limits.
+    private static final int MAX_REPLAYED_INTERVALS = 4;
+    private static final double MAX_REPLAYED_TO_SNAPSHOT_RATIO = 0.6;
+
+    /** A node with fewer loader threads replays more slowly, so these limits and the spacing shrink in proportion. */
+    private static final int FULL_LIMIT_THREAD_COUNT = 6;
+
+    /** Lengthens the spacing after a large snapshot, so that snapshots take no more of the disk with fewer shards. */
+    private static final long MAX_BYTES_PER_MILLI = 16 << 10;
+
+    private final MetadataStore metadataStore;
+    private final ReplicaSet replicas;
+    private final LoopClock clock;
+    private final RandomGenerator random;
+    private final double limitShare;
+    private long nextMillis;
+
+    /** The latest attempt, if it began above the replay limit. Once it has succeeded, the next one needs no spacing. */
+    private @Nullable Attempt overdueAttempt;
+
+    private record Attempt(Replica replica, long previousIndex) {
+        boolean hasSucceeded() {
+            return replica.getSnapshots().getLatest().index() > previousIndex;
+        }
+    }
+
+    public SnapshotScheduler(NodeContext context, int loaderThreadCount) {
+        metadataStore = context.metadataStore();
+        replicas = context.replicas();
+        clock = context.clock();
+        random = context.random();
+        limitShare = computeLimitShare(loaderThreadCount);
+    }
+
+    public void tick() {
+        if (clock.getNowMillis() < nextMillis && (overdueAttempt == null || !overdueAttempt.hasSucceeded())) {
+            return;
+        }
+        List<Replica> allReplicas = replicas.getAll();
+        if (allReplicas.stream().noneMatch(replica -> replica.getSnapshots().isSaving())) {
+            nextMillis = clock.getNowMillis() + random.nextLong((long) (limitShare * MAX_SPACING_MILLIS));
+            overdueAttempt = null;
+            long intervalBytes = computeIntervalBytes(allReplicas);
+            allReplicas.stream()
+                    .filter(replica -> isDue(replica, intervalBytes))
+                    .max(Comparator.comparingLong(
+                            replica -> replica.getSnapshots().getBytesSinceSnapshot()))
+                    .ifPresent(replica -> startSnapshot(replica, intervalBytes == 0));
+        }
+    }
+
+    private void startSnapshot(Replica replica, boolean isOverdue) {
+        if (isOverdue) {
+            overdueAttempt =
+                    new Attempt(replica, replica.getSnapshots().getLatest().index());
+        }
+        long fileBytes = replica.getSnapshots().getLatest().fileBytes();
+        nextMillis = Math.max(nextMillis, clock.getNowMillis() + fileBytes / MAX_BYTES_PER_MILLI);
+        replica.saveSnapshot();
+    }
+
+    private long computeIntervalBytes(List<Replica> allReplicas) {
+        long intervalBytes = metadataStore.getMetadata().getSetting(Setting.SNAPSHOT_INTERVAL_BYTES);
+        long replayedBytes = 0;
+        long snapshotBytes = 0;
+        for (Replica replica : allReplicas) {
+            // A log without a leader does not grow, and an early snapshot would delay its election.
+            if (replica.getHaltReason() == null && replica.getLeaderId() != NodeInfo.NO_NODE) {
+                replayedBytes += replica.getSnapshots().getBytesSinceSnapshot();
+                snapshotBytes += replica.getSnapshots().getLatest().fileBytes();
+            }
+        }
+        return replayedBytes > computeMaxReplayedBytes(intervalBytes, snapshotBytes, limitShare) ? 0 : intervalBytes;
+    }
+
+    static double computeLimitShare(int loaderThreadCount) {
+        return Math.min(1, (double) loaderThreadCount / FULL_LIMIT_THREAD_COUNT);
+    }
+
+    static long computeMaxReplayedBytes(long intervalBytes, long snapshotBytes, double limitShare) {
+        double fullLimitBytes = Math.max(
+                (double) MAX_REPLAYED_INTERVALS * intervalBytes, MAX_REPLAYED_TO_SNAPSHOT_RATIO * snapshotBytes);
+        return (long) (fullLimitBytes * limitShare);
+    }
+
+    private boolean isDue(Replica replica, long intervalBytes) {
+        if (replica.getHaltReason() != null) {
+            return false;
+        }
+
+        return replica.getSnapshots().isDue(intervalBytes, limitShare);
+    }
+}
