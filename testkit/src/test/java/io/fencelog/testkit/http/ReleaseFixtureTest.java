@@ -10,6 +10,7 @@ import io.fencelog.ledger.LedgerStateMachine;
 import io.fencelog.server.ClusterRestorer;
 import io.fencelog.storage.disk.LocalDisk;
 import io.fencelog.testkit.EmbeddedCluster;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +21,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Opens the data directories and the backups that releases wrote. Later releases must pass with the same ZIP files. */
 class ReleaseFixtureTest {
-    static final List<String> RELEASES = List.of("0.4.0", "1e01aa45");
+    static final List<String> RELEASES = List.of("0.4.0", "1e01aa45", "0.5.0");
 
     @ParameterizedTest
     @FieldSource("RELEASES")
@@ -33,22 +34,32 @@ class ReleaseFixtureTest {
     @ParameterizedTest
     @FieldSource("RELEASES")
     void verifiesReadsAndRestoresBackup(String release, @TempDir Path directory) throws Exception {
-        ReleasedDirectoryTest.extractFixture("backup-" + release + ".zip", directory);
-        BackupDirectory backups = BackupDirectory.open(new LocalDisk(directory));
-        assertThat(BackupVerifier.findProblems(new BackupInventory(backups), LedgerStateMachine::new, bytes -> {}))
-                .isEmpty();
+        BackupDirectory backups = openVerifiedBackup("backup-" + release + ".zip", directory);
         List<LogRecord> records = new ArrayList<>();
         backups.readLatestBackup().readRecords(1, 0, 100, records::addAll);
         assertThat(records).map(LogRecord::offset).containsExactly(0L, 1L, 2L, 3L, 4L);
 
-        try (EmbeddedCluster cluster = FormatFixtureWriter.startCluster()) {
-            cluster.crashNode(1);
-            cluster.wipeNode(1);
-            new ClusterRestorer(backups.readLatestBackup()).restoreNodes(cluster.getConfig(), List.of(1));
-            cluster.startNode(1);
-            cluster.awaitReady();
+        try (EmbeddedCluster cluster = startOnBackup(backups)) {
             checkContents(JsonClient.of(cluster, 1));
         }
+    }
+
+    static BackupDirectory openVerifiedBackup(String fileName, Path directory) throws IOException {
+        ReleasedDirectoryTest.extractFixture(fileName, directory);
+        BackupDirectory backups = BackupDirectory.open(new LocalDisk(directory));
+        assertThat(BackupVerifier.findProblems(new BackupInventory(backups), LedgerStateMachine::new, bytes -> {}))
+                .isEmpty();
+        return backups;
+    }
+
+    static EmbeddedCluster startOnBackup(BackupDirectory backups) throws IOException, InterruptedException {
+        EmbeddedCluster cluster = FormatFixtureWriter.startCluster();
+        cluster.crashNode(1);
+        cluster.wipeNode(1);
+        new ClusterRestorer(backups.readLatestBackup()).restoreNodes(cluster.getConfig(), List.of(1));
+        cluster.startNode(1);
+        cluster.awaitReady();
+        return cluster;
     }
 
     private static void checkContents(JsonClient node) throws InterruptedException {

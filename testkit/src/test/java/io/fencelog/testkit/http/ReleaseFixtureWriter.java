@@ -17,7 +17,7 @@ import java.nio.file.Path;
 public final class ReleaseFixtureWriter {
     private ReleaseFixtureWriter() {}
 
-    /** The only argument is the directory in which to replace the two ZIP files of the current release. */
+    /** The only argument is the directory in which to replace the ZIP files of the current release. */
     public static void main(String[] arguments) throws Exception {
         try (EmbeddedCluster cluster = FormatFixtureWriter.startCluster()) {
             JsonClient node = JsonClient.of(cluster, 1);
@@ -38,6 +38,7 @@ public final class ReleaseFixtureWriter {
             replaceFixture(dataDirectory, arguments[0], "data-directory");
             replaceFixture(backupDirectory, arguments[0], "backup");
         }
+        KeyRunFixtureWriter.writeFixtures(arguments[0]);
     }
 
     private static void writePayments(JsonClient node, String idempotencyKey, int sequence)
@@ -56,7 +57,7 @@ public final class ReleaseFixtureWriter {
                 .call("POST /v1/ledger/transfers", "{'debitAccount':1,'creditAccount':4,'amount':10}");
     }
 
-    private static void takeBackup(EmbeddedCluster cluster, Path directory) throws IOException {
+    static void takeBackup(EmbeddedCluster cluster, Path directory) throws IOException {
         try (FencelogTransport transport =
                         FencelogClient.builder().servers(cluster.getServers()).connectTransport();
                 OnlineBackup backup =
@@ -65,7 +66,7 @@ public final class ReleaseFixtureWriter {
         }
     }
 
-    private static void replaceFixture(Path directory, String outputDirectory, String name) throws IOException {
+    static void replaceFixture(Path directory, String outputDirectory, String name) throws IOException {
         Path archive = Path.of(outputDirectory, name + "-" + Version.CURRENT + ".zip");
         Files.deleteIfExists(archive);
         FormatFixtureWriter.writeArchive(directory, archive);
