@@ -20,7 +20,7 @@ import java.util.zip.CRC32C;
  */
 record BackupFile(Kind kind, List<Long> fields, long fileBytes, long checksum) {
     static final int MAGIC = 0x4B424C46;
-    static final int FORMAT_VERSION = 3;
+    static final int FORMAT_VERSION = 4;
     static final int HEADER_BYTES = 16;
     static final int MAX_FRAME_BYTES = 64 << 20;
 

@@ -32,7 +32,7 @@ import java.util.stream.Stream;
  */
 record Identity(String clusterId, int nodeId, int generation, long salt, int formatVersion) {
     /** Each version only adds to the previous one, so a boot migrates a directory by rewriting its identity. */
-    static final int FORMAT_VERSION = 5;
+    static final int FORMAT_VERSION = 6;
 
     private static final int FIXED_BYTES = FileHeader.BYTES + 20;
     private static final int MAX_BYTES = 1 << 16;

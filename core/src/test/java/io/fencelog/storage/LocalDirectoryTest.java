@@ -66,12 +66,12 @@ class LocalDirectoryTest {
     void refusesOtherFormatVersion() throws IOException {
         Path identity = directory.resolve("identity_0");
         byte[] bytes = Files.readAllBytes(identity);
-        LittleEndian.putInt(bytes, FileHeader.VERSION_FIELD, 6);
+        LittleEndian.putInt(bytes, FileHeader.VERSION_FIELD, 7);
         LittleEndian.putInt(
                 bytes, bytes.length - 4, FileBytes.computeChecksum(ByteBuffer.wrap(bytes), 0, bytes.length - 4));
         Files.write(identity, bytes);
         assertThatThrownBy(() -> recoverLog(directory, entry -> {}))
-                .hasMessageContaining("expected formatVersion=1..5, found 6");
+                .hasMessageContaining("expected formatVersion=1..6, found 7");
     }
 
     @Test

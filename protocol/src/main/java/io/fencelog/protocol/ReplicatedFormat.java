@@ -17,7 +17,10 @@ public final class ReplicatedFormat {
     /** Release 0.5.0. */
     public static final int V4 = 4;
 
-    public static final int CURRENT = V4;
+    /** Release 0.6.0. */
+    public static final int V5 = 5;
+
+    public static final int CURRENT = V5;
 
     private ReplicatedFormat() {}
 }

@@ -16,6 +16,8 @@ enum Release {
     FORMAT_2(ReplicatedFormat.V2),
     /** Release 1e01aa45. */
     FORMAT_3(ReplicatedFormat.V3),
+    /** Release 0.5.0. */
+    FORMAT_4(ReplicatedFormat.V4),
     CURRENT(ReplicatedFormat.CURRENT);
 
     private static final int V1_MAX_COMMAND_TYPE = 9;

@@ -19,9 +19,6 @@ public final class SeedRunner {
     private static final int SEEDS_PER_REPORT = 1000;
     private static final long CHAOS_MILLIS = 60_000;
 
-    /** Every seed that is a multiple of this starts on the previous release, and is upgraded. */
-    private static final int UPGRADE_SEED_INTERVAL = 5;
-
     private SeedRunner() {}
 
     /** What a seed simulates. */
@@ -70,12 +67,7 @@ public final class SeedRunner {
         try {
             SplittableRandom random = new SplittableRandom(seed);
             Simulation simulation = switch (mix) {
-                case DEFAULT ->
-                    simulateDefault(
-                            random,
-                            seed % UPGRADE_SEED_INTERVAL != 0
-                                    ? Release.CURRENT
-                                    : seed % 2 == 0 ? Release.PREVIOUS : Release.FORMAT_2);
+                case DEFAULT -> simulateDefault(random, selectFoundingRelease(seed));
                 case GENERATIONS -> GenerationSchedule.simulate(random);
                 case CHAOS -> simulateChaos(random);
                 case ROLLBACK -> seed % 2 == 1 ? simulateRollbacks(random) : simulateFork(random);
@@ -104,6 +96,16 @@ public final class SeedRunner {
                             .formatted(seed, mix.getName(), seed, e),
                     e);
         }
+    }
+
+    /** A cluster that an earlier release founds is upgraded during or after the faults. */
+    private static Release selectFoundingRelease(long seed) {
+        return switch (Math.floorMod(seed, 10)) {
+            case 0 -> Release.PREVIOUS;
+            case 3 -> Release.FORMAT_4;
+            case 5 -> Release.FORMAT_2;
+            default -> Release.CURRENT;
+        };
     }
 
     private static Simulation simulateRollbacks(SplittableRandom random) {
