@@ -39,7 +39,7 @@ class FormatUpgradeTest {
                 node.disk.changePermissions();
 
                 assertThat(node.start().hardState().trust()).isEqualTo(expected);
-                assertThat(Identity.readRequired(node.disk).formatVersion()).isEqualTo(5);
+                assertThat(Identity.readRequired(node.disk).formatVersion()).isEqualTo(Identity.FORMAT_VERSION);
             }
         }
     }
