@@ -37,7 +37,7 @@ class KeyRunFixtureTest {
         }
         // One key of each kind.
         for (int index = 0; index < 8; index++) {
-            postTransfer(node, getKey(index), 2).assertError(422, "PAYLOAD_MISMATCH");
+            postTransfer(node, getKey(index), 2).assertError(409, "PAYLOAD_MISMATCH");
         }
         for (int firstIndex = 0; firstIndex < KEY_COUNT; firstIndex += BATCH_KEY_COUNT) {
             assertThat(node.call("GET /v1/ledger/accounts/1/postings/fenced-" + firstIndex)
