@@ -88,7 +88,7 @@ had diverged again. A wrong donor with a correct third replica gives the same vo
 
 A follower stores results for up to one check interval before they are compared. A snapshot replaces the hash that covers them, and so does a restart,
 whose replay computes correct results but keeps the stored ones. A follower stops at any index, and the votes cover only the indexes of checks and the ends of terms.
-These options were rejected at first; both cases are [fixed since](bug-unchecked-follower-results.md).
+These options were rejected at first; both cases are [fixed since](bugs/unchecked-follower-results.md).
 
 | Option | Why not |
 | --- | --- |

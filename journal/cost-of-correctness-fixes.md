@@ -59,7 +59,7 @@ On such a machine, 74d6e0ed passed each of the 13 `chaos` scenarios once at full
 
 ## Restarts on 8 cores
 
-Replies and messages now wait until [a majority has computed them](bug-diverged-leader-answers.md). These runs precede and follow that fix and several others; they did not alternate.
+Replies and messages now wait until [a majority has computed them](bugs/diverged-leader-answers.md). These runs precede and follow that fix and several others; they did not alternate.
 Three clusters ran side by side on the same kind of machine, each on its own 8 cores, with `benchmarks/targets.py ROW`. A cell has each run's longest stall in seconds. Those of failed runs are lower bounds, except for the seed.
 
 | row | 708093a7 | fa92c3eb and its successor |
@@ -73,6 +73,6 @@ Three clusters ran side by side on the same kind of machine, each on its own 8 c
 | `chaos:paused-leader` | 0.6, 0.8, 0.8 | **no result**: one run timed out after 150 s, and two failed just before that, without a violation |
 
 The backlog after a restart also drains more slowly: `old-disk` averaged 10,400 to 11,500 commits a second, against 18,900 to 25,000.
-Two later entries trace [`paused-leader`](bug-slow-link-shrinks-budget.md) and [the stalls](bug-restart-stall-on-eight-cores.md).
+Two later entries trace [`paused-leader`](bugs/slow-link-shrinks-budget.md) and [the stalls](bugs/restart-stall-on-eight-cores.md).
 
 Each `bug-` file names its fix's cost in availability and formats.

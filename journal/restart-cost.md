@@ -183,7 +183,7 @@ Each figure is one run of `2d5c0b66` on 8 cores, **while builds and tests loaded
 The checker reported only these stalls. With the patch and C1 alone, `peak` kept up at 24,974 transfers/s, with a p50 of 43 ms and a p99 of 127 ms; there is no baseline under the same load.
 On an idle machine, `4e70c746` had stalled for 4.8, 5.4 and 5.4 s with that seed, and for at least 6.9, 6.1 and 5.6 s in `sessions-restart`.
 
-**Neither change was kept** [at that time](bug-restart-stall-on-eight-cores.md). No run met the limit, and these runs cannot show what either costs at peak. The combination is the one to repeat on an idle machine.
+**Neither change was kept** [at that time](bugs/restart-stall-on-eight-cores.md). No run met the limit, and these runs cannot show what either costs at peak. The combination is the one to repeat on an idle machine.
 In its run, about 2.8 s passed between the last election and the end of the stall, and `bench` took 2.0 to 4.4 of the 8 cores during the restart. Deferring catch-up and rebalancing was not tried.
 
 ## Implementation in 0.5.0

@@ -1,0 +1,138 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their numbers, and what failed. An entry describes the code of its time;
+[docs/](../docs) describes today's. [bugs/](bugs/README.md) has one entry for each bug that broke a promise, and [experiments/](../experiments/README.md) has the rejected designs.
+
+## Requests, sessions and idempotency keys
+
+- [Why settling a request takes two fences](term-fence-and-sessions.md)
+- [Idempotency keys and their index](idempotency-keys.md)
+- [Spellings of an idempotency key](key-spellings.md)
+- [Delayed changes without a request ID](delayed-changes.md)
+- [A read without a generation](reader-generations.md)
+- [Tables for balances and sessions](state-tables.md)
+- [Keeping replicated state within the heap](state-limit.md)
+
+## Replication and failover
+
+- [Bundles and the log cache](bundles.md)
+- [Followers apply off the commit path](follower-apply.md)
+- [The longest wait when a node fails](failover.md)
+- [One health value](health.md)
+- [Slow, cold and silent nodes](slow-nodes.md)
+- [Write availability under overlapping faults](write-availability.md)
+- [Acknowledgements of an earlier boot](stale-acknowledgements.md)
+- [Counting time constants](time-constants.md)
+- [Removing voters](removing-voters.md)
+- [Deciding from status](safe-to-stop.md)
+- [Divergence and clocks: the majority decides](divergence-and-clocks.md)
+- [Containing a diverged leader](containing-divergence.md)
+
+## Restart and catch-up
+
+- [Restarting with a disk that may be old](recovery-rules.md)
+- [The log copy of a recovery](recovery-copy.md)
+- [Disk positions beside a replica that has not recovered](disk-positions.md)
+- [Restart time](restart.md)
+- [The cost of a restart, with the optimizing compiler](restart-cost.md)
+- [Catch-up: snapshot first, then gaps](catch-up.md)
+- [One chunk transfer](chunk-transfer.md)
+- [What a snapshot install may discard](snapshot-install.md)
+- [The seconds after an outage](after-an-outage.md)
+- [Recognizing a copy, and what a restore leaves behind](copy-detection.md)
+- [Birth times, mounts and marked directories](birth-times.md)
+- [Cluster identity](cluster-identity.md)
+
+## Storage
+
+- [The shared write-ahead log](wal.md)
+- [One pool of WAL files](wal-pool.md)
+- [Segments, snapshots and the manifest](segments.md)
+- [Archives: writing each byte once](archives.md)
+- [One storage mode, written by block](one-storage-mode.md)
+- [One scheduler for background disk work](disk-scheduler.md)
+- [Levels of the disk reserve](disk-reserve-levels.md)
+- [Disks of different sizes](uneven-disks.md)
+
+## Ledger and messages between shards
+
+- [Messages between shards](messages.md)
+- [Bounding the messages of one entry](message-fan-out.md)
+- [Credits as messages, and an exact audit](ledger-credits.md)
+- [Posting cross-shard credits](ledger-relay.md)
+
+## Backup, and recovery from a lost majority
+
+- [Backup and restore](backup.md)
+- [Verifying that a backup restores, and is whole](backup-verification.md)
+- [Generations](generations.md)
+- [What a generation keeps](kept-prefix.md)
+- [Uncommitted tails of a lost history](forked-tails.md)
+- [Reporting lost history](lost-history.md)
+- [Lost records](lost-records.md)
+- [Closed shards](closed-shards.md)
+- [Identifying orphaned credits](orphans.md)
+
+## Threads, scheduling and overload
+
+- [One event loop per node](one-event-loop.md)
+- [Sockets on the event loop](server-event-loop.md)
+- [More threads for one node](threads.md)
+- [Periodic work on the event loop](loop-stalls.md)
+- [The cost of many shards](idle-shards.md)
+- [Windows in place of refusals](flow-control.md)
+- [Sharing a node by cost](share-by-cost.md)
+- [Keeping other paths from delaying commits](side-path-isolation.md)
+- [Large records and pages](large-inputs.md)
+- [Backlog spikes moved leaders and starved catch-up](backlog-spikes.md)
+- [Throughput at twice capacity](overload.md)
+- [Shards that stall under overload](overload-stalls.md)
+- [The slowest status reply](status-latency.md)
+- [Five nodes on few processors](scarce-processors.md)
+
+## Clients and interfaces
+
+- [Client batching and the in-flight window](client-batching.md)
+- [The client's backlog](client-backlog.md)
+- [Threads for the client's callbacks](client-callbacks.md)
+- [Client failover](client-failover.md)
+- [Wire codec](wire-codec.md)
+- [Deriving the command codec](command-codec.md)
+- [HTTP gateway](http-gateway.md)
+- [TLS and authorization](tls.md)
+- [Name resolution](name-resolution.md)
+- [The launcher and the command line](command-line.md)
+- [Administrative procedures](administration.md)
+- [Packaging the client](packaging.md)
+
+## Measurements
+
+- [Baseline](baseline.md)
+- [The load generator and the checker](bench.md)
+- [Keeping the generator out of the measurement](generator-overhead.md)
+- [Capacity and overload](capacity.md)
+- [The cost of a transfer with many clients](call-cost.md)
+- [The cost of idempotency keys and TLS under load](keyed-load.md)
+- [The slowest commits at peak](tail-latency.md)
+- [Reads, Resolves, subscribers and HTTP beside peak writes](other-paths.md)
+- [Scale](scale.md)
+- [Catch-up and restarts on eight cores](eight-cores.md)
+- [Release 0.4.0 on separate machines](separate-machines.md)
+- [The regression at peak](peak-regression.md)
+- [Stalls after the redesign](stalls-after-the-redesign.md)
+- [Measurements of 0.3.0 and 0.4.0](earlier-measurements.md)
+- [0.5.0 in development against 0.4.0](redesign-measurements.md)
+- [Release measurements](release-measurements.md)
+- [What the fixes of 0.5.0 cost at peak](cost-of-correctness-fixes.md)
+
+## Tests and reviews
+
+- [Fault scenarios on real processes](fault-scenarios.md)
+- [Checking every credit of a run](checking-credits.md)
+- [Bugs found by simulation](bugs-found-by-simulation.md)
+- [Seeds whose expectation contradicted the manual](simulator-expectations.md)
+- [Independent check](independent-check.md)
+- [An independent check of keys, credits and backups](independent-check-of-keys-and-backups.md)
+- [An independent check of 0.5.0](independent-check-of-0.5.0.md)
+- [Design review](design-review.md)
+- [Suspected bugs that needed no fix](leads-without-a-fix.md)
