@@ -242,7 +242,7 @@ public final class MessageChannel {
         if (hello.minWireVersion() > localHello.maxWireVersion()
                 || hello.maxWireVersion() < localHello.minWireVersion()) {
             return ("expected wireVersion=%d..%d, found %d..%d; upgrade the older side. All nodes restart together on a"
-                            + " new wire version, and Java clients need the library of that release")
+                            + " new wire version, and before their Java clients")
                     .formatted(
                             localHello.minWireVersion(),
                             localHello.maxWireVersion(),

@@ -3,6 +3,7 @@ package io.fencelog.protocol.codec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.ErrorCode;
+import io.fencelog.protocol.CallClass;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.Message;
@@ -20,8 +21,10 @@ import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvFileSource;
 
-/** Fails when the bytes of an existing message change, which needs a new wire version. */
+/** Fails when the bytes of an existing message change. The codec of release 0.5.0 wrote the frames in the CSV files. */
 class WireCompatibilityTest {
     @Test
     void keepsThePositionOfEveryEnumConstant() {
@@ -40,12 +43,39 @@ class WireCompatibilityTest {
                         "UNKNOWN_EPOCH",
                         "FENCED",
                         "OFFSET_TRIMMED",
-                        "FORBIDDEN");
+                        "FORBIDDEN",
+                        "STATE_FULL",
+                        "HISTORY_LOST",
+                        "KEY_EXPIRED");
+        assertThat(CallClass.values()).extracting(Enum::name).startsWith("FENCE", "APPEND", "READ", "POLL");
         assertThat(RecordVerdict.Status.values())
                 .extracting(Enum::name)
                 .startsWith("APPLIED", "DUPLICATE", "DETAILS_TRIMMED", "PAYLOAD_MISMATCH", "NEVER");
         assertThat(LogEntry.Kind.values()).extracting(Enum::name).startsWith("BARRIER", "MEMBERSHIP", "COMMANDS");
         assertThat(TrafficClass.values()).extracting(Enum::name).startsWith("CONTROL", "REPLICATION", "BULK");
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvFileSource(resources = "/wire-4-requests.csv")
+    void decodesRequestOfWireVersion4(String expectedType, String frameHex) {
+        ByteBuf frame = Unpooled.wrappedBuffer(ByteBufUtil.decodeHexDump(frameHex));
+
+        Message.Call call = (Message.Call) new MessageCodec().decode(frame);
+
+        assertThat(call.request().getClass().getSimpleName()).isEqualTo(expectedType);
+        assertThat(frame.readableBytes()).isZero();
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvFileSource(resources = "/wire-4-node-messages.csv")
+    void encodesMessageForClientAsWireVersion4Does(String type, String expectedHex) {
+        MessageCodec codec = new MessageCodec();
+        Message message = codec.decode(Unpooled.wrappedBuffer(ByteBufUtil.decodeHexDump(expectedHex)));
+        ByteBuf frame = Unpooled.buffer();
+
+        codec.encode(message, frame);
+
+        assertThat(ByteBufUtil.hexDump(frame)).as(type).isEqualTo(expectedHex);
     }
 
     @Test

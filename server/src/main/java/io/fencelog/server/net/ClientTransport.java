@@ -3,6 +3,7 @@ package io.fencelog.server.net;
 import io.fencelog.node.flow.TimeSlice;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.TimeSource;
+import io.fencelog.protocol.WireVersion;
 import io.fencelog.server.config.ClusterConfig;
 import io.fencelog.server.config.Limit;
 import io.netty.channel.ChannelPipeline;
@@ -67,6 +68,7 @@ public final class ClientTransport {
         return sockets.listen(
                 "clientPort",
                 address,
+                WireVersion.MIN_CLIENT,
                 config.getLimit(Limit.MAX_FRAME_BYTES),
                 () -> new ClientSocket(this, sockets.getLoop(), input, authorizer, config));
     }

@@ -7,6 +7,7 @@ import io.fencelog.protocol.NodeIdentity;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.TimeSource;
 import io.fencelog.protocol.TrafficClass;
+import io.fencelog.protocol.WireVersion;
 import io.fencelog.protocol.transport.MessageChannel;
 import io.fencelog.replica.PeerNetwork;
 import java.io.IOException;
@@ -74,7 +75,11 @@ public final class PeerTransport implements PeerNetwork {
         loop.scheduleGuarded(this::probeAwaitedPeers, CHECK_INTERVAL_MILLIS);
         loop.scheduleGuarded(this::closeIdleConnections, IDLE_CHECK_INTERVAL_MILLIS);
         return sockets.listen(
-                PORT_NAME, address, MessageChannel.MAX_FRAME_BYTES, () -> new PeerConnection(this, loop, null));
+                PORT_NAME,
+                address,
+                WireVersion.CURRENT,
+                MessageChannel.MAX_FRAME_BYTES,
+                () -> new PeerConnection(this, loop, null));
     }
 
     /** Rejects each connection until {@link #startAccepting}, in a way that tells the peer that this node is not down. */

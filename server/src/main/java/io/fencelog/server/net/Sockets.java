@@ -106,7 +106,11 @@ public final class Sockets {
 
     /** Binds a port and gives each accepted socket to a new connection. Blocks, so it is called from another thread. */
     InetSocketAddress listen(
-            String portName, InetSocketAddress address, int maxFrameBytes, Supplier<Connection> connections)
+            String portName,
+            InetSocketAddress address,
+            int minWireVersion,
+            int maxFrameBytes,
+            Supplier<Connection> connections)
             throws IOException {
         ChannelFuture binding = new ServerBootstrap()
                 .group(loop)
@@ -120,7 +124,7 @@ public final class Sockets {
                             channel.pipeline().addLast(tls.createServerHandler(channel.alloc()));
                         }
                         Connection connection = connections.get();
-                        Hello hello = createHello(TrafficClass.CONTROL, false);
+                        Hello hello = createHello(minWireVersion, TrafficClass.CONTROL, false);
                         connection.attach(
                                 channel, MessageChannel.accept(channel, hello, maxFrameBytes, codec, connection));
                     }
@@ -173,8 +177,12 @@ public final class Sockets {
     }
 
     Hello createHello(TrafficClass trafficClass, boolean addressCheck) {
+        return createHello(WireVersion.CURRENT, trafficClass, addressCheck);
+    }
+
+    private Hello createHello(int minWireVersion, TrafficClass trafficClass, boolean addressCheck) {
         return new Hello(
-                WireVersion.CURRENT,
+                minWireVersion,
                 WireVersion.CURRENT,
                 clusterId,
                 nodeId,

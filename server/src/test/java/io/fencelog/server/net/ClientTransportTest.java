@@ -52,11 +52,23 @@ class ClientTransportTest {
         }
     }
 
+    @Test
+    void servesClientOfThePreviousWireVersion() throws Exception {
+        try (TestNode node = new TestNode(1, null);
+                BlockingConnection client = BlockingConnection.open(node.clientAddress)) {
+            client.send(new Hello(4, 4, "test", 0, TrafficClass.CONTROL, NodeIdentity.UNKNOWN, false));
+
+            assertThat(((Hello) client.receive()).minWireVersion()).isEqualTo(4);
+            client.assertResponsive();
+        }
+    }
+
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',
             value = {
-                "99 | test | 0 | expected wireVersion=4..4, found 99..99",
+                "99 | test | 0 | expected wireVersion=4..5, found 99..99",
+                "3 | test | 0 | expected wireVersion=4..5, found 3..3",
                 "4 | other | 0 | expected clusterId=test, found other",
                 "4 | test | 2 | this is a client port"
             })

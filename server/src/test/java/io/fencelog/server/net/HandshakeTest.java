@@ -41,7 +41,7 @@ class HandshakeTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"4, 4", "4, 9"})
+    @CsvSource({"5, 5", "4, 9"})
     void messagesQueuedBeforeTheHandshakeArriveInOrder(int minVersion, int maxVersion) throws IOException {
         node.sendToPeer(2, POLL);
         setInstanceId(7); // Queues a repeated Hello.
@@ -58,7 +58,7 @@ class HandshakeTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 1", "1, 2", "3, 3", "5, 9"})
+    @CsvSource({"1, 1", "1, 2", "3, 3", "4, 4", "6, 9"})
     void refusesDisjointVersionRange(int minVersion, int maxVersion) throws IOException {
         try (BlockingConnection peer = BlockingConnection.open(node.peerAddress)) {
             peer.send(createHello(minVersion, maxVersion, BOOT_ID, 0));
@@ -66,19 +66,19 @@ class HandshakeTest {
             assertFailure(
                     peer.receive(),
                     ErrorCode.INVALID_REQUEST,
-                    "expected wireVersion=4..4, found " + minVersion + ".." + maxVersion);
+                    "expected wireVersion=5..5, found " + minVersion + ".." + maxVersion);
         }
     }
 
     @Test
     void deliversMessagesOnlyFromTheBootAtTheRegisteredAddress() throws Exception {
-        try (BlockingConnection clone = dialNode(createHello(4, 4, BOOT_ID + 1, 0))) {
+        try (BlockingConnection clone = dialNode(createHello(5, 5, BOOT_ID + 1, 0))) {
             clone.send(new PeerMessage.TopologyPoll(99));
-            answerDial(createHello(4, 4, BOOT_ID, 0)).close();
+            answerDial(createHello(5, 5, BOOT_ID, 0)).close();
             assertFailure(clone.receive(), ErrorCode.FORBIDDEN, "another process answers there");
         }
         // The first check has verified this boot.
-        try (BlockingConnection original = dialNode(createHello(4, 4, BOOT_ID, 0))) {
+        try (BlockingConnection original = dialNode(createHello(5, 5, BOOT_ID, 0))) {
             original.send(POLL);
             assertThat(takeNext(node.peerMessages)).isEqualTo(POLL);
         }
@@ -86,9 +86,9 @@ class HandshakeTest {
 
     @Test
     void keepsMessagesThatArriveDuringTheAddressCheck() throws Exception {
-        try (BlockingConnection peer = dialNode(createHello(4, 4, BOOT_ID, 0))) {
+        try (BlockingConnection peer = dialNode(createHello(5, 5, BOOT_ID, 0))) {
             peer.send(POLL);
-            answerDial(createHello(4, 4, BOOT_ID, 0)).close();
+            answerDial(createHello(5, 5, BOOT_ID, 0)).close();
 
             assertThat(takeNext(node.peerMessages)).isEqualTo(POLL);
         }
@@ -96,7 +96,7 @@ class HandshakeTest {
 
     @Test
     void refusesPeerWhoseRegisteredAddressDoesNotAnswer() throws IOException {
-        try (BlockingConnection clone = dialNode(createHello(4, 4, BOOT_ID, 0))) {
+        try (BlockingConnection clone = dialNode(createHello(5, 5, BOOT_ID, 0))) {
             peerPort.accept().close();
 
             assertFailure(clone.receive(), ErrorCode.FORBIDDEN, "does not answer at the registered");
@@ -107,10 +107,10 @@ class HandshakeTest {
     void closesConnectionWhenThePeerJoinsAnotherInstance() throws IOException {
         setInstanceId(7);
         node.sendToPeer(2, POLL);
-        try (BlockingConnection peer = answerDial(createHello(4, 4, BOOT_ID, 0))) {
+        try (BlockingConnection peer = answerDial(createHello(5, 5, BOOT_ID, 0))) {
             assertThat(peer.receive()).isEqualTo(POLL);
 
-            peer.send(createHello(4, 4, BOOT_ID, 8));
+            peer.send(createHello(5, 5, BOOT_ID, 8));
 
             assertFailure(peer.receive(), ErrorCode.FORBIDDEN, "belong to different clusters");
         }
