@@ -22,6 +22,8 @@ REPLICA_COUNT = 3
 SHARD_COUNT = 6
 ENGINE_COUNT = 2
 FORMAT_VERSION = 4
+# The releases whose Java clients a node of this release serves.
+SERVED_CLIENT_VERSIONS = ("0.5.0",)
 PAYMENTS_PER_STEP = 1500
 TIMEOUT_SECONDS = 180
 JAVA = str(Path(os.environ["JAVA_HOME"], "bin", "java")) if "JAVA_HOME" in os.environ else "java"
@@ -151,18 +153,24 @@ class UpgradeCheck:
         clients = list(self.engines)
         if previous_version == "0.3.0":
             clients.append(self.start_java(previous, "relay", MAIN_CLASS, "ledger", "relay", "--servers", self.servers))
+        keeps_clients = previous_version in SERVED_CLIENT_VERSIONS
+        if keeps_clients:
+            source_file = Path(__file__).with_name("KeyedEngine.java")
+            self.engines.append(self.start_java(previous, "engine-keyed", source_file, self.servers, "engine-keyed", 9000))
         self.wait_for_payments()
         self.stop_nodes(NODE_IDS)
-        self.engines.clear()
-        for client in clients:
-            client.kill()
-            client.wait(TIMEOUT_SECONDS)
+        if not keeps_clients:
+            self.engines.clear()
+            for client in clients:
+                client.kill()
+                client.wait(TIMEOUT_SECONDS)
 
         self.start_nodes(current, NODE_IDS)
         self.wait_until("raised formats", self.has_current_formats)
         self.wait_until("the instance ID", lambda: all(self.fetch_status(node_id)["instanceId"] for node_id in NODE_IDS))
-        self.check_client_refused(previous)
-        self.start_engines(current)
+        if not keeps_clients:
+            self.check_client_refused(previous)
+            self.start_engines(current)
         self.wait_for_payments()
         # An empty node fetches the records that the earlier release wrote.
         self.stop_nodes(NODE_IDS[-1:])
