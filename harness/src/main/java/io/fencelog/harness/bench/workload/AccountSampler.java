@@ -29,12 +29,25 @@ public final class AccountSampler {
     /** Returns an account to debit or read at {@code second} of the run. */
     public long sampleAccount(double second) {
         Workload.HotAccounts hot = data.hotAccounts();
-        if (hot == null || random.nextDouble() >= hot.share()) {
-            return getAccount(zipfSampler.sample());
-        }
         // Hot accounts come from the least popular ranks, so that their share is the configured one.
+        return hot == null || random.nextDouble() >= hot.share()
+                ? getAccount(zipfSampler.sample())
+                : sampleHotAccount(hot, 0, second);
+    }
+
+    /** Returns an account to credit at {@code second} of the run. */
+    long samplePayee(double second) {
+        Workload.HotAccounts hot = data.hotPayees();
+        // Hot payees start in the middle of the ranks, so that they are not the hot payers as well.
+        return hot == null || random.nextDouble() >= hot.share()
+                ? 1L + random.nextInt(data.accounts())
+                : sampleHotAccount(hot, data.accounts() / 2, second);
+    }
+
+    private long sampleHotAccount(Workload.HotAccounts hot, long firstRank, double second) {
         long rotation = hot.rotateEverySeconds() == 0 ? 0 : (long) (second / hot.rotateEverySeconds());
-        return getAccount(Math.floorMod(-rotation * hot.count() - random.nextInt(hot.count()), data.accounts()));
+        return getAccount(
+                Math.floorMod(firstRank - rotation * hot.count() - random.nextInt(hot.count()), data.accounts()));
     }
 
     private long getAccount(long rank) {

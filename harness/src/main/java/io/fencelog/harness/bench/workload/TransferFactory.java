@@ -9,14 +9,13 @@ import java.util.random.RandomGenerator;
 import org.agrona.collections.IntArrayList;
 import org.apache.commons.rng.sampling.DiscreteProbabilityCollectionSampler;
 
-/** Creates transfers from a popular account to a uniformly drawn one. It belongs to one thread at a time. */
+/** Creates transfers from a popular account to a hot payee or a uniformly drawn one. It belongs to one thread at a time. */
 public final class TransferFactory {
     /** The most factories in one run. Each numbers its transfers in its own residue class, so they share no counter. */
     public static final int MAX_FACTORIES = 64;
 
     private static final int MAX_AMOUNT = 10_000;
 
-    private final int accountCount;
     private final RandomGenerator random;
     private final AccountSampler accountSampler;
     private final DiscreteProbabilityCollectionSampler<Workload.RecordSize> sizeSampler;
@@ -24,7 +23,6 @@ public final class TransferFactory {
 
     public TransferFactory(Workload workload, int factoryIndex, RandomGenerator random) {
         this.random = random;
-        accountCount = workload.data().accounts();
         accountSampler = new AccountSampler(workload, random);
         List<Workload.RecordSize> sizes = workload.data().recordBytes();
         sizeSampler = new DiscreteProbabilityCollectionSampler<>(
@@ -36,19 +34,19 @@ public final class TransferFactory {
 
     public Transfer createScheduled(double second, long intendedMicros) {
         return createTransfer(
-                accountSampler.sampleAccount(second), sizeSampler.sample().size(), intendedMicros);
+                accountSampler.sampleAccount(second), sizeSampler.sample().size(), second, intendedMicros);
     }
 
     /** Returns a transfer from one of {@code debitAccounts}, drawn uniformly. */
     public Transfer createUnscheduled(IntArrayList debitAccounts, int recordBytes) {
         Limits.checkRange("recordBytes", recordBytes, Transfer.MIN_RECORD_BYTES, Limits.MAX_PAYLOAD_BYTES);
         return createTransfer(
-                debitAccounts.getInt(random.nextInt(debitAccounts.size())), recordBytes, Transfer.UNSCHEDULED);
+                debitAccounts.getInt(random.nextInt(debitAccounts.size())), recordBytes, 0, Transfer.UNSCHEDULED);
     }
 
-    private Transfer createTransfer(long debitAccount, int recordBytes, long intendedMicros) {
+    private Transfer createTransfer(long debitAccount, int recordBytes, double second, long intendedMicros) {
         LedgerOperation.Transfer operation = new LedgerOperation.Transfer(
-                debitAccount, 1L + random.nextInt(accountCount), 1L + random.nextInt(MAX_AMOUNT));
+                debitAccount, accountSampler.samplePayee(second), 1L + random.nextInt(MAX_AMOUNT));
         byte[] payload = new byte[recordBytes];
         ByteBuffer output = ByteBuffer.wrap(payload).put(operation.encode());
         while (output.remaining() > Long.BYTES) {

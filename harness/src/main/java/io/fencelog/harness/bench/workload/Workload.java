@@ -31,12 +31,13 @@ public record Workload(
             int accounts,
             double zipfExponent,
             List<RecordSize> recordBytes,
-            @Nullable HotAccounts hotAccounts) {}
+            @Nullable HotAccounts hotAccounts,
+            @Nullable HotAccounts hotPayees) {}
 
     /** A payload size and its relative frequency. */
     public record RecordSize(int size, double weight) {}
 
-    /** Accounts that together take {@code share} of debits and reads. With {@code rotateEverySeconds} 0 they are fixed. */
+    /** Accounts that together take {@code share} of the draws. With {@code rotateEverySeconds} 0 they are fixed. */
     public record HotAccounts(int count, double share, double rotateEverySeconds) {}
 
     /** The number and the behavior of the clients. */

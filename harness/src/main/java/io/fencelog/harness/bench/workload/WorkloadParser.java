@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
@@ -33,7 +34,8 @@ final class WorkloadParser {
              "idempotencyKeys": "none", "duplicatesPerWrite": 0, "faults": []}
             """;
 
-    private static final List<String> KEYS_WITHOUT_DEFAULT = List.of("name", "seed", "retentionBytes", "hotAccounts");
+    private static final List<String> KEYS_WITHOUT_DEFAULT =
+            List.of("name", "seed", "retentionBytes", "hotAccounts", "hotPayees");
     private static final List<String> FAULT_KEYS =
             List.of("atSecond", "action", "target", "durationSeconds", "delayMillis", "dropPercent");
     private static final JsonMapper MAPPER = new JsonMapper(JsonFactory.builder()
@@ -107,15 +109,23 @@ final class WorkloadParser {
         if (sizes.stream().allMatch(size -> size.weight() == 0)) {
             throw root.createError("recordBytes", "at least one size with a positive weight");
         }
-        Workload.HotAccounts hotAccounts = null;
-        if (root.hasKey("hotAccounts")) {
-            JsonSection hot = root.getSection("hotAccounts", List.of("count", "share", "rotateEverySeconds"));
-            hotAccounts = new Workload.HotAccounts(
-                    hot.getInt("count", 1, accountCount),
-                    hot.getDouble("share", 1),
-                    getSecondsOrZero(hot, "rotateEverySeconds"));
+        return new Workload.Data(
+                accountCount,
+                root.getDouble("zipfExponent", 100),
+                sizes,
+                parseHotAccounts(root, "hotAccounts", accountCount),
+                parseHotAccounts(root, "hotPayees", accountCount));
+    }
+
+    private static Workload.@Nullable HotAccounts parseHotAccounts(JsonSection root, String key, int accountCount) {
+        if (!root.hasKey(key)) {
+            return null;
         }
-        return new Workload.Data(accountCount, root.getDouble("zipfExponent", 100), sizes, hotAccounts);
+        JsonSection hot = root.getSection(key, List.of("count", "share", "rotateEverySeconds"));
+        return new Workload.HotAccounts(
+                hot.getInt("count", 1, accountCount),
+                hot.getDouble("share", 1),
+                getSecondsOrZero(hot, "rotateEverySeconds"));
     }
 
     private static Workload.Clients parseClients(JsonSection root) {

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.fencelog.ledger.LedgerOperation;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -72,6 +74,24 @@ class DistributionTest {
     }
 
     @Test
+    void creditsHotPayeesThatAreNotHotPayers() {
+        String hot = "{\"count\": 1, \"share\": 0.3}";
+        TransferFactory factory = new TransferFactory(
+                Workload.parse("{\"name\": \"x\", \"zipfExponent\": 0, \"hotAccounts\": %s, \"hotPayees\": %s}"
+                        .formatted(hot, hot)),
+                0,
+                random);
+        List<Transfer> transfers = Stream.generate(() -> factory.createScheduled(0, 0))
+                .limit(10_000)
+                .toList();
+
+        Map.Entry<Long, Long> payer = findBusiestAccount(transfers, Transfer::debitAccount);
+        Map.Entry<Long, Long> payee = findBusiestAccount(transfers, Transfer::creditAccount);
+        assertThat(List.of(payer.getValue(), payee.getValue())).allMatch(count -> count > 2800 && count < 3200);
+        assertThat(payee.getKey()).isNotEqualTo(payer.getKey());
+    }
+
+    @Test
     void createsPaddedTransfersWithUniqueIdsAndWeightedSizes() {
         Workload workload =
                 Workload.parse("{\"name\": \"x\", \"recordBytes\": [{\"size\": 64, \"weight\": 3}, {\"size\": 1001}]}");
@@ -90,6 +110,14 @@ class DistributionTest {
                             transfer.debitAccount(), transfer.creditAccount(), transfer.amount()));
             assertThat(Transfer.readIntendedMicros(transfer.payload())).isEqualTo(123);
         });
+    }
+
+    private static Map.Entry<Long, Long> findBusiestAccount(List<Transfer> transfers, Function<Transfer, Long> field) {
+        return Collections.max(
+                transfers.stream()
+                        .collect(Collectors.groupingBy(field, Collectors.counting()))
+                        .entrySet(),
+                Map.Entry.comparingByValue());
     }
 
     private Map<Long, Long> countAccounts(String members, double second) {

@@ -23,6 +23,7 @@ class WorkloadTest {
              "accounts": 1.2e3, "zipfExponent": 0.5, "recordBytes": [{"size": 64, "weight": 3}, {"size": 2048}],
              "clients": 2, "clientRestartsPerSecond": 0.25, "readsPerWrite": 4, "resolvesPerWrite": 5,
              "resolveAge": "recent", "subscribers": 6, "timeoutMillis": 700, "onTimeout": "resolve", "routing": "random",
+             "hotPayees": {"count": 1, "share": 0.5},
              "hotAccounts": {"count": 3, "share": 0.3, "rotateEverySeconds": 20}, "senderWait": "spin",
              "faults": [{"atSecond": 3, "action": "slowDisk", "target": "leader:0", "durationSeconds": 4, "delayMillis": 5},
                         {"atSecond": 6, "action": "drop", "target": "link:1>2", "durationSeconds": 7, "dropPercent": 8}]}
@@ -41,7 +42,8 @@ class WorkloadTest {
                                 1200,
                                 0.5,
                                 List.of(new Workload.RecordSize(64, 3), new Workload.RecordSize(2048, 1)),
-                                new Workload.HotAccounts(3, 0.3, 20)),
+                                new Workload.HotAccounts(3, 0.3, 20),
+                                new Workload.HotAccounts(1, 0.5, 0)),
                         new Workload.Clients(
                                 2,
                                 0.25,
