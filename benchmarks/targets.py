@@ -53,7 +53,7 @@ class System:
     java_options: str = ""
 
 
-LATENCY = "p50Ms p99Ms p999Ms maxMs creditP99Ms sendLagP99Ms serverCpuCores elections"
+LATENCY = "p50Ms p99Ms p999Ms maxMs shardP99Ms creditP99Ms sendLagP99Ms serverCpuCores elections"
 ITERATIONS = "maxClientIterationMs maxNodeIterationMs"
 CAPACITY = f"achievedRate {LATENCY} maxUncredited benchCpuCores"
 STALL = f"stallMs maxMs achievedRate callsPerCommit {ITERATIONS} elections"
@@ -86,7 +86,7 @@ ROWS = {
     "pause-and-isolate": Row("fleet-pause-and-isolate", SLOW_NODE, cluster_options=PROXY),
     "fleet": Row("fleet-healthy", LATENCY),
     "no-majority": Row("fleet-no-majority", f"recoverySeconds {STALL}"),
-    "overload": Row("overload", f"overloadRate {STALL}"),
+    "overload": Row("overload", f"overloadRate goodput refused {STALL}"),
     "catch-up": Row("catch-up", "voterSeconds healthyP99Ms returnP99Ms maxMs"),
 }
 CHAOS_PREFIX = "chaos:"
@@ -197,6 +197,7 @@ def compute_figures(result: Json) -> Figures:
     return {
         **result,
         **(compute_fault_figures(result) if result["faults"] else {}),
+        **({"shardP99Ms": result["worstShard"]["p99Ms"]} if "worstShard" in result else {}),
         "stallMs": result["check"]["maxWriteStallMs"],
         "creditP99Ms": result["creditLag"]["p99Ms"],
         "sendLagP99Ms": result["sendLag"]["p99Ms"],

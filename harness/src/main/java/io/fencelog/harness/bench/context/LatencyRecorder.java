@@ -4,12 +4,13 @@ import io.fencelog.harness.bench.workload.Workload;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import org.HdrHistogram.AbstractHistogram;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.SingleWriterRecorder;
 
 /** Collects durations in microseconds from many threads, which share no memory and never wait for the reader. */
 public final class LatencyRecorder {
-    private static final long MAX_MICROS = TimeUnit.SECONDS.toMicros(2L * Workload.MAX_SECONDS);
+    static final long MAX_MICROS = TimeUnit.SECONDS.toMicros(2L * Workload.MAX_SECONDS);
     private static final int SIGNIFICANT_DIGITS = 3;
 
     private final Queue<SingleWriterRecorder> recorders = new ConcurrentLinkedQueue<>();
@@ -21,7 +22,7 @@ public final class LatencyRecorder {
         return recorder;
     });
 
-    public static double getMillis(Histogram histogram, double percentile) {
+    public static double getMillis(AbstractHistogram histogram, double percentile) {
         return histogram.getValueAtPercentile(percentile) / 1e3;
     }
 

@@ -2,9 +2,11 @@ package io.fencelog.harness.bench.context;
 
 import io.fencelog.api.internal.Futures;
 import io.fencelog.harness.bench.workload.Transfer;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The counters and latencies of one run. Counters include the warm-up unless they say otherwise. Thread-safe. */
@@ -14,6 +16,9 @@ public final class Measurements {
     /** Every scheduled transfer; the timeline takes it once a second. */
     public final LatencyRecorder timelineLatency = new LatencyRecorder();
 
+    /** Every sampled credit; the timeline takes it once a second. */
+    public final LatencyRecorder timelineCreditLag = new LatencyRecorder();
+
     // The operations whose intended send time is after the warm-up.
     public final LatencyRecorder commitLatency = new LatencyRecorder();
     public final LatencyRecorder creditLag = new LatencyRecorder();
@@ -22,6 +27,7 @@ public final class Measurements {
     public final LatencyRecorder subscriberLag = new LatencyRecorder();
     public final LatencyRecorder sendLag = new LatencyRecorder();
     public final LongAdder slowCommitCount = new LongAdder();
+    public final List<ShardWaits> shardWaits;
 
     /** The commits that were acknowledged between the warm-up and the end of the load. */
     public final LongAdder measuredCommitCount = new LongAdder();
@@ -46,11 +52,12 @@ public final class Measurements {
     private final RunClock clock;
     private final AtomicReference<@Nullable String> firstError = new AtomicReference<>();
 
-    Measurements(RunClock clock) {
+    Measurements(RunClock clock, int shardCount) {
         this.clock = clock;
+        shardWaits = Stream.generate(ShardWaits::new).limit(shardCount).toList();
     }
 
-    public void recordCommit(long intendedMicros) {
+    public void recordCommit(int shard, long intendedMicros) {
         commitCount.increment();
         if (intendedMicros == Transfer.UNSCHEDULED) {
             return;
@@ -62,9 +69,24 @@ public final class Measurements {
         }
         if (clock.isMeasured(intendedMicros)) {
             commitLatency.recordMicros(nowMicros - intendedMicros);
+            shardWaits.get(shard).histogram().recordValue(nowMicros - intendedMicros);
             if (nowMicros - intendedMicros > SLOW_COMMIT_MICROS) {
                 slowCommitCount.increment();
             }
+        }
+    }
+
+    public void recordCredit(long intendedMicros) {
+        if (intendedMicros != Transfer.UNSCHEDULED) {
+            timelineCreditLag.recordMicros(clock.getMicros() - intendedMicros);
+            recordSince(creditLag, intendedMicros);
+        }
+    }
+
+    public void recordRefusal(int shard, long intendedMicros) {
+        refusedCount.increment();
+        if (clock.isMeasured(intendedMicros)) {
+            shardWaits.get(shard).refusedCount().increment();
         }
     }
 

@@ -30,7 +30,7 @@ public final class RunContext implements AutoCloseable {
     public final BenchTarget target;
     public final BenchOptions options;
     public final RunClock clock = new RunClock();
-    public final Measurements measurements = new Measurements(clock);
+    public final Measurements measurements;
     public final Recorder recorder;
 
     /** For metadata and administration, apart from the load. */
@@ -49,6 +49,7 @@ public final class RunContext implements AutoCloseable {
         this.target = target;
         this.options = options;
         this.controlTransport = controlTransport;
+        measurements = new Measurements(clock, controlTransport.getShardCount());
         recorder = new Recorder(history, clock);
         transports.add(controlTransport);
     }

@@ -46,8 +46,7 @@ public final class CreditMonitor {
                         : new LedgerClient(client).postCredit(posted))
                 .whenComplete((unused, failure) -> {
                     if (failure == null) {
-                        context.measurements.recordSince(
-                                context.measurements.creditLag, Transfer.readIntendedMicros(transfer.payload()));
+                        context.measurements.recordCredit(Transfer.readIntendedMicros(transfer.payload()));
                         listener.run();
                     } else {
                         context.scheduleRetry(() -> measureLag(slot, transfer, committed, listener));

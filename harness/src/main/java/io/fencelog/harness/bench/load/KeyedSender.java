@@ -26,6 +26,8 @@ final class KeyedSender {
     /** Each of these is repeated when another takes its element. */
     private final AtomicReferenceArray<KeyedTransfer> delayed = new AtomicReferenceArray<>(DELAYED_CAPACITY);
 
+    private volatile boolean stopped;
+
     private record KeyedTransfer(Transfer transfer, String idempotencyKey) {}
 
     KeyedSender(RunContext context) {
@@ -52,6 +54,12 @@ final class KeyedSender {
         return pendingRepetitionCount.sum();
     }
 
+    /** Starts no further repetition, and blocks until those that were started have an outcome. */
+    void stopSending() {
+        stopped = true;
+        otherEngine.close();
+    }
+
     private void sendAttempt(LogOperations engine, KeyedTransfer keyed, Consumer<Verdict> listener) {
         Transfer transfer = keyed.transfer;
         long invokeMicros = context.clock.getMicros();
@@ -71,6 +79,9 @@ final class KeyedSender {
     }
 
     private void repeatTransfer(KeyedTransfer keyed, Consumer<Verdict> listener) {
+        if (stopped) {
+            return;
+        }
         try {
             sendAttempt(otherEngine, keyed, listener);
         } catch (FencelogException e) {

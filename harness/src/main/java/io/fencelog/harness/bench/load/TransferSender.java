@@ -51,9 +51,12 @@ final class TransferSender {
         return startedCount.sum() - finished + (keyedSender == null ? 0 : keyedSender.getPendingRepetitionCount());
     }
 
-    /** Starts no further request, so that the final log is not read while it grows. */
+    /** Starts no further request, and blocks until the repetitions that were started have an outcome. */
     void stopSending() {
         stopped = true;
+        if (keyedSender != null) {
+            keyedSender.stopSending();
+        }
     }
 
     private final class PendingTransfer {
@@ -111,7 +114,8 @@ final class TransferSender {
             if (resent) {
                 context.scheduleRetry(this::sendRequest);
             } else {
-                context.measurements.refusedCount.increment();
+                context.measurements.recordRefusal(
+                        client.getShard(transfer.key()), Transfer.readIntendedMicros(transfer.payload()));
                 finishTransfer(Completion.REFUSED);
             }
         }
@@ -132,7 +136,8 @@ final class TransferSender {
         private void onVerdict(Verdict verdict) {
             settledListener.accept(verdict.requestId());
             if (verdict instanceof Committed committed) {
-                context.measurements.recordCommit(Transfer.readIntendedMicros(transfer.payload()));
+                context.measurements.recordCommit(
+                        verdict.requestId().shard(), Transfer.readIntendedMicros(transfer.payload()));
                 if (CreditMonitor.isSampled(transfer, committed)) {
                     context.measurements.awaitedCreditCount.increment();
                     new CreditMonitor(context)

@@ -8,6 +8,7 @@ import io.fencelog.harness.bench.context.Measurements;
 import io.fencelog.harness.bench.context.RunContext;
 import io.fencelog.harness.bench.workload.Workload;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.ToDoubleFunction;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
@@ -23,11 +24,14 @@ public record BenchResult(
         double warmupSeconds,
         long offeredRate,
         long achievedRate,
+        long goodput,
         double p50Ms,
         double p99Ms,
         double p999Ms,
         double maxMs,
         long over2s,
+        WorstShard worstShard,
+        @Nullable Recovery recovery,
         long committed,
         long never,
         long unsettled,
@@ -58,7 +62,10 @@ public record BenchResult(
     /** The rate and the latency percentiles of one kind of operation, and how many of them failed. */
     public record Latencies(long rate, double p50Ms, double p99Ms, double p999Ms, double maxMs, long failed) {
         private static Latencies of(LatencyRecorder recorder, double seconds, long failedCount) {
-            Histogram histogram = recorder.takeHistogram();
+            return of(recorder.takeHistogram(), seconds, failedCount);
+        }
+
+        static Latencies of(Histogram histogram, double seconds, long failedCount) {
             return new Latencies(
                     Math.round(histogram.getTotalCount() / seconds),
                     getMillis(histogram, 50),
@@ -77,12 +84,15 @@ public record BenchResult(
             int second,
             long offered,
             long committed,
+            long goodput,
             long refused,
             long pending,
             double p50Ms,
             double p99Ms,
             double p999Ms,
             double maxMs,
+            double creditP99Ms,
+            double creditMaxMs,
             double serverCpuCores,
             long maxNodeResidentMiB,
             double benchCpuCores) {}
@@ -99,7 +109,9 @@ public record BenchResult(
         Measurements measurements = context.measurements;
         double endSecond = context.clock.toSecond(context.clock.getStopMicros());
         double seconds = endSecond - workload.warmupSeconds();
-        Latencies commits = Latencies.of(measurements.commitLatency, seconds, 0);
+        int timeoutMillis = workload.clients().timeoutMillis();
+        Histogram commitLatency = measurements.commitLatency.takeHistogram();
+        Latencies commits = Latencies.of(commitLatency, seconds, 0);
         List<Second> measured = timeline.stream()
                 .filter(sample -> sample.second + 1 > workload.warmupSeconds())
                 .toList();
@@ -112,11 +124,14 @@ public record BenchResult(
                 workload.warmupSeconds(),
                 Math.round(workload.rate().integrateRate(workload.warmupSeconds(), endSecond) / seconds),
                 Math.round(measurements.measuredCommitCount.sum() / seconds),
+                Math.round(countTimely(commitLatency, timeoutMillis) / seconds),
                 commits.p50Ms,
                 commits.p99Ms,
                 commits.p999Ms,
                 commits.maxMs,
                 measurements.slowCommitCount.sum(),
+                WorstShard.select(measurements.shardWaits, commits.maxMs),
+                Recovery.find(timeline, faults, timeoutMillis),
                 measurements.commitCount.sum(),
                 measurements.neverCount.sum(),
                 Math.max(pendingCount, check.unsettled()),
@@ -158,6 +173,10 @@ public record BenchResult(
     /** Returns the figures and the checker's findings as lines of text. */
     public String formatSummary() {
         return TextReport.formatResult(this);
+    }
+
+    static long countTimely(Histogram latency, int timeoutMillis) {
+        return latency.getCountBetweenValues(0, TimeUnit.MILLISECONDS.toMicros(timeoutMillis));
     }
 
     static double roundToHundredths(double value) {

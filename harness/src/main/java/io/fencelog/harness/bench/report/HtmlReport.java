@@ -22,10 +22,12 @@ public final class HtmlReport {
                 new Series("max", GRAY, Second::maxMs),
                 new Series("p99.9", RED, Second::p999Ms),
                 new Series("p99", "#009e73", Second::p99Ms),
+                new Series("p99 until the payee has the money", "#cc79a7", Second::creditP99Ms),
                 new Series("p50", BLUE, Second::p50Ms));
         List<Series> throughput = List.of(
                 new Series("offered", GRAY, Second::offered),
                 new Series("refused by the client", RED, Second::refused),
+                new Series("committed within the timeout", "#009e73", Second::goodput),
                 new Series("committed", BLUE, Second::committed));
 
         Files.writeString(file, """

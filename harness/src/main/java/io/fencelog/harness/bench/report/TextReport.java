@@ -20,6 +20,7 @@ final class TextReport {
                 result.warmupSeconds(),
                 result.offeredRate());
         appendLatencies(text, result);
+        appendTail(text, result);
         appendTotals(text, result);
         for (int index = 0; index < result.faults().size(); index++) {
             FaultSpan fault = result.faults().get(index);
@@ -58,6 +59,20 @@ final class TextReport {
             text.format(
                     "%-15s %,10d %9.2f %9.2f %9.2f %9.2f %,10d%n",
                     label, row.rate(), row.p50Ms(), row.p99Ms(), row.p999Ms(), row.maxMs(), row.failed());
+        }
+    }
+
+    private static void appendTail(Formatter text, BenchResult result) {
+        WorstShard worst = result.worstShard();
+        text.format(
+                "worst shard: %d, with p99 %.2f ms, max %.2f ms and %,d refused; goodput %,d/s%n",
+                worst.shard(), worst.p99Ms(), worst.maxMs(), worst.refused(), result.goodput());
+        Recovery recovery = result.recovery();
+        if (recovery != null) {
+            text.format(
+                    "recovery from second %d: %s%n",
+                    recovery.fromSecond(),
+                    recovery.seconds() == null ? "not before the end" : recovery.seconds() + " s");
         }
     }
 

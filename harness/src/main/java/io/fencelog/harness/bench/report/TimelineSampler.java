@@ -48,17 +48,21 @@ public final class TimelineSampler {
         long refusedCount = context.measurements.refusedCount.sum() - previousRefusedCount;
         previousRefusedCount += refusedCount;
         Histogram latency = context.measurements.timelineLatency.takeHistogram();
+        Histogram creditLag = context.measurements.timelineCreditLag.takeHistogram();
         List<ProcessHandle> servers = findServers();
         BenchResult.Second sample = new BenchResult.Second(
                 seconds.size(),
                 Math.round(context.workload.rate().integrateRate(seconds.size(), seconds.size() + 1)),
                 latency.getTotalCount(),
+                BenchResult.countTimely(latency, context.workload.clients().timeoutMillis()),
                 refusedCount,
                 pendingCount.getAsLong(),
                 LatencyRecorder.getMillis(latency, 50),
                 LatencyRecorder.getMillis(latency, 99),
                 LatencyRecorder.getMillis(latency, 99.9),
                 LatencyRecorder.getMillis(latency, 100),
+                LatencyRecorder.getMillis(creditLag, 99),
+                LatencyRecorder.getMillis(creditLag, 100),
                 BenchResult.roundToHundredths(meter.takeCpuSeconds(servers) / elapsedSeconds),
                 servers.stream().mapToLong(ProcessMeter::readResidentMiB).max().orElse(0),
                 BenchResult.roundToHundredths(meter.takeCpuSeconds(List.of(ProcessHandle.current())) / elapsedSeconds));
