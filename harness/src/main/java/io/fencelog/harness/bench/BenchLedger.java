@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -42,6 +43,9 @@ final class BenchLedger {
     private static final long FUNDING_AMOUNT = 1_000_000_000_000_000L;
 
     private static final Duration CREDIT_TIMEOUT = Duration.ofSeconds(60);
+
+    /** Twice the time after which a node drops a queued call. */
+    private static final Duration IDLE_DURATION = Duration.ofSeconds(2);
 
     private final RunContext context;
     private final List<IntArrayList> accountsByShard;
@@ -105,10 +109,28 @@ final class BenchLedger {
     /** Waits until the transfers so far are credited. After a timeout, the checker reports those of this run that are not. */
     void awaitCredits(ScanPool pool) {
         List<LedgerTotals> sources = queryTotals(pool);
-        Polling.pollCondition(
-                () -> context.measurements.awaitedCreditCount.sum() == 0
-                        && LedgerTotals.countUndelivered(sources, queryTotals(pool)) == 0,
-                CREDIT_TIMEOUT);
+        Polling.pollCondition(() -> LedgerTotals.countUndelivered(sources, queryTotals(pool)) == 0, CREDIT_TIMEOUT);
+    }
+
+    /** Waits until the clients have seen the credits whose lag they measure. */
+    void awaitSampledCredits() {
+        Polling.pollCondition(() -> context.measurements.awaitedCreditCount.sum() == 0, CREDIT_TIMEOUT);
+    }
+
+    /** Waits until the logs stop growing. A request that its client abandoned can still commit from a node's queue. */
+    void awaitIdleLogs(ScanPool pool) {
+        long deadlineMicros = context.clock.getMicros() + TimeUnit.MICROSECONDS.convert(CREDIT_TIMEOUT);
+        boolean grown = true;
+        while (grown && context.clock.getMicros() < deadlineMicros) {
+            long recordCount = countRecords(pool);
+            grown = Polling.pollCondition(() -> countRecords(pool) != recordCount, IDLE_DURATION);
+        }
+    }
+
+    private static long countRecords(ScanPool pool) {
+        return pool.describeShards().stream()
+                .mapToLong(ShardDescription::endOffset)
+                .sum();
     }
 
     /** Deposits into every account that is not funded yet, and returns their number. */

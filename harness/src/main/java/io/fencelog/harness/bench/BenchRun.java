@@ -216,11 +216,15 @@ public final class BenchRun implements AutoCloseable {
 
     /** Stops the load now, heals all faults, settles every request, reads the final state and checks the history. */
     public BenchResult finish() {
+        return finish(DRAIN_TIMEOUT);
+    }
+
+    BenchResult finish(Duration drainTimeout) {
         context.clock.stopLoad();
         faults.healFaults();
         RunContext.awaitAll(threads);
         List<BenchResult.FaultSpan> spans = new ArrayList<>(faults.healFaults());
-        load.drainOperations(DRAIN_TIMEOUT);
+        boolean drained = load.drainOperations(drainTimeout);
         long pendingCount = load.getPendingTransferCount();
         List<BenchResult.Second> seconds = timeline.finishTimeline();
         spans.addAll(status.recordUnavailability(!spans.isEmpty()));
@@ -228,6 +232,11 @@ public final class BenchRun implements AutoCloseable {
         context.reportProgress("reading the final logs and balances");
         try (ScanPool pool = new ScanPool(
                 context.target.withNodes(context.controlTransport.getMetadata().nodes()))) {
+            if (drained) {
+                ledger.awaitSampledCredits();
+            } else {
+                ledger.awaitIdleLogs(pool);
+            }
             ledger.awaitCredits(pool);
             subscribers.awaitOffsets(pool.describeShards(), SUBSCRIBER_TIMEOUT);
             context.close();

@@ -95,6 +95,8 @@ class BenchRunTest {
                 .isEqualTo(result.check().logRecords() - result.committed());
         assertThat(result.check().operations()).isGreaterThan(3 * result.committed());
         assertThat(result.check().balances()).isEqualTo(1000);
+        assertThat(result.worstShard().committed()).isBetween(1L, scheduledCount);
+        assertThat(result.worstShard().p99Ms()).isBetween(result.p99Ms() * 0.99, result.maxMs());
         assertThat(result.callsPerCommit()).isGreaterThanOrEqualTo(1);
         assertThat(result.maxClientIterationMs()).isPositive();
         assertThat(List.of(
@@ -170,6 +172,28 @@ class BenchRunTest {
             assertThat(result.check().logRecords())
                     .isLessThan(result.committed() + result.check().credits());
             assertThat(result.check().maxWriteStallMs()).isPositive();
+        }
+    }
+
+    @Test
+    void reportsNoLostCreditWhenKeyedTransfersAreStillPendingAtTheEnd() throws IOException {
+        Workload workload = Workload.parse("""
+                {"name": "backlog", "warmupSeconds": 0, "rate": [{"writesPerSecond": 5000}], "accounts": 100, "clients": 2,
+                 "readsPerWrite": 0, "idempotencyKeys": "random", "recordBytes": [{"size": 4096}]}
+                """);
+        try (BenchRun run = BenchRun.prepare(workload, BenchTarget.of(cluster), BenchOptions.of(progress::add))) {
+            for (int nodeId = 1; nodeId <= NODE_COUNT; nodeId++) {
+                cluster.setDiskDelay(nodeId, 100);
+            }
+            run.start();
+            run.awaitSecond(2);
+            BenchResult result = run.finish(Duration.ZERO);
+
+            assertThat(result.unsettled()).isPositive();
+            assertThat(result.check().credits()).isPositive();
+            assertThat(result.check().violationCounts())
+                    .as(result.formatSummary())
+                    .doesNotContainKey(Promise.LEDGER);
         }
     }
 

@@ -61,6 +61,7 @@ public final class LoadGenerator {
     private final RequestSample settledRequests;
     private final TransferSender transferSender;
     private final List<ClientSlot> slots = new ArrayList<>();
+    private final List<FencelogTransport> writeTransports = new ArrayList<>();
     private final List<Runnable> lanes = new ArrayList<>();
     private final LongAdder pendingCallCount = new LongAdder();
 
@@ -135,14 +136,19 @@ public final class LoadGenerator {
         return result;
     }
 
-    /** Waits for the pending operations. After {@code timeout} it abandons the clients, which records their requests as unknown. */
-    public void drainOperations(Duration timeout) {
+    /**
+     * Waits for the pending operations, and returns whether they all ended. After {@code timeout} it abandons the clients,
+     * which records their requests as unknown. In either case, no transfer is sent after it returns.
+     */
+    public boolean drainOperations(Duration timeout) {
         boolean drained = Polling.pollCondition(
                 () -> transferSender.getPendingCount() == 0 && pendingCallCount.sum() == 0, timeout);
         transferSender.stopSending();
         if (!drained) {
             slots.forEach(slot -> slot.getClient().thenAccept(FencelogClient::abandon));
+            writeTransports.forEach(FencelogTransport::close);
         }
+        return drained;
     }
 
     private static int computeLaneCount(RateSchedule schedule) {
@@ -156,6 +162,7 @@ public final class LoadGenerator {
         List<List<ClientSlot>> slotsByTransport = new ArrayList<>();
         for (int transportIndex = 0; transportIndex < transportCount; transportIndex++) {
             FencelogTransport transport = context.connectTransport();
+            writeTransports.add(transport);
             int firstIndex = slots.size();
             while (slots.size() < workload.clients().count() * (transportIndex + 1) / transportCount) {
                 if (slots.size() >= MAX_CONNECTING_CLIENTS) {
