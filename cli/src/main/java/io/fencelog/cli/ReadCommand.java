@@ -15,16 +15,19 @@ import tools.jackson.databind.SerializationFeature;
 
 @Command(
         name = "read",
-        description = "Reads records of one shard linearizably.",
+        description = "Reads the records of one shard, or only those of one key, linearizably.",
         footer = "Example: fencelog read --key order-17 --limit 10")
 final class ReadCommand extends TransportCommand {
+    /** A small {@code --limit} must not slow the scan for a key's records. */
+    private static final int MIN_PAGE_RECORDS = 1000;
+
     @Mixin
     ShardOptions shards = new ShardOptions();
 
     @Mixin
     PositionOptions position = new PositionOptions();
 
-    @Option(names = "--limit", paramLabel = "N", description = "The most records to read.")
+    @Option(names = "--limit", paramLabel = "N", description = "The most records to print.")
     int limit = 100;
 
     @Override
@@ -33,8 +36,9 @@ final class ReadCommand extends TransportCommand {
         int shard = shards.getShard(transport);
         PositionOptions.Position start = position.findPosition(transport, shard, ShardDescription::trimOffset);
         // A read that is refused prints nothing.
-        RecordPage firstPage =
-                transport.read(shard, start.offset(), limit, start.generation()).join();
+        RecordPage firstPage = transport
+                .read(shard, start.offset(), Math.max(limit, MIN_PAGE_RECORDS), start.generation())
+                .join();
         RecordFormat format = new RecordFormat(transport);
         if (output.json) {
             JsonGenerator json = JsonIntegers.MAPPER
@@ -55,7 +59,6 @@ final class ReadCommand extends TransportCommand {
                     .writeRaw('\n')
                     .flush();
         } else {
-
             RecordPage lastPage =
                     printPages(transport, shard, firstPage, records -> format.printRecords(output, records));
             System.out.println("nextOffset=" + lastPage.nextOffset() + " endOffset=" + lastPage.endOffset()
@@ -65,19 +68,29 @@ final class ReadCommand extends TransportCommand {
         return ExitCodes.SUCCESS;
     }
 
-    /** Prints one page at a time, so that memory does not grow with {@code --limit}. Returns the last page. */
+    /**
+     * Prints one page at a time, so that memory does not grow with {@code --limit}, and stops at the end offset of {@code firstPage}.
+     * Returns the last page, whose {@code nextOffset} skips no record that matches.
+     */
     private RecordPage printPages(
             FencelogTransport transport, int shard, RecordPage firstPage, Consumer<List<LogRecord>> printer) {
         RecordPage page = firstPage;
         int remainingCount = limit;
         while (true) {
-            printer.accept(page.records());
-            remainingCount -= page.records().size();
-            if (remainingCount == 0 || page.nextOffset() >= page.endOffset()) {
+            List<LogRecord> records = shards.filterRecords(page.records());
+            if (records.size() >= remainingCount) {
+                records = records.subList(0, remainingCount);
+                printer.accept(records);
+                return new RecordPage(
+                        records, records.get(remainingCount - 1).offset() + 1, page.endOffset(), page.generation());
+            }
+            printer.accept(records);
+            remainingCount -= records.size();
+            if (page.nextOffset() >= firstPage.endOffset()) {
                 return page;
             }
             page = transport
-                    .read(shard, page.nextOffset(), remainingCount, page.generation())
+                    .read(shard, page.nextOffset(), Math.max(remainingCount, MIN_PAGE_RECORDS), page.generation())
                     .join();
         }
     }

@@ -1,8 +1,10 @@
 package io.fencelog.cli;
 
 import io.fencelog.api.Limits;
+import io.fencelog.api.LogRecord;
 import io.fencelog.client.LogOperations;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,17 @@ final class ShardOptions {
         return shard == null && key == null
                 ? IntStream.range(0, log.getShardCount()).boxed().toList()
                 : List.of(getShard(log));
+    }
+
+    /** Returns those of {@code records} that have the key of {@code --key}, or all of them without that option. */
+    List<LogRecord> filterRecords(List<LogRecord> records) {
+        if (key == null) {
+            return records;
+        }
+        byte[] keyBytes = key.getBytes(StandardCharsets.UTF_8);
+        return records.stream()
+                .filter(record -> Arrays.equals(record.key(), keyBytes))
+                .toList();
     }
 
     int getShard(LogOperations log) {

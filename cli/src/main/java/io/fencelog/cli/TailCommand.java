@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "tail",
         description =
-                "Prints records of one or all shards as they commit, one per line, with no gap or duplicate across failures.")
+                "Prints the records of one key, one shard or all shards as they commit, one per line, with no gap or duplicate across failures.")
 final class TailCommand extends TransportCommand {
     @Mixin
     ShardOptions shards = new ShardOptions();
@@ -39,7 +39,7 @@ final class TailCommand extends TransportCommand {
         AtomicLong printedCount = new AtomicLong();
         CompletableFuture<Boolean> finished = new CompletableFuture<>();
         Consumer<RecordPage> printer = page -> {
-            List<LogRecord> records = page.records();
+            List<LogRecord> records = shards.filterRecords(page.records());
             long count = Math.min(records.size(), maxRecords - startedCount.getAndAdd(records.size()));
             if (count > 0) {
                 format.printRecords(output, records.subList(0, (int) count));
