@@ -4,10 +4,10 @@ import io.fencelog.api.RecordView;
 import io.fencelog.api.StateMachine;
 import io.fencelog.api.table.LongTable;
 import io.fencelog.ledger.LedgerOperation;
-import io.fencelog.ledger.LedgerStateMachine;
 import io.fencelog.replica.Replica;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.lang.reflect.Field;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -121,8 +121,17 @@ final class DivergentMachine implements InvocationHandler {
     }
 
     private LongTable getBalances() {
-        return (LongTable)
-                findField(LedgerStateMachine.class, "balances", LongTable.class).get(delegate);
+        return (LongTable) readField(readField(delegate, "state"), "balances");
+    }
+
+    private static Object readField(Object owner, String name) {
+        try {
+            Field field = owner.getClass().getDeclaredField(name);
+            field.setAccessible(true);
+            return field.get(owner);
+        } catch (ReflectiveOperationException exception) {
+            throw new LinkageError(owner.getClass() + " has no field " + name, exception);
+        }
     }
 
     private static VarHandle findField(Class<?> owner, String name, Class<?> type) {
