@@ -125,8 +125,9 @@ public final class DirectoryInspector {
         long keyCount = 0;
         for (FileName name : stored.files()) {
             try {
-                keyCount +=
-                        name.kind() == FileName.Kind.KEYS ? KeyRun.verifyFile(disk, header, name, stored.files()) : 0;
+                keyCount += name.kind() == FileName.Kind.KEYS || name.isKeyFilter()
+                        ? KeyRun.verifyFile(disk, header, name, stored.files())
+                        : 0;
             } catch (DamagedFileException e) {
                 damage.add(name + ": " + e.getMessage());
             }

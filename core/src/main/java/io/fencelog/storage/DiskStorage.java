@@ -316,6 +316,7 @@ public final class DiskStorage implements Storage, AutoCloseable {
         if (!context.writeBarrier.isBlocking()) {
             wal.flush();
         }
+        keyIndexes.startSearches();
     }
 
     @Override

@@ -24,8 +24,8 @@ import java.util.stream.Stream;
 final class BackgroundThreads implements AutoCloseable {
     private static final int CLOSE_TIMEOUT_SECONDS = 5;
 
-    /** A prime, so that the shards which a node leads spread over all readers. A thread starts with its first task. */
-    private static final int KEY_READER_COUNT = 7;
+    /** The concurrent reads of the key index: 300,000 per second at 0.1 ms each. A thread starts with its first task. */
+    private static final int KEY_READER_COUNT = 32;
 
     private final int nodeId;
     private final Consumer<Throwable> fatalErrorHandler;

@@ -36,8 +36,12 @@ public record FileName(Kind kind, List<Long> fields) {
         SNAPSHOT("snapshot", 3),
         /** A run of the key index. Two more fields are its range of ordinals. */
         KEYS("keys", 5),
-        /** A run that is being written. */
+        /** A run or a filter that is being written. */
         KEYDRAFT("keydraft", 3),
+        /** The filter over a replica's older key runs. */
+        DISK_FILTER("diskfilter", 3),
+        /** A copy of the filter over its recent key runs, and the list of the runs that both filters cover. */
+        MEMORY_FILTER("memoryfilter", 3),
         /** A segment that still grows. */
         OPEN("open", 3),
         /** A sealed segment. Further fields describe it, so that start-up need not open it. */
@@ -97,7 +101,12 @@ public record FileName(Kind kind, List<Long> fields) {
     }
 
     public boolean isKeyFile() {
-        return kind == Kind.KEYS || kind == Kind.KEYDRAFT;
+        return kind == Kind.KEYS || kind == Kind.KEYDRAFT || isKeyFilter();
+    }
+
+    /** Such a file derives from the key runs, so it is never the only copy of anything. */
+    public boolean isKeyFilter() {
+        return kind == Kind.DISK_FILTER || kind == Kind.MEMORY_FILTER;
     }
 
     public int getShard() {

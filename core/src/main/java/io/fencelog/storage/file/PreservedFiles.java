@@ -126,7 +126,11 @@ public final class PreservedFiles {
 
     private void renameFiles(Collection<FileName> names, String prefix, String suffix) throws IOException {
         for (FileName name : names) {
-            renameIfPresent(name.toString(), findUnusedName(prefix + name + suffix));
+            if (name.isKeyFilter()) {
+                disk.delete(name.toString());
+            } else {
+                renameIfPresent(name.toString(), findUnusedName(prefix + name + suffix));
+            }
         }
         if (!names.isEmpty()) {
             syncChanges();

@@ -12,7 +12,7 @@ import java.util.concurrent.Executor;
  * @param segmentWriter appends to segments and deletes files
  * @param snapshotWriter writes, receives and loads snapshots; its tasks may take seconds
  * @param reader reads segments and snapshots, and allocates write-ahead log files
- * @param keyReaders search the key index, each for some of the shards; on the critical path of a keyed request whose filter is not in memory
+ * @param keyReaders search the key index, so their number bounds its concurrent reads; on the critical path of a keyed request that memory cannot answer
  */
 public record StorageExecutors(
         Executor eventLoop,

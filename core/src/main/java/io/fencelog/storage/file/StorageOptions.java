@@ -14,7 +14,7 @@ import java.util.function.LongConsumer;
  * @param ioBytes the size of one background write, which bounds how long it can delay a write-ahead log write
  * @param reserveBytes the free space below which the disk counts as full
  * @param scrubBytesPerSecond the rate at which stored checksums are verified; 0 disables the scrub
- * @param keyMemoryBytes the heap for the filters and memory tables of the key index
+ * @param keyMemoryBytes the memory of the key index: an eighth on the heap for its memory tables, and the rest outside it for its filters
  * @param syncNanosListener receives the duration of each write-ahead log write and fsync, on the WAL executor
  */
 public record StorageOptions(

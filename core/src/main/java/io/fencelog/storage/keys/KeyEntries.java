@@ -84,6 +84,16 @@ final class KeyEntries {
         return getInt48(array, index);
     }
 
+    static long getHighBits(byte[] array, int index) {
+        return LittleEndian.getLong(array, index + HIGH_FIELD);
+    }
+
+    static boolean hasId(byte[] array, int index, KeyId id) {
+        return getHighBits(array, index) == id.highBits()
+                && LittleEndian.getLong(array, index + LOW_FIELD) == id.lowBits()
+                && getTimeMillis(array, index) == id.timeMillis();
+    }
+
     static long getOrdinal(byte[] array, int index) {
         return getInt48(array, index + ID_BYTES);
     }
@@ -107,9 +117,15 @@ final class KeyEntries {
 
     /** Callers choose the IDs, but do not know {@code seed}. */
     static long hashId(byte[] array, int index, long seed) {
-        long hash = Hashing.mix(seed ^ LittleEndian.getLong(array, index + HIGH_FIELD));
-        hash = Hashing.mix(hash ^ LittleEndian.getLong(array, index + LOW_FIELD));
-        return Hashing.mix(hash ^ getTimeMillis(array, index));
+        return hashFields(
+                getTimeMillis(array, index),
+                getHighBits(array, index),
+                LittleEndian.getLong(array, index + LOW_FIELD),
+                seed);
+    }
+
+    static long hashId(KeyId id, long seed) {
+        return hashFields(id.timeMillis(), id.highBits(), id.lowBits(), seed);
     }
 
     /** Returns the first of {@code rowCount} sorted rows that starts with {@code id} or a higher one, or {@code rowCount}. */
@@ -126,6 +142,10 @@ final class KeyEntries {
             }
         }
         return selected.toByteArray();
+    }
+
+    private static long hashFields(long timeMillis, long highBits, long lowBits, long seed) {
+        return Hashing.mix(Hashing.mix(Hashing.mix(seed ^ highBits) ^ lowBits) ^ timeMillis);
     }
 
     private static void putId(byte[] array, int index, KeyId id) {

@@ -21,13 +21,15 @@ import java.util.stream.LongStream;
  * <p>Except during recovery, only the event loop calls it, and no method blocks.
  */
 public final class KeyIndex {
+    /** Runs whose keys all have a time are merged up to this share of the index, which keeps their number logarithmic. */
+    private static final int TIMED_RUN_DIVISOR = 64;
+
     final RunSet runs;
     final MemoryTables tables;
 
     private final KeyIndexes node;
     private final KeyTransfer transfer;
     private final RunScrub scrub;
-    private final SearchPlanner planner = new SearchPlanner();
     private List<FileName> unrecoveredFiles;
     private boolean isReplaying;
     private boolean isRestored = true;
@@ -108,27 +110,29 @@ public final class KeyIndex {
         return !isRestored && hasAbandonedKeys();
     }
 
-    /** Answers for the keys that were added before this call. {@code callback} runs at once unless a run must be read. */
+    /**
+     * Answers for the keys that were added before this call. {@code callback} runs at once unless a file must be read. Such
+     * lookups are batched, and start with {@link KeyIndexes#startSearches} at the latest.
+     */
     public void lookUpKey(KeyId id, Consumer<KeyLookup> callback) {
-        byte[] encodedId = KeyEntries.encodeId(id);
-        KeyLookup verdict = tables.findVerdict(encodedId);
+        SearchView view = runs.getSearchView();
+        boolean passesMemoryFilter = view.passesMemoryFilter(id);
+        KeyLookup verdict = tables.findVerdict(id);
         if (verdict != null) {
             callback.accept(verdict);
             return;
         }
         KeyLookup fallback = getGaps().isEmpty() ? KeyLookup.Missing.ABSENT : KeyLookup.Missing.UNKNOWN;
         runs.recordSearch();
-        List<KeyRun.Search> searches = planner.planSearches(runs.getRuns(), encodedId);
-        for (KeyRun run : runs.getRuns()) {
-            if (fallback == KeyLookup.Missing.ABSENT && !isRestored && run.lacksKeys()) {
-                fallback = KeyLookup.Missing.UNKNOWN;
-            }
-            fallback = id.isExpired(run.footer.horizonMillis()) ? KeyLookup.Missing.EXPIRED : fallback;
+        if (id.isExpired(view.horizonMillis)) {
+            fallback = KeyLookup.Missing.EXPIRED;
+        } else if (!isRestored && view.lacksKeys) {
+            fallback = KeyLookup.Missing.UNKNOWN;
         }
-        if (searches.isEmpty()) {
-            callback.accept(fallback);
+        if (view.needsRead(id, passesMemoryFilter)) {
+            node.searcher.addSearch(view, id, passesMemoryFilter, fallback, callback);
         } else {
-            runs.searcher.findVerdict(runs, searches, encodedId, fallback, callback);
+            callback.accept(fallback);
         }
     }
 
@@ -146,11 +150,12 @@ public final class KeyIndex {
     }
 
     public Usage getUsage() {
-        long diskBytes = 0;
-        long memoryBytes = tables.getHeapBytes();
+        long diskBytes = runs.filters.getDiskBytes();
+        long memoryBytes =
+                tables.getHeapBytes() + runs.filters.getMemoryFilter().getMemoryBytes();
         for (KeyRun run : runs.getRuns()) {
             diskBytes += run.getFileBytes();
-            memoryBytes += run.getTableBytes() + run.getCachedFilterBytes();
+            memoryBytes += run.groups.getHeapBytes();
         }
         return new Usage(runs.getRuns().size(), diskBytes, memoryBytes);
     }
@@ -198,10 +203,7 @@ public final class KeyIndex {
     public long findMaxTimeMillis() {
         return LongStream.concat(
                         tables.getTables().stream().mapToLong(MemoryTable::getMaxTimeMillis),
-                        runs.getRuns().stream()
-                                .filter(run -> run.footer.groupCount() > 0)
-                                .mapToLong(run -> run.getLastId(run.footer.groupCount() - 1)
-                                        .timeMillis()))
+                        runs.getRuns().stream().mapToLong(run -> run.footer.maxTimeMillis()))
                 .max()
                 .orElse(0);
     }
@@ -247,9 +249,18 @@ public final class KeyIndex {
                 return List.of(run);
             }
         }
-        return node.isDiskFull()
-                ? List.of()
-                : RunMerge.selectSources(runs.getRuns(), snapshotKeyCount, 256L * node.context.options.ioBytes());
+        if (node.isDiskFull()) {
+            return List.of();
+        }
+        long maxTimedBytes =
+                Math.max(256L * node.context.options.ioBytes(), getUsage().diskBytes() / TIMED_RUN_DIVISOR);
+        List<KeyRun> sources = RunMerge.selectSources(runs.getRuns(), snapshotKeyCount, maxTimedBytes);
+        // One source without a filter would leave the whole result without one.
+        long uncoveredCount = sources.stream()
+                .filter(run -> run.footer.entryCount() > 0 && runs.filters.getCoverage(run) == Coverage.NONE)
+                .count();
+        boolean hasCoveredSource = sources.stream().anyMatch(run -> runs.filters.getCoverage(run) != Coverage.NONE);
+        return uncoveredCount > 0 && hasCoveredSource ? List.of() : sources;
     }
 
     private List<KeyCursor> findGaps() {

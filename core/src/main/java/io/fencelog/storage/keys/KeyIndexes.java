@@ -12,8 +12,9 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
-/** What the key indexes of one node share: the memory budget, the key readers, and one merge at a time. Event loop only. */
+/** What the key indexes of one node share: the memory budget, the key readers, one merge and one filter job at a time. Event loop only. */
 public final class KeyIndexes {
     private static final int PLANNING_INTERVAL_MILLIS = 100;
     private static final int MERGE_RETRY_MILLIS = 5000;
@@ -23,7 +24,8 @@ public final class KeyIndexes {
     private static final int MAX_RUNS_FOR_PACING = 24;
 
     final StorageContext context;
-    final List<RunSearcher> searchers;
+    final KeySearcher searcher;
+    final FilterMemory filterMemory;
     final long seed;
 
     /** Set while a recovering shard stands in for the snapshot writer. */
@@ -33,30 +35,29 @@ public final class KeyIndexes {
     final long maxTableBytes;
 
     private final long tableBudgetBytes;
-    private final long mergeFilterBytes;
-    private final FilterCache filters;
+    private final FilterScheduler filterJobs;
     private final BooleanSupplier isDiskFull;
     private final LongSupplier freeBytes;
     private final List<KeyIndex> indexes = new ArrayList<>();
     private long nextPlanningMillis;
     private long nextMergeMillis;
-    private long balancedVersion;
     private long tableBytes;
+
+    /** The owner of the running merge. */
+    private @Nullable RunSet merging;
 
     /** {@code salt} is not known to clients. */
     public KeyIndexes(StorageContext context, long salt, BooleanSupplier isDiskFull, LongSupplier freeBytes) {
         this.context = context;
         this.isDiskFull = isDiskFull;
         this.freeBytes = freeBytes;
-        searchers = context.keyReaders.stream()
-                .map(reader -> new RunSearcher(context, reader))
-                .toList();
+        searcher = new KeySearcher(context);
         seed = Hashing.combine(salt, context.time.getMonotonicNanos());
         long memoryBytes = context.options.keyMemoryBytes();
         tableBudgetBytes = memoryBytes / 8;
-        mergeFilterBytes = memoryBytes / 16;
         maxTableBytes = Math.min(MAX_TABLE_BYTES, tableBudgetBytes);
-        filters = new FilterCache(context, memoryBytes - tableBudgetBytes - mergeFilterBytes);
+        filterMemory = new FilterMemory(context.disk, memoryBytes - tableBudgetBytes);
+        filterJobs = new FilterScheduler(this);
     }
 
     /** Returns the index of a replica that owns {@code files}. If any holds keys, {@link KeyIndex#recover} comes first. */
@@ -77,9 +78,22 @@ public final class KeyIndexes {
             nextPlanningMillis = nowMillis + PLANNING_INTERVAL_MILLIS;
             flushTables();
             indexes.forEach(index -> index.runs.restoreIntactRuns());
-            rebalanceFilters();
+            filterJobs.startJob();
             startMerge();
         }
+    }
+
+    /** Starts the reads for the lookups since the last call. Each iteration of the event loop must call it. */
+    public void startSearches() {
+        searcher.startSearches();
+    }
+
+    List<RunSet> listRunSets() {
+        return indexes.stream().map(index -> index.runs).toList();
+    }
+
+    boolean isMerging(RunSet runs) {
+        return merging == runs;
     }
 
     boolean isDiskFull() {
@@ -92,7 +106,6 @@ public final class KeyIndexes {
 
     void removeIndex(KeyIndex index) {
         indexes.remove(index);
-        balancedVersion = -1;
     }
 
     private void flushTables() {
@@ -111,41 +124,34 @@ public final class KeyIndexes {
         }
     }
 
-    private void rebalanceFilters() {
-        long version = 0;
-        for (KeyIndex index : indexes) {
-            version += index.runs.getVersion();
-            if (index.runs.updateUse(context.time.getMonotonicMillis())) {
-                balancedVersion = -1;
-            }
-        }
-        if (version != balancedVersion) {
-            balancedVersion = version;
-            filters.rebalance(indexes.stream().map(index -> index.runs).toList());
-        }
-    }
-
-    private void startMerge() {
-        if (context.time.getMonotonicMillis() < nextMergeMillis) {
+    /** Starts the merge with the most sources, unless one is running. */
+    void startMerge() {
+        if (merging != null || context.time.getMonotonicMillis() < nextMergeMillis) {
             return;
         }
         KeyIndex selected = null;
         List<KeyRun> sources = List.of();
         for (KeyIndex index : indexes) {
-            List<KeyRun> candidates = index.selectMergeSources();
+            boolean awaitsFilters = filterJobs.isActiveOn(index.runs) || index.runs.filters.isLoadPending();
+            List<KeyRun> candidates = awaitsFilters ? List.of() : index.selectMergeSources();
             if (candidates.size() > sources.size()) {
                 selected = index;
                 sources = candidates;
             }
         }
         if (selected != null) {
-            nextMergeMillis = Long.MAX_VALUE;
-            long endOrdinal =
-                    sources.stream().mapToLong(run -> run.endOrdinal).max().orElseThrow();
-            RunJob job = selected.runs.startJob(sources.get(0).fromOrdinal, endOrdinal, mergeFilterBytes);
-            continueMerge(
-                    selected.runs, job, new RunMerge(context, selected.runs, sources, selected.getHorizonMillis()));
+            startMerge(selected, sources);
         }
+    }
+
+    private void startMerge(KeyIndex index, List<KeyRun> sources) {
+        RunSet runs = index.runs;
+        merging = runs;
+        long endOrdinal =
+                sources.stream().mapToLong(run -> run.endOrdinal).max().orElseThrow();
+        RunJob job = runs.startJob(
+                sources.get(0).fromOrdinal, endOrdinal, merged -> runs.filters.recordMergedRun(sources, merged));
+        continueMerge(runs, job, new RunMerge(context, runs, sources, index.getHorizonMillis()));
     }
 
     /** A merge uses the disk reserve only to delete expired keys. */
@@ -157,7 +163,8 @@ public final class KeyIndexes {
             if (progress != RunJob.Progress.UNFINISHED) {
                 nextMergeMillis =
                         progress == RunJob.Progress.FAILED ? context.time.getMonotonicMillis() + MERGE_RETRY_MILLIS : 0;
-                rebalanceFilters();
+                merging = null;
+                filterJobs.startJob();
                 startMerge();
             } else if (runs.getRuns().size() > MAX_RUNS_FOR_PACING) {
                 continueMerge(runs, job, merge);

@@ -1,7 +1,6 @@
 package io.fencelog.storage.keys;
 
-import io.fencelog.protocol.KeyId;
-import io.fencelog.protocol.LittleEndian;
+import io.fencelog.api.table.Hashing;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.DiskFile;
 import io.fencelog.storage.disk.FileSource;
@@ -11,63 +10,51 @@ import io.fencelog.storage.file.FileHeader;
 import io.fencelog.storage.file.FileName;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable file with the sorted entries of a range of ordinals. Only the event loop uses the cached filters. The methods
- * that take a file block, and run on any thread.
+ * An immutable file with the sorted entries of a range of ordinals. Thread-safe. The methods that take a file block.
  *
  * <pre>
  * per group: pages of entries, one page with the last ID of each of those, the pages of the group's filter
- * the group table: per group its last ID, int16 entryPageCount, int16 filterBlockCount
+ * the {@link GroupTable}
  * the {@link RunFooter}
  * </pre>
  */
 public final class KeyRun {
-    static final int GROUP_ROW_BYTES = KeyEntries.ID_BYTES + 2 * Short.BYTES;
-
     private static final int FROM_ORDINAL_FIELD = 3;
-    private static final int BLOCKS_PER_PAGE = RunPages.CONTENT_BYTES / KeyFilter.BLOCK_BYTES;
 
     final FileName name;
     final long fromOrdinal;
     final long endOrdinal;
     final RunFooter footer;
+    final GroupTable groups;
 
-    /** The uncached filters below this group have been read once, so the page cache may hold them. */
-    int prefetchedFilterCount;
-
-    private final byte[] groupRows;
-
-    /** The first page of each group, and then that of the group table. */
-    private final int[] firstPages;
-
-    /** The filters of the first groups. */
-    private final List<byte[]> cachedFilters = new ArrayList<>();
-
-    private long cachedFilterBytes;
+    /** Identifies the contents, also in a directory whose file IDs a restore has set back: the seed is random for each boot. */
+    final long fingerprint;
 
     KeyRun(FileName name, RunFooter footer, byte[] groupRows) {
         this.name = name;
         this.footer = footer;
-        this.groupRows = groupRows;
+        groups = new GroupTable(name.getFileId(), groupRows);
         fromOrdinal = getFromOrdinal(name);
         endOrdinal = getEndOrdinal(name);
-        firstPages = new int[footer.groupCount() + 1];
-        for (int group = 0; group < footer.groupCount(); group++) {
-            firstPages[group + 1] = getFilterPage(group) + RunPages.countPages(getFilterBytes(group));
-        }
+        fingerprint = Hashing.combine(Hashing.combine(footer.seed(), name.getFileId()), footer.entryCount());
     }
 
-    /** Verifies every page of a run, and returns its number of keys, or 0 if a later one of {@code files} replaces it. Blocks. */
+    /**
+     * Verifies every page of a run or a filter. Returns the keys of a run that no later one of {@code files} replaces, and otherwise
+     * 0. Blocks.
+     */
     public static long verifyFile(FileSource source, FileHeader header, FileName name, List<FileName> files)
             throws IOException {
-        KeyRun run = load(source, header, name);
-        for (int group = 0; group < run.footer.groupCount(); group++) {
-            run.verifyGroup(source, group);
+        RunPages.verifyFile(source, name);
+        if (name.isKeyFilter()) {
+            return 0;
         }
+        KeyRun run = load(source, header, name);
         boolean isReplaced = files.stream()
                 .anyMatch(other -> other.kind() == FileName.Kind.KEYS
                         && other.getFileId() > name.getFileId()
@@ -80,7 +67,7 @@ public final class KeyRun {
         try (DiskFile file = FileBytes.openExisting(source, name)) {
             int footerPage = (int) (file.getSize() / Disk.PAGE_BYTES) - 1;
             RunFooter footer = RunFooter.decode(header, RunPages.readContents(file, name.getFileId(), footerPage, 1));
-            int pageCount = RunPages.countPages(footer.groupCount() * GROUP_ROW_BYTES);
+            int pageCount = RunPages.countPages(footer.groupCount() * GroupTable.ROW_BYTES);
             return new KeyRun(
                     name, footer, RunPages.readContents(file, name.getFileId(), footerPage - pageCount, pageCount));
         }
@@ -101,37 +88,21 @@ public final class KeyRun {
                 || (footer.horizonMillis() == 0 && footer.entryCount() < endOrdinal - fromOrdinal);
     }
 
-    /** Returns the first group whose last ID is not below {@code id}, or the number of groups. */
-    int findGroup(byte[] id) {
-        return KeyEntries.findCeilingRow(groupRows, GROUP_ROW_BYTES, footer.groupCount(), id);
-    }
-
-    KeyId getLastId(int group) {
-        return KeyEntries.decodeId(groupRows, group * GROUP_ROW_BYTES);
-    }
-
-    byte @Nullable [] findCachedFilter(int group) {
-        return group < cachedFilters.size() ? cachedFilters.get(group) : null;
-    }
-
-    /** The search of one group. */
-    record Search(KeyRun run, int group, long hash, boolean hasPassedFilter) {}
-
-    KeyLookup.@Nullable Settled findVerdict(DiskFile file, Search search, byte[] id) throws IOException {
-        int group = search.group();
-        int block = selectBlock(group, search.hash());
-        if (!search.hasPassedFilter()
-                && !KeyFilter.mayContain(
-                        readPage(file, getFilterPage(group) + block / BLOCKS_PER_PAGE),
-                        block % BLOCKS_PER_PAGE,
-                        search.hash())) {
+    /** {@link GroupTable#reachesId} must hold. {@code page} is a buffer of one page. */
+    KeyLookup.@Nullable Settled findVerdict(DiskFile file, byte[] id, ByteBuffer page) throws IOException {
+        GroupTable.Group group = groups.findGroup(file, id);
+        long hash = KeyEntries.hashId(id, 0, footer.seed());
+        int block = KeyFilter.selectGroupBlock(hash, group.filterBlockCount());
+        RunPages.readPages(
+                file, name.getFileId(), group.getFilterPage() + block / KeyFilter.BLOCKS_PER_PAGE, page.clear());
+        if (!KeyFilter.mayContain(page, block % KeyFilter.BLOCKS_PER_PAGE, hash)) {
             return null;
         }
-        byte[] lastIds = readPage(file, getFilterPage(group) - 1);
+        byte[] lastIds = readPage(file, group.getLastIdsPage());
         byte[] entries = readPage(
                 file,
-                firstPages[group]
-                        + KeyEntries.findCeilingRow(lastIds, KeyEntries.ID_BYTES, getEntryPageCount(group), id));
+                group.firstPage()
+                        + KeyEntries.findCeilingRow(lastIds, KeyEntries.ID_BYTES, group.entryPageCount(), id));
         for (int index = 0; index < entries.length; index += KeyEntries.getLength(entries, index)) {
             if (KeyEntries.compareIds(entries, index, id, 0) == 0) {
                 return KeyEntries.decodeVerdict(entries, index);
@@ -140,84 +111,38 @@ public final class KeyRun {
         return null;
     }
 
-    byte[] readEntries(FileSource source, int group) throws IOException {
-        return readPages(source, firstPages[group], getFilterPage(group) - 1);
+    byte[] readEntries(DiskFile file, GroupTable.Group group) throws IOException {
+        return RunPages.readContents(file, name.getFileId(), group.firstPage(), group.entryPageCount());
     }
 
-    /** Like {@link #readEntries}, but omits damaged pages. No entry spans two pages. */
-    byte[] readIntactEntries(FileSource source, int group) throws IOException {
+    /** Returns the entries of a group without those of damaged pages. No entry spans two pages. */
+    byte[] readIntactEntries(FileSource source, int groupNumber) throws IOException {
         ByteArrayOutputStream entries = new ByteArrayOutputStream();
-        for (int page = firstPages[group]; page < getFilterPage(group) - 1; page++) {
-            try {
-                entries.writeBytes(readPages(source, page, page + 1));
-            } catch (DamagedFileException expected) {
-                // The keys of this page are abandoned.
+        try (DiskFile file = FileBytes.openExisting(source, name)) {
+            GroupTable.Group group = groups.readGroup(file, groupNumber);
+            for (int page = group.firstPage(); page < group.getLastIdsPage(); page++) {
+                try {
+                    entries.writeBytes(readPage(file, page));
+                } catch (DamagedFileException expected) {
+                    // The keys of this page are abandoned.
+                }
             }
         }
         return entries.toByteArray();
     }
 
-    byte[] readFilter(FileSource source, int group) throws IOException {
-        return readPages(source, getFilterPage(group), firstPages[group + 1]);
-    }
-
-    void verifyGroup(FileSource source, int group) throws IOException {
-        readPages(source, firstPages[group], firstPages[group + 1]);
-    }
-
-    long getFileBytes() {
-        return (firstPages[footer.groupCount()] + RunPages.countPages(groupRows.length) + 1L) * Disk.PAGE_BYTES;
-    }
-
-    /** Returns the heap size without filters. */
-    long getTableBytes() {
-        return groupRows.length + (long) Integer.BYTES * firstPages.length;
-    }
-
-    int getFilterBytes(int group) {
-        return KeyFilter.BLOCK_BYTES * LittleEndian.getShort(groupRows, (group + 1) * GROUP_ROW_BYTES - Short.BYTES);
-    }
-
-    int getCachedFilterCount() {
-        return cachedFilters.size();
-    }
-
-    long getCachedFilterBytes() {
-        return cachedFilterBytes;
-    }
-
-    /** Caches the filter of the first group that has none. */
-    void cacheFilter(byte[] filter) {
-        cachedFilters.add(filter);
-        cachedFilterBytes += filter.length;
-    }
-
-    void evictFilters(long retainedBytes) {
-        while (cachedFilterBytes > retainedBytes) {
-            prefetchedFilterCount = 0;
-            cachedFilterBytes -= cachedFilters.remove(cachedFilters.size() - 1).length;
+    void verifyGroup(FileSource source, int groupNumber) throws IOException {
+        try (DiskFile file = FileBytes.openExisting(source, name)) {
+            GroupTable.Group group = groups.readGroup(file, groupNumber);
+            RunPages.readContents(file, name.getFileId(), group.firstPage(), group.getEndPage() - group.firstPage());
         }
     }
 
-    int selectBlock(int group, long hash) {
-        return KeyFilter.selectBlock(hash, getFilterBytes(group) / KeyFilter.BLOCK_BYTES);
-    }
-
-    private int getEntryPageCount(int group) {
-        return LittleEndian.getShort(groupRows, group * GROUP_ROW_BYTES + KeyEntries.ID_BYTES);
-    }
-
-    private int getFilterPage(int group) {
-        return firstPages[group] + getEntryPageCount(group) + 1;
+    long getFileBytes() {
+        return (groups.getEndPage() + 1L) * Disk.PAGE_BYTES;
     }
 
     private byte[] readPage(DiskFile file, int page) throws IOException {
         return RunPages.readContents(file, name.getFileId(), page, 1);
-    }
-
-    private byte[] readPages(FileSource source, int firstPage, int endPage) throws IOException {
-        try (DiskFile file = FileBytes.openExisting(source, name)) {
-            return RunPages.readContents(file, name.getFileId(), firstPage, endPage - firstPage);
-        }
     }
 }

@@ -2,7 +2,9 @@ package io.fencelog.storage.keys;
 
 import io.fencelog.protocol.KeyCursor;
 import io.fencelog.protocol.KeyId;
+import io.fencelog.storage.disk.DiskFile;
 import io.fencelog.storage.file.DamagedFileException;
+import io.fencelog.storage.file.FileBytes;
 import io.fencelog.storage.file.FileName;
 import java.io.IOException;
 import java.util.Comparator;
@@ -174,7 +176,7 @@ public final class KeyTransfer {
     private @Nullable RunJob findJob(KeyCursor start) {
         if (start.after().equals(KeyId.MIN)) {
             cancelImport();
-            return index.runs.startJob(start.fromOrdinal(), start.endOrdinal(), 0);
+            return index.runs.startJob(start.fromOrdinal(), start.endOrdinal());
         }
         return unfinished != null && unfinished.next.equals(start) ? unfinished.job : null;
     }
@@ -208,23 +210,25 @@ public final class KeyTransfer {
     private KeyChunk readChunk(KeyRun run, KeyCursor start) throws IOException {
         KeyId after = start.after();
         byte[] firstId = KeyEntries.encodeId(new KeyId(after.timeMillis(), after.highBits(), after.lowBits() + 1));
-        int group = run.findGroup(firstId);
-        if (group == run.footer.groupCount()) {
+        if (!run.groups.reachesId(firstId)) {
             return new KeyChunk(start, after, true, run.footer.horizonMillis(), NO_CHUNK, run.lacksKeys());
         }
-        byte[] entries = run.readEntries(node.context.disk, group);
-        byte[] selected = KeyEntries.selectEntries(entries, index -> {
-            long ordinal = KeyEntries.getOrdinal(entries, index);
-            return ordinal >= start.fromOrdinal()
-                    && ordinal < start.endOrdinal()
-                    && KeyEntries.compareIds(entries, index, firstId, 0) >= 0;
-        });
-        return new KeyChunk(
-                start,
-                run.getLastId(group),
-                group + 1 == run.footer.groupCount(),
-                run.footer.horizonMillis(),
-                selected,
-                run.lacksKeys());
+        try (DiskFile file = FileBytes.openExisting(node.context.disk, run.name)) {
+            GroupTable.Group group = run.groups.findGroup(file, firstId);
+            byte[] entries = run.readEntries(file, group);
+            byte[] selected = KeyEntries.selectEntries(entries, index -> {
+                long ordinal = KeyEntries.getOrdinal(entries, index);
+                return ordinal >= start.fromOrdinal()
+                        && ordinal < start.endOrdinal()
+                        && KeyEntries.compareIds(entries, index, firstId, 0) >= 0;
+            });
+            return new KeyChunk(
+                    start,
+                    group.lastId(),
+                    group.number() + 1 == run.footer.groupCount(),
+                    run.footer.horizonMillis(),
+                    selected,
+                    run.lacksKeys());
+        }
     }
 }

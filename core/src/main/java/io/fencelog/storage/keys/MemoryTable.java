@@ -38,7 +38,7 @@ final class MemoryTable {
         maxTimeMillis = Math.max(maxTimeMillis, id.timeMillis());
     }
 
-    KeyLookup.@Nullable Settled findVerdict(byte[] id) {
+    KeyLookup.@Nullable Settled findVerdict(KeyId id) {
         if (2 * entryCount >= slots.length) {
             slots = new int[4 * Integer.highestOneBit(entryCount + 1)];
             hashedLength = 0;
@@ -46,8 +46,11 @@ final class MemoryTable {
         for (; hashedLength < length; hashedLength += KeyEntries.getLength(entries, hashedLength)) {
             slots[findSlot(entries, hashedLength)] = hashedLength + 1;
         }
-        int index = slots[findSlot(id, 0)] - 1;
-        return index < 0 ? null : KeyEntries.decodeVerdict(entries, index);
+        int slot = (int) KeyEntries.hashId(id, seed) & (slots.length - 1);
+        while (slots[slot] != 0 && !KeyEntries.hasId(entries, slots[slot] - 1, id)) {
+            slot = (slot + 1) & (slots.length - 1);
+        }
+        return slots[slot] == 0 ? null : KeyEntries.decodeVerdict(entries, slots[slot] - 1);
     }
 
     long getEndOrdinal() {
@@ -66,14 +69,22 @@ final class MemoryTable {
         return entries.length + (long) Integer.BYTES * slots.length;
     }
 
-    void writeTo(RunWriter writer) throws IOException {
+    /** Also adds the keys to {@code filter}. Of the entries with one ID, only that with the highest ordinal is written. */
+    void writeTo(RunWriter writer, @Nullable MemoryFilter filter) throws IOException {
         long[] order = new long[entryCount];
         for (int position = 1; position < entryCount; position++) {
             order[position] = order[position - 1] + KeyEntries.getLength(entries, (int) order[position - 1]);
         }
         sortEntries(order, 0, entryCount, 0);
-        for (long element : order) {
-            writer.addEntry(entries, (int) element);
+        for (int position = 0; position < entryCount; position++) {
+            int index = (int) order[position];
+            if (position + 1 == entryCount
+                    || KeyEntries.compareIds(entries, index, entries, (int) order[position + 1]) != 0) {
+                writer.addEntry(entries, index);
+            }
+        }
+        for (int index = 0; filter != null && index < length; index += KeyEntries.getLength(entries, index)) {
+            filter.addEntry(entries, index);
         }
     }
 

@@ -44,7 +44,7 @@ final class MemoryTables {
         return active.getEntryBytes() >= node.maxTableBytes;
     }
 
-    KeyLookup.@Nullable Settled findVerdict(byte[] id) {
+    KeyLookup.@Nullable Settled findVerdict(KeyId id) {
         KeyLookup.Settled verdict = null;
         for (int index = tables.size() - 1; index >= 0 && verdict == null; index--) {
             verdict = tables.get(index).findVerdict(id);
@@ -75,7 +75,7 @@ final class MemoryTables {
         try {
             active = null;
             MemoryTable table = tables.get(tables.size() - 1);
-            if (runs.startJob(table.fromOrdinal, table.getEndOrdinal(), 0).runDuringRecovery(createStep(table))) {
+            if (runs.startJob(table.fromOrdinal, table.getEndOrdinal()).runDuringRecovery(createStep(table, null))) {
                 tables.remove(table);
             }
         } finally {
@@ -89,8 +89,14 @@ final class MemoryTables {
         }
         MemoryTable table = tables.get(0);
         nextFlushMillis = Long.MAX_VALUE;
-        runs.startJob(table.fromOrdinal, table.getEndOrdinal(), table.getEntryBytes())
-                .runStep(createStep(table), progress -> {
+        MemoryFilter filter = runs.filters.getMemoryFilter();
+        boolean hasFilter = filter.blockCount > 0;
+        runs.startJob(table.fromOrdinal, table.getEndOrdinal(), run -> {
+                    if (hasFilter) {
+                        runs.filters.recordAddedRun(filter, run);
+                    }
+                })
+                .runStep(createStep(table, hasFilter ? filter : null), progress -> {
                     boolean isPublished = progress == RunJob.Progress.PUBLISHED;
                     nextFlushMillis = isPublished ? 0 : node.context.time.getMonotonicMillis() + FLUSH_RETRY_MILLIS;
                     if (isPublished) {
@@ -129,9 +135,9 @@ final class MemoryTables {
         return tables.isEmpty() || tables.get(0).fromOrdinal >= endOrdinal;
     }
 
-    private static RunJob.Step createStep(MemoryTable table) {
+    private static RunJob.Step createStep(MemoryTable table, @Nullable MemoryFilter filter) {
         return writer -> {
-            table.writeTo(writer);
+            table.writeTo(writer, filter);
             return true;
         };
     }

@@ -16,7 +16,7 @@ final class RunJob {
     private final RunSet runs;
     private final long fromOrdinal;
     private final long endOrdinal;
-    private final long retainableFilterBytes;
+    private final Consumer<KeyRun> creationListener;
     private boolean isCancelled;
 
     /** Snapshot writer only. */
@@ -39,12 +39,13 @@ final class RunJob {
 
     private record StepResult(Progress progress, @Nullable KeyRun run) {}
 
-    RunJob(KeyIndexes node, RunSet runs, long fromOrdinal, long endOrdinal, long retainableFilterBytes) {
+    /** {@code creationListener} receives the run just before it enters service. */
+    RunJob(KeyIndexes node, RunSet runs, long fromOrdinal, long endOrdinal, Consumer<KeyRun> creationListener) {
         this.node = node;
         this.runs = runs;
         this.fromOrdinal = fromOrdinal;
         this.endOrdinal = endOrdinal;
-        this.retainableFilterBytes = retainableFilterBytes;
+        this.creationListener = creationListener;
     }
 
     boolean overlapsRun(KeyRun run) {
@@ -58,6 +59,9 @@ final class RunJob {
         }
         node.context.snapshotWriter.submit(() -> executeStep(step), result -> {
             if (!isCancelled && result.progress() != Progress.UNFINISHED) {
+                if (result.run() != null) {
+                    creationListener.accept(result.run());
+                }
                 runs.finishJob(this, result.run());
             } else if (runs.isClosed() && result.run() != null) {
                 // The deletion of the replica may have listed its files before this run had its name.
@@ -75,9 +79,7 @@ final class RunJob {
 
     private StepResult executeStep(Step step) throws IOException {
         try {
-            RunWriter output = writer == null
-                    ? new RunWriter(node.context, runs.replica, node.seed, retainableFilterBytes)
-                    : writer;
+            RunWriter output = writer == null ? new RunWriter(node.context, runs.replica, node.seed) : writer;
             writer = output;
             node.context.snapshotBuffer.clear();
             if (!step.addEntries(output)) {

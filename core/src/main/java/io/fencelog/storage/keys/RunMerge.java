@@ -1,7 +1,6 @@
 package io.fencelog.storage.keys;
 
 import io.fencelog.protocol.KeyId;
-import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.file.StorageContext;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -26,18 +25,7 @@ final class RunMerge implements RunJob.Step {
     private final RunSet runs;
     private final long horizonMillis;
     private final Queue<KeyRun> unopenedSources;
-    private final Queue<Source> sources = new PriorityQueue<>(RunMerge::compareSources);
-
-    private static final class Source {
-        final KeyRun run;
-        byte[] entries = new byte[0];
-        int index;
-        int nextGroup;
-
-        Source(KeyRun run) {
-            this.run = run;
-        }
-    }
+    private final Queue<RunCursor> sources = new PriorityQueue<>(RunMerge::compareSources);
 
     RunMerge(StorageContext context, RunSet runs, List<KeyRun> sources, long horizonMillis) {
         this.context = context;
@@ -82,14 +70,12 @@ final class RunMerge implements RunJob.Step {
             writer.markAbandonedKeys();
         }
         while (!unopenedSources.isEmpty()) {
-            enqueueSource(new Source(unopenedSources.remove()));
+            enqueueSource(new RunCursor(context.disk, runs, unopenedSources.remove()));
         }
         for (int bytes = 0; bytes < context.options.ioBytes() && !sources.isEmpty(); ) {
-            Source source = sources.remove();
+            RunCursor source = sources.remove();
             writer.addEntry(source.entries, source.index);
-            int length = KeyEntries.getLength(source.entries, source.index);
-            source.index += length;
-            bytes += length;
+            bytes += source.getLength();
             enqueueSource(source);
         }
         return sources.isEmpty();
@@ -118,7 +104,7 @@ final class RunMerge implements RunJob.Step {
     }
 
     /** An abandoned key may be settled again. The writer then keeps its later entry, which lookups have found so far. */
-    private static int compareSources(Source left, Source right) {
+    private static int compareSources(RunCursor left, RunCursor right) {
         int order = KeyEntries.compareIds(left.entries, left.index, right.entries, right.index);
         return order != 0
                 ? order
@@ -128,20 +114,11 @@ final class RunMerge implements RunJob.Step {
     }
 
     private static int findGroupAt(KeyRun run, long timeMillis) {
-        return run.findGroup(KeyEntries.encodeId(new KeyId(timeMillis, 0, 0)));
+        return run.groups.estimateGroupsBelow(KeyEntries.encodeId(new KeyId(timeMillis, 0, 0)));
     }
 
-    private void enqueueSource(Source source) throws IOException {
-        if (source.index == source.entries.length && source.nextGroup < source.run.footer.groupCount()) {
-            try {
-                source.entries = source.run.readEntries(context.disk, source.nextGroup++);
-            } catch (DamagedFileException e) {
-                runs.reportDamage(source.run, e);
-                throw e;
-            }
-            source.index = 0;
-        }
-        if (source.index < source.entries.length) {
+    private void enqueueSource(RunCursor source) throws IOException {
+        if (source.advance()) {
             sources.add(source);
         }
     }

@@ -2,13 +2,15 @@ package io.fencelog.storage.keys;
 
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.DiskFile;
+import io.fencelog.storage.disk.FileSource;
 import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.file.FileBytes;
+import io.fencelog.storage.file.FileName;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 
 /**
- * The pages of a run. The checksum covers the file ID and the page number, so a misplaced page counts as damage.
+ * The pages of a run or a filter. The checksum covers the file ID and the page number, so a misplaced page counts as damage.
  *
  * <pre>
  * contents, padding, int32 contentLength, int32 pageNumber, int64 fileId, int32 CRC32C          (little-endian)
@@ -22,6 +24,7 @@ final class RunPages {
     private static final int FILE_ID_FIELD = CHECKSUM_FIELD - Long.BYTES;
     private static final int NUMBER_FIELD = FILE_ID_FIELD - Integer.BYTES;
     private static final int LENGTH_FIELD = NUMBER_FIELD - Integer.BYTES;
+    private static final int PAGES_PER_VERIFICATION = 64;
     private static final byte[] PADDING = new byte[LENGTH_FIELD];
 
     private RunPages() {}
@@ -39,25 +42,50 @@ final class RunPages {
         output.putInt(FileBytes.computeChecksum(output, startIndex, startIndex + CHECKSUM_FIELD));
     }
 
+    /** Fills {@code pages} from its start to its limit with consecutive pages, and verifies them. Blocks. */
+    static void readPages(DiskFile file, long fileId, int firstPage, ByteBuffer pages) throws IOException {
+        verifyPages(FileBytes.fillBuffer(file, (long) firstPage * Disk.PAGE_BYTES, pages), fileId, firstPage);
+    }
+
+    /** Returns the length of the contents of the verified page at {@code index}. */
+    static int getContentLength(ByteBuffer pages, int index) {
+        return pages.getInt(index + LENGTH_FIELD);
+    }
+
     /** Returns the verified contents of consecutive pages. Blocks. */
     static byte[] readContents(DiskFile file, long fileId, int firstPage, int pageCount) throws IOException {
         ByteBuffer pages = FileBytes.readExactly(file, (long) firstPage * Disk.PAGE_BYTES, pageCount * Disk.PAGE_BYTES);
+        verifyPages(pages, fileId, firstPage);
         int totalLength = 0;
-        for (int page = 0; page < pageCount; page++) {
-            int index = page * Disk.PAGE_BYTES;
-            if (pages.getInt(index + CHECKSUM_FIELD) != FileBytes.computeChecksum(pages, index, index + CHECKSUM_FIELD)
-                    || pages.getLong(index + FILE_ID_FIELD) != fileId
-                    || pages.getInt(index + NUMBER_FIELD) != firstPage + page) {
-                throw new DamagedFileException("page=" + (firstPage + page) + " has a wrong checksum or position");
-            }
-            totalLength += pages.getInt(index + LENGTH_FIELD);
+        for (int index = 0; index < pages.limit(); index += Disk.PAGE_BYTES) {
+            totalLength += getContentLength(pages, index);
         }
         byte[] contents = new byte[totalLength];
         for (int index = 0, position = 0; position < totalLength; index += Disk.PAGE_BYTES) {
-            int length = pages.getInt(index + LENGTH_FIELD);
+            int length = getContentLength(pages, index);
             pages.get(index, contents, position, length);
             position += length;
         }
         return contents;
+    }
+
+    /** Verifies every page of a file. Blocks. */
+    static void verifyFile(FileSource source, FileName name) throws IOException {
+        try (DiskFile file = FileBytes.openExisting(source, name)) {
+            int pageCount = (int) (Disk.alignToPage(file.getSize()) / Disk.PAGE_BYTES);
+            for (int page = 0; page < pageCount; page += PAGES_PER_VERIFICATION) {
+                readContents(file, name.getFileId(), page, Math.min(PAGES_PER_VERIFICATION, pageCount - page));
+            }
+        }
+    }
+
+    private static void verifyPages(ByteBuffer pages, long fileId, int firstPage) throws DamagedFileException {
+        for (int index = 0, page = firstPage; index < pages.limit(); index += Disk.PAGE_BYTES, page++) {
+            if (pages.getInt(index + CHECKSUM_FIELD) != FileBytes.computeChecksum(pages, index, index + CHECKSUM_FIELD)
+                    || pages.getLong(index + FILE_ID_FIELD) != fileId
+                    || pages.getInt(index + NUMBER_FIELD) != page) {
+                throw new DamagedFileException("page=" + page + " has a wrong checksum or position");
+            }
+        }
     }
 }

@@ -21,7 +21,13 @@ final class RunSet {
     private static final int USE_TIMEOUT_MILLIS = 5000;
 
     final ReplicaId replica;
-    final RunSearcher searcher;
+    final ReplicaFilters filters;
+
+    /** When a {@link FilterJob} may start again after one has failed. */
+    long nextFilterJobMillis;
+
+    /** A hash of what the last plan without a {@link FilterJob} depended on. */
+    long idlePlanInputs;
 
     private final KeyIndexes node;
     private final StorageContext context;
@@ -37,16 +43,17 @@ final class RunSet {
 
     private final List<RunJob> jobs = new ArrayList<>();
     private long version;
+    private @Nullable SearchView view;
+    private long viewVersion;
     private boolean isClosed;
     private boolean wasSearched;
-    private boolean isInUse;
     private long useEndMillis;
 
     RunSet(KeyIndexes node, ReplicaId replica) {
         this.node = node;
         this.replica = replica;
         context = node.context;
-        searcher = node.searchers.get(Math.floorMod(replica.shard(), node.searchers.size()));
+        filters = new ReplicaFilters(node, this);
     }
 
     /**
@@ -54,8 +61,9 @@ final class RunSet {
      * of history they may be other ones, so later runs stay unused. Blocks.
      */
     void load(List<FileName> files, long keyCount) throws IOException {
-        List<FileName> obsoleteFiles = new ArrayList<>();
+        List<FileName> obsoleteFiles = filters.loadManifest(files);
         for (FileName name : files.stream()
+                .filter(name -> !name.isKeyFilter())
                 .sorted(Comparator.comparingLong(FileName::getFileId).reversed())
                 .toList()) {
             if (name.kind() == FileName.Kind.KEYDRAFT) {
@@ -108,22 +116,25 @@ final class RunSet {
                 .min(Comparator.comparingLong(KeyRun::getFromOrdinal));
     }
 
+    /** Usually takes constant time. */
+    SearchView getSearchView() {
+        if (view == null || viewVersion != version + filters.getVersion()) {
+            viewVersion = version + filters.getVersion();
+            view = new SearchView(this);
+        }
+        return view;
+    }
+
     void recordSearch() {
         wasSearched = true;
     }
 
     /** Returns whether the runs were searched recently, as only those of a leader are. */
     boolean isInUse() {
-        return isInUse;
-    }
-
-    /** Returns whether {@link #isInUse} has changed. */
-    boolean updateUse(long nowMillis) {
-        boolean wasInUse = isInUse;
+        long nowMillis = context.time.getMonotonicMillis();
         useEndMillis = wasSearched ? nowMillis + USE_TIMEOUT_MILLIS : useEndMillis;
         wasSearched = false;
-        isInUse = nowMillis < useEndMillis;
-        return isInUse != wasInUse;
+        return nowMillis < useEndMillis;
     }
 
     /** Returns a number that rises whenever {@link #getRuns} changes. */
@@ -142,8 +153,14 @@ final class RunSet {
         return ordinal;
     }
 
-    RunJob startJob(long fromOrdinal, long endOrdinal, long retainableFilterBytes) {
-        RunJob job = new RunJob(node, this, fromOrdinal, endOrdinal, retainableFilterBytes);
+    /** Starts a job whose run no filter covers. */
+    RunJob startJob(long fromOrdinal, long endOrdinal) {
+        return startJob(fromOrdinal, endOrdinal, run -> {});
+    }
+
+    /** {@code creationListener} receives the run just before it enters service. */
+    RunJob startJob(long fromOrdinal, long endOrdinal, Consumer<KeyRun> creationListener) {
+        RunJob job = new RunJob(node, this, fromOrdinal, endOrdinal, creationListener);
         jobs.add(job);
         return job;
     }
@@ -157,10 +174,11 @@ final class RunSet {
         for (KeyRun run : List.copyOf(runs)) {
             if (run.fromOrdinal >= created.fromOrdinal && run.endOrdinal <= created.endOrdinal) {
                 runs.remove(run);
-                searcher.closeFile(run, () -> context.deleter.deleteLater(run.name));
+                node.searcher.closeFile(run.name, () -> context.deleter.deleteLater(run.name));
             }
         }
         addRun(created);
+        filters.retainServedRuns();
         for (DamagedRun damaged : List.copyOf(damagedFiles)) {
             FileName name = damaged.name;
             if (isCovered(name)) {
@@ -206,7 +224,7 @@ final class RunSet {
             if (runs.remove(run)) {
                 version++;
                 recordDamage(run.name, damage);
-                searcher.closeFile(run, () -> {});
+                node.searcher.closeFile(run.name, () -> {});
             }
         });
     }
@@ -233,6 +251,7 @@ final class RunSet {
     void close() {
         isClosed = true;
         releaseAll();
+        filters.close();
     }
 
     boolean isClosed() {
@@ -241,7 +260,7 @@ final class RunSet {
 
     private void releaseAll() {
         List.copyOf(jobs).forEach(RunJob::cancel);
-        runs.forEach(run -> searcher.closeFile(run, () -> {}));
+        runs.forEach(run -> node.searcher.closeFile(run.name, () -> {}));
         runs.clear();
         damagedFiles.clear();
         version++;

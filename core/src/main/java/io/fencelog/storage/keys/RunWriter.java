@@ -3,27 +3,21 @@ package io.fencelog.storage.keys;
 import io.fencelog.api.table.Hashing;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.KeyTimes;
-import io.fencelog.protocol.LittleEndian;
 import io.fencelog.storage.disk.Disk;
-import io.fencelog.storage.disk.DiskFile;
 import io.fencelog.storage.file.DamagedFileException;
-import io.fencelog.storage.file.FileIds;
 import io.fencelog.storage.file.FileName;
 import io.fencelog.storage.file.ReplicaId;
 import io.fencelog.storage.file.StorageContext;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
 
-/** Writes one {@link KeyRun} in any number of tasks. The file gets its final name once it is durable. Snapshot writer only. */
+/** Writes one {@link KeyRun} in any number of tasks. Snapshot writer only. */
 final class RunWriter {
     private static final int MAX_ENTRY_PAGES_PER_GROUP = 64;
 
     private final StorageContext context;
-    private final FileName draftName;
-    private final DiskFile file;
+    private final PageFileWriter file;
     private final long seed;
     private final int entryPagesPerGroup;
     private final ByteBuffer entryPage = ByteBuffer.allocate(RunPages.CONTENT_BYTES);
@@ -31,26 +25,19 @@ final class RunWriter {
     private final ByteArrayOutputStream groupRows = new ByteArrayOutputStream();
     private final byte[] lastId = KeyEntries.encodeId(KeyId.MIN);
     private final long[] groupHashes;
-    private final List<byte[]> retainedFilters = new ArrayList<>();
-    private long retainableFilterBytes;
     private int groupEntryCount;
-    private int pageCount;
     private long entryCount;
     private long untimedCount;
     private long minTimeMillis = Long.MAX_VALUE;
     private long horizonMillis;
     private boolean hasAbandonedKeys;
 
-    /** The run starts with up to {@code retainableFilterBytes} of its filters in memory. */
-    RunWriter(StorageContext context, ReplicaId replica, long seed, long retainableFilterBytes) throws IOException {
+    RunWriter(StorageContext context, ReplicaId replica, long seed) throws IOException {
         this.context = context;
-        this.retainableFilterBytes = retainableFilterBytes;
-        draftName = replica.getFileName(
-                FileName.Kind.KEYDRAFT, context.fileIds.allocateStoredId(FileIds.Creator.SNAPSHOT_WRITER));
-        this.seed = Hashing.mix(seed + draftName.getFileId());
+        file = new PageFileWriter(context, replica);
+        this.seed = Hashing.mix(seed + file.draftName.getFileId());
         entryPagesPerGroup = Math.min(MAX_ENTRY_PAGES_PER_GROUP, context.options.ioBytes() / Disk.PAGE_BYTES);
         groupHashes = new long[entryPagesPerGroup * RunPages.CONTENT_BYTES / KeyEntries.FIXED_BYTES];
-        file = context.openFiles.openFile(draftName, Disk.Mode.WRITE_DIRECT);
     }
 
     void markAbandonedKeys() {
@@ -62,12 +49,12 @@ final class RunWriter {
         horizonMillis = Math.max(horizonMillis, minHorizonMillis);
     }
 
-    /** Takes entries in ascending order. Runs may overlap after a repair, so a repeated entry is skipped. */
+    /** Takes entries in ascending order. Of those with the same ID, it keeps the first. */
     void addEntry(byte[] array, int index) throws IOException {
         long timeMillis = KeyEntries.getTimeMillis(array, index);
         int order = KeyEntries.compareIds(lastId, 0, array, index);
         if (order > 0) {
-            throw new DamagedFileException("entry=" + entryCount + " of " + draftName + " is out of order");
+            throw new DamagedFileException("entry=" + entryCount + " of " + file.draftName + " is out of order");
         }
         if (order == 0 || KeyTimes.isExpired(timeMillis, horizonMillis)) {
             return;
@@ -92,11 +79,7 @@ final class RunWriter {
 
     /** Ends every task, because the next one may use the buffer for another file. */
     void writeBuffer() throws IOException {
-        ByteBuffer buffer = context.snapshotBuffer.flip();
-        if (buffer.hasRemaining()) {
-            file.write(buffer, (long) pageCount * Disk.PAGE_BYTES - buffer.remaining());
-        }
-        buffer.clear();
+        file.writeBuffer();
     }
 
     KeyRun finishRun(long fromOrdinal, long endOrdinal) throws IOException {
@@ -107,17 +90,16 @@ final class RunWriter {
         byte[] rows = groupRows.toByteArray();
         RunFooter footer = new RunFooter(
                 seed,
-                rows.length / KeyRun.GROUP_ROW_BYTES,
+                rows.length / GroupTable.ROW_BYTES,
                 entryCount,
                 untimedCount,
                 minTimeMillis,
                 KeyEntries.getTimeMillis(lastId, 0),
                 horizonMillis,
                 hasAbandonedKeys);
-        addPages(ByteBuffer.wrap(rows));
-        addPages(ByteBuffer.wrap(footer.encode(context.header)));
-        writeBuffer();
-        file.sync();
+        file.addPages(ByteBuffer.wrap(rows));
+        file.addPages(ByteBuffer.wrap(footer.encode(context.header)));
+        FileName draftName = file.draftName;
         FileName name = FileName.of(
                 FileName.Kind.KEYS,
                 draftName.getShard(),
@@ -125,53 +107,27 @@ final class RunWriter {
                 draftName.getFileId(),
                 fromOrdinal,
                 endOrdinal);
-        context.disk.rename(draftName.toString(), name.toString());
-        context.disk.syncDirectory();
-        context.openFiles.closeFile(file);
-        KeyRun run = new KeyRun(name, footer, rows);
-        retainedFilters.forEach(run::cacheFilter);
-        return run;
+        file.finishFile(name);
+        return new KeyRun(name, footer, rows);
     }
 
     void deleteDraft() throws IOException {
-        context.openFiles.closeFile(file);
-        context.disk.delete(draftName.toString());
+        file.deleteDraft();
     }
 
     private void finishEntryPage() throws IOException {
-        addPages(entryPage.flip());
+        file.addPages(entryPage.flip());
         entryPage.clear();
         lastIds.put(lastId);
     }
 
     private void finishGroup() throws IOException {
-        byte[] filter = KeyFilter.createFilter(groupHashes, groupEntryCount);
-        byte[] row = new byte[KeyRun.GROUP_ROW_BYTES];
-        LittleEndian.wrap(row)
-                .put(lastId)
-                .putShort((short) (lastIds.position() / KeyEntries.ID_BYTES))
-                .putShort((short) (filter.length / KeyFilter.BLOCK_BYTES));
-        groupRows.writeBytes(row);
-        addPages(lastIds.flip());
-        addPages(ByteBuffer.wrap(filter));
+        ByteBuffer filter = KeyFilter.createGroupFilter(groupHashes, groupEntryCount);
+        groupRows.writeBytes(GroupTable.encodeRow(
+                lastId, lastIds.position() / KeyEntries.ID_BYTES, filter.limit() / KeyFilter.BLOCK_BYTES));
+        file.addPages(lastIds.flip());
+        file.addPages(filter);
         lastIds.clear();
         groupEntryCount = 0;
-        retainableFilterBytes -= filter.length;
-        if (retainableFilterBytes >= 0) {
-            retainedFilters.add(filter);
-        }
-    }
-
-    private void addPages(ByteBuffer contents) throws IOException {
-        for (int index = 0; index < contents.limit(); index += RunPages.CONTENT_BYTES) {
-            if (!context.snapshotBuffer.hasRemaining()) {
-                writeBuffer();
-            }
-            RunPages.putPage(
-                    context.snapshotBuffer,
-                    draftName.getFileId(),
-                    pageCount++,
-                    contents.slice(index, Math.min(RunPages.CONTENT_BYTES, contents.limit() - index)));
-        }
     }
 }

@@ -1,4 +1,4 @@
-/** The index of idempotency keys: memory tables, sorted runs on disk, and their filters. */
+/** The index of idempotency keys: memory tables, sorted runs on disk, and the filters that spare a new key their search. */
 @NullMarked
 package io.fencelog.storage.keys;
 

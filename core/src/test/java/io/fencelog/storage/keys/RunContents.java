@@ -22,7 +22,7 @@ public final class RunContents {
             file.write(ByteBuffer.wrap(bytes), 0);
             KeyRun run = KeyRun.load(disk, header, name);
             for (int group = 0; group < run.footer.groupCount(); group++) {
-                visitGroup(run.readEntries(disk, group), visitor);
+                visitGroup(run.readEntries(file, run.groups.readGroup(file, group)), visitor);
             }
         } catch (DamagedFileException e) {
             // A disk fault has destroyed the remaining keys.

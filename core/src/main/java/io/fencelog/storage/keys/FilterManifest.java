@@ -1,0 +1,75 @@
+package io.fencelog.storage.keys;
+
+import io.fencelog.protocol.LittleEndian;
+import io.fencelog.storage.disk.Disk;
+import io.fencelog.storage.disk.DiskFile;
+import io.fencelog.storage.disk.FileSource;
+import io.fencelog.storage.file.FileBytes;
+import io.fencelog.storage.file.FileHeader;
+import io.fencelog.storage.file.FileName;
+import io.fencelog.storage.file.ReplicaId;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What follows the blocks in the file of a {@link MemoryFilter}. It names each run whose keys the filters hold, so a run that
+ * appears later, by whatever way, is never skipped.
+ *
+ * <pre>
+ * the pages of the runs: per run int64 fingerprint, int8 coverage
+ * one page: header, int64 seed, int32 blockCount, int64 keyCount, int32 runCount,
+ *     and for a disk filter int64 fileId, int64 seed, int32 blockCount, int64 keyCount, int64 maxTimeMillis
+ * </pre>
+ *
+ * @param coverage by {@link KeyRun#fingerprint}
+ */
+record FilterManifest(
+        long seed, int blockCount, long keyCount, @Nullable DiskFilter diskFilter, Map<Long, Coverage> coverage) {
+    private static final int RUN_BYTES = Long.BYTES + 1;
+
+    /** Blocks. */
+    static FilterManifest load(FileSource source, FileHeader header, FileName name) throws IOException {
+        try (DiskFile file = FileBytes.openExisting(source, name)) {
+            int lastPage = (int) (file.getSize() / Disk.PAGE_BYTES) - 1;
+            ByteBuffer input = LittleEndian.wrap(RunPages.readContents(file, name.getFileId(), lastPage, 1));
+            header.checkPrefixOf(input);
+            long seed = input.position(FileHeader.BYTES).getLong();
+            int blockCount = input.getInt();
+            long keyCount = input.getLong();
+            int pageCount = RunPages.countPages(input.getInt() * RUN_BYTES);
+            ByteBuffer runs =
+                    LittleEndian.wrap(RunPages.readContents(file, name.getFileId(), lastPage - pageCount, pageCount));
+            Map<Long, Coverage> coverage = new TreeMap<>();
+            while (runs.hasRemaining()) {
+                coverage.put(runs.getLong(), Coverage.ofCode(runs.get()));
+            }
+            DiskFilter diskFilter = input.hasRemaining()
+                    ? new DiskFilter(
+                            new ReplicaId(name.getShard(), name.getIncarnation())
+                                    .getFileName(FileName.Kind.DISK_FILTER, input.getLong()),
+                            input.getLong(),
+                            input.getInt(),
+                            input.getLong(),
+                            input.getLong())
+                    : null;
+            return new FilterManifest(seed, blockCount, keyCount, diskFilter, coverage);
+        }
+    }
+
+    void writeTo(PageFileWriter writer, FileHeader header) throws IOException {
+        ByteBuffer runs = LittleEndian.wrap(new byte[coverage.size() * RUN_BYTES]);
+        coverage.forEach((fingerprint, value) -> runs.putLong(fingerprint).put((byte) value.code));
+        writer.addPages(runs);
+        ByteBuffer output = LittleEndian.wrap(new byte[RunPages.CONTENT_BYTES]).put(header.encode());
+        output.putLong(seed).putInt(blockCount).putLong(keyCount).putInt(coverage.size());
+        if (diskFilter != null) {
+            output.putLong(diskFilter.name().getFileId()).putLong(diskFilter.seed());
+            output.putInt(diskFilter.blockCount()).putLong(diskFilter.keyCount());
+            output.putLong(diskFilter.maxTimeMillis());
+        }
+        writer.addPages(output.flip());
+    }
+}

@@ -1,0 +1,88 @@
+package io.fencelog.storage.keys;
+
+import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.KeyTimes;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The runs and filters of a replica at one moment, with what a lookup needs of them. Immutable, so key readers share it. */
+final class SearchView {
+    final RunSet owner;
+
+    /** The runs that have entries, newest first. */
+    final List<Target> targets = new ArrayList<>();
+
+    final @Nullable DiskFilter diskFilter;
+    final boolean hasUncoveredRuns;
+    final boolean lacksKeys;
+
+    /** Keys with a lower time may have been dropped. */
+    final long horizonMillis;
+
+    /** Null if it covers no run. Event loop only. */
+    private final @Nullable MemoryFilter memoryFilter;
+
+    /** These two summarize {@link #isCandidate} for a key that fails the memory filter. */
+    private final boolean hasUntimedKeysOutsideMemory;
+
+    private final long maxTimeOutsideMemoryMillis;
+
+    record Target(KeyRun run, Coverage coverage) {}
+
+    SearchView(RunSet owner) {
+        this.owner = owner;
+        List<KeyRun> runs = owner.getRuns();
+        for (int index = runs.size() - 1; index >= 0; index--) {
+            if (runs.get(index).footer.entryCount() > 0) {
+                targets.add(new Target(runs.get(index), owner.filters.getCoverage(runs.get(index))));
+            }
+        }
+        diskFilter = owner.filters.getDiskFilter();
+        memoryFilter = targets.stream().anyMatch(target -> target.coverage.usesMemory())
+                ? owner.filters.getMemoryFilter()
+                : null;
+        hasUncoveredRuns = targets.stream().anyMatch(target -> target.coverage == Coverage.NONE);
+        lacksKeys = runs.stream().anyMatch(KeyRun::lacksKeys);
+        horizonMillis =
+                runs.stream().mapToLong(run -> run.footer.horizonMillis()).max().orElse(0);
+        hasUntimedKeysOutsideMemory =
+                targets.stream().anyMatch(target -> isCandidate(target, KeyTimes.NO_TIME, false, true));
+        maxTimeOutsideMemoryMillis =
+                targets.stream().mapToLong(this::getMaxTimeOutsideMemory).max().orElse(KeyTimes.NO_TIME);
+    }
+
+    /** Event loop only. */
+    boolean passesMemoryFilter(KeyId id) {
+        return memoryFilter != null && memoryFilter.mayContain(id);
+    }
+
+    /** Returns whether only a read can show that no run has the key. Takes constant time for a new key. */
+    boolean needsRead(KeyId id, boolean passesMemoryFilter) {
+        if (!passesMemoryFilter && !id.hasTime()) {
+            return hasUntimedKeysOutsideMemory;
+        }
+        return (passesMemoryFilter || id.timeMillis() <= maxTimeOutsideMemoryMillis)
+                && targets.stream().anyMatch(target -> isCandidate(target, id.timeMillis(), passesMemoryFilter, true));
+    }
+
+    /** Returns whether the run may have a key. {@code passesDiskFilter} is true for a key with a time. */
+    boolean isCandidate(Target target, long timeMillis, boolean passesMemoryFilter, boolean passesDiskFilter) {
+        return target.run.footer.coversTime(timeMillis)
+                && (target.coverage == Coverage.NONE
+                        || (passesMemoryFilter && target.coverage.usesMemory())
+                        || (passesDiskFilter
+                                && target.coverage.usesDisk()
+                                && timeMillis <= getMaxTimeOutsideMemory(target)));
+    }
+
+    private long getMaxTimeOutsideMemory(Target target) {
+        long maxTimeMillis = target.run.footer.maxTimeMillis();
+        if (target.coverage == Coverage.MEMORY) {
+            return KeyTimes.NO_TIME;
+        }
+        return diskFilter != null && target.coverage.usesDisk()
+                ? Math.min(maxTimeMillis, diskFilter.maxTimeMillis())
+                : maxTimeMillis;
+    }
+}
