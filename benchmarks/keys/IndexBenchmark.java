@@ -161,6 +161,9 @@ public final class IndexBenchmark {
     private void runStep(String step) throws Exception {
         String[] fields = step.split(",");
         isCold = fields[1].equals("cold");
+        if (isCold) {
+            evictFiles();
+        }
         double rate = Double.parseDouble(fields[2]);
         long durationNanos = Long.parseLong(fields[3]) * 1_000_000_000;
         startedCount = 0;
@@ -247,16 +250,22 @@ public final class IndexBenchmark {
         try {
             while (true) {
                 Thread.sleep(100);
-                for (File file : isCold ? directory.toFile().listFiles() : new File[0]) {
-                    int descriptor = file.length() > MIN_EVICTED_FILE_BYTES ? invokeFunction("open", file.getPath(), 0) : -1;
-                    if (descriptor >= 0) {
-                        invokeFunction("posix_fadvise", descriptor, 0L, 0L, POSIX_FADV_DONTNEED);
-                        invokeFunction("close", descriptor);
-                    }
+                if (isCold) {
+                    evictFiles();
                 }
             }
         } catch (InterruptedException e) {
             throw new IllegalStateException(e);
+        }
+    }
+
+    private void evictFiles() {
+        for (File file : directory.toFile().listFiles()) {
+            int descriptor = file.length() > MIN_EVICTED_FILE_BYTES ? invokeFunction("open", file.getPath(), 0) : -1;
+            if (descriptor >= 0) {
+                invokeFunction("posix_fadvise", descriptor, 0L, 0L, POSIX_FADV_DONTNEED);
+                invokeFunction("close", descriptor);
+            }
         }
     }
 

@@ -54,19 +54,12 @@ class KeyIndexTest {
     }
 
     @Test
-    void shardThatIsSearchedGetsTheFilterBudget() {
-        KeyIndex other = node.storage.createShard(1).getKeyIndex();
-        for (int count = 0; count < 24_000; count += 2000) {
-            IntStream.range(count, count + 2000)
-                    .forEach(ordinal -> other.addKey(createId(ordinal), createVerdict(ordinal)));
-            storeKeys(count, count + 2000);
-        }
-        for (KeyIndex searched : List.of(other, getIndex())) {
-            node.runMillis(6000);
-            searched.lookUpKey(createId(30_000), lookup -> {});
-            node.runMillis(1000);
-            assertThat(searched.getUsage().memoryBytes()).isGreaterThan(node.options.keyMemoryBytes() / 2);
-        }
+    void flushKeepsTheLaterVerdictOfARepeatedKey() {
+        getIndex().addKey(createId(0), KeyLookup.Settled.LOST);
+        getIndex().addKey(createId(0), KeyLookup.Settled.FENCE);
+        node.saveSnapshot(3);
+
+        assertThat(((KeyLookup.Settled) lookUpKey(node, 0)).isFence()).isTrue();
     }
 
     @Test

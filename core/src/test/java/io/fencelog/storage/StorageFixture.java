@@ -34,6 +34,7 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Runs one {@link DiskStorage} on the test's thread, with a manual clock and a seeded order of tasks. */
 final class StorageFixture implements TimeSource {
@@ -50,6 +51,9 @@ final class StorageFixture implements TimeSource {
     OptionalInt payloadBytes = OptionalInt.empty();
 
     long wallOffsetMillis;
+
+    /** With 0, the reader searches the key index. */
+    int keyReaderCount;
 
     private final List<Queue<Runnable>> queues = new ArrayList<>();
     private long nowMillis;
@@ -97,13 +101,7 @@ final class StorageFixture implements TimeSource {
     void open() throws IOException {
         queues.clear();
         nowMillis++;
-        storage = DiskStorage.open(
-                disk,
-                CLUSTER_ID,
-                NODE_ID,
-                options,
-                new StorageExecutors(addQueue(), addQueue(), addQueue(), addQueue(), addQueue()),
-                this);
+        storage = DiskStorage.open(disk, CLUSTER_ID, NODE_ID, options, createExecutors(), this);
     }
 
     /** Throws {@link CrashError} before the changes to the disk that {@code crashPoints} selects by their number. */
@@ -326,6 +324,18 @@ final class StorageFixture implements TimeSource {
             task.run();
         }
         return task != null;
+    }
+
+    private StorageExecutors createExecutors() {
+        return keyReaderCount == 0
+                ? new StorageExecutors(addQueue(), addQueue(), addQueue(), addQueue(), addQueue())
+                : new StorageExecutors(
+                        addQueue(),
+                        addQueue(),
+                        addQueue(),
+                        addQueue(),
+                        addQueue(),
+                        Stream.generate(this::addQueue).limit(keyReaderCount).toList());
     }
 
     private Executor addQueue() {

@@ -293,7 +293,9 @@ final class NodeProcess {
                 createDiskThread(),
                 createDiskThread(),
                 createDiskThread(),
-                List.of(createDiskThread(() -> keyReaderHangCount == 0)));
+                List.of(
+                        createDiskThread(() -> keyReaderHangCount == 0),
+                        createDiskThread(() -> keyReaderHangCount == 0)));
         try {
             return DiskStorage.open(
                     machine.disk.getFiles(),

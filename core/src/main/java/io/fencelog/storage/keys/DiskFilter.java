@@ -1,12 +1,12 @@
 package io.fencelog.storage.keys;
 
 import io.fencelog.protocol.KeyId;
-import io.fencelog.storage.disk.DiskFile;
-import io.fencelog.storage.file.FileName;
 import io.fencelog.protocol.LittleEndian;
+import io.fencelog.storage.disk.DiskFile;
 import io.fencelog.storage.disk.FileSource;
 import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.file.FileBytes;
+import io.fencelog.storage.file.FileName;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 
@@ -31,14 +31,18 @@ record DiskFilter(FileName name, long seed, int blockCount, long keyCount, long 
 
     /** Returns the contents of the last page. A restore may bring back another file with the same ID. */
     static ByteBuffer encodeTrailer(long seed, long keyCount) {
-        return LittleEndian.wrap(new byte[2 * Long.BYTES]).putLong(seed).putLong(keyCount).flip();
+        return LittleEndian.wrap(new byte[2 * Long.BYTES])
+                .putLong(seed)
+                .putLong(keyCount)
+                .flip();
     }
 
     /** Verifies that the file holds this filter. Blocks. */
     void verifyTrailer(FileSource source) throws IOException {
         try (DiskFile file = FileBytes.openExisting(source, name)) {
             int page = (blockCount + KeyFilter.BLOCKS_PER_PAGE - 1) / KeyFilter.BLOCKS_PER_PAGE;
-            if (!encodeTrailer(seed, keyCount).equals(ByteBuffer.wrap(RunPages.readContents(file, name.getFileId(), page, 1)))) {
+            if (!encodeTrailer(seed, keyCount)
+                    .equals(ByteBuffer.wrap(RunPages.readContents(file, name.getFileId(), page, 1)))) {
                 throw new DamagedFileException(name + " holds another filter than the one with seed=" + seed);
             }
         }

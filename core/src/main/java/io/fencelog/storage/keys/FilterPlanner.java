@@ -3,7 +3,6 @@ package io.fencelog.storage.keys;
 import io.fencelog.api.table.Hashing;
 import io.fencelog.storage.file.StorageContext;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

@@ -126,7 +126,9 @@ final class FilterScheduler {
         if (runs.filters.isLoadPending()) {
             return Double.POSITIVE_INFINITY;
         }
-        return delaysLookups(runs) ? Double.MAX_VALUE : runs.filters.getMemoryFilter().computeLoadFactor();
+        return delaysLookups(runs)
+                ? Double.MAX_VALUE
+                : runs.filters.getMemoryFilter().computeLoadFactor();
     }
 
     private static boolean delaysLookups(RunSet runs) {

@@ -17,7 +17,7 @@ import java.util.Arrays;
 final class GroupTable {
     static final int ROW_BYTES = KeyEntries.ID_BYTES + 2 * Short.BYTES;
 
-    private static final int PREFERRED_SECTION_COUNT = 64;
+    private static final int PREFERRED_SECTION_COUNT = 256;
     private static final int MAX_SECTION_COUNT = 1024;
 
     /** Less than a page. Only a run above 32 GiB has longer sections. */

@@ -22,7 +22,7 @@ import java.util.stream.LongStream;
  */
 public final class KeyIndex {
     /** Runs whose keys all have a time are merged up to this share of the index, which keeps their number logarithmic. */
-    private static final int TIMED_RUN_DIVISOR = 64;
+    private static final int TIMED_RUN_DIVISOR = 16;
 
     final RunSet runs;
     final MemoryTables tables;
