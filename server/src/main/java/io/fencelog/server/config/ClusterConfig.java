@@ -5,6 +5,7 @@ import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.replica.core.Tuning;
 import io.fencelog.storage.file.StorageOptions;
+import io.netty.util.internal.PlatformDependent;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * The configuration file of a cluster. Once the cluster exists, its replicated metadata decides membership and
@@ -101,7 +103,17 @@ public record ClusterConfig(
     /** Returns the storage options of a node that may use {@code heapBytes}. */
     public StorageOptions createStorageOptions(long heapBytes) {
         StorageOptions defaults = StorageOptions.forHeap(heapBytes);
-        return defaults.withKeyMemoryBytes(getTuning(TuningKey.KEY_MEMORY_BYTES, defaults.keyMemoryBytes()));
+        long keyMemoryBytes = getTuning(TuningKey.KEY_MEMORY_BYTES, defaults.keyMemoryBytes());
+        // The filters grow with the keys, so they would exhaust the direct memory long after the start.
+        long maxBytes = PlatformDependent.maxDirectMemory() / 4 * 3;
+        if (keyMemoryBytes > maxBytes) {
+            LoggerFactory.getLogger(ClusterConfig.class)
+                    .warn(
+                            "tuning.keyMemoryBytes={} is lowered to {}, three quarters of the JVM's direct memory; raise -XX:MaxDirectMemorySize",
+                            keyMemoryBytes,
+                            maxBytes);
+        }
+        return defaults.withKeyMemoryBytes(Math.min(keyMemoryBytes, maxBytes));
     }
 
     /** Returns what a node with an empty data directory knows about its cluster. */
