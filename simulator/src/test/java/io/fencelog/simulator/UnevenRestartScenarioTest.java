@@ -63,8 +63,19 @@ class UnevenRestartScenarioTest extends Scenario {
     @Test
     void replicaWithADamagedLastFrameWaitsForVotersThatStartLater() throws IOException {
         network.dropPackets(packet -> packet.message() instanceof PeerMessage.Heartbeat && packet.senderId() == 3);
+        long lastIndex = getLog(1).getLastIndex();
+        // A periodic write must not follow the frame with the entry.
+        ActiveFault observer = network.observePackets((packet, delivery) -> {
+            if (packet.senderId() == 3
+                    && packet.message() instanceof RaftMessage.AppendReply reply
+                    && reply.shard() == SHARD
+                    && reply.index() > lastIndex) {
+                cluster.getNode(3).getProcess().hangDisk();
+            }
+        });
         ActiveFault lag = commitUnannounced(3);
         crashNodes(List.of(1, 2, 3));
+        observer.heal();
         lag.heal();
         damageLastFrame(cluster.getNode(3).disk.getFiles());
 
