@@ -65,7 +65,7 @@ public interface StateMachine {
     default void prefetch(RecordView record) {}
 
     /**
-     * Answers a linearizable read without changing state. It must be deterministic: every voter runs it, and the caller gets a
+     * Answers a linearizable read without changing state. It must be deterministic: several voters run it, and the caller gets a
      * majority's answer.
      *
      * @throws IllegalArgumentException if {@code query} is invalid; the message is returned to the caller

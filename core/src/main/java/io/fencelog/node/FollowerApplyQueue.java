@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * The followers with committed entries to apply. No commit waits for them, so they go to workers once per tick or, without
  * workers, take turns on the event loop after each iteration's output. There, those that are about to serve go first, and
  * then those whose results the leader's replies are likely to wait for.
+ *
+ * <p>A follower whose results its leader awaits goes to a worker at once, unless the iteration has fewer such entries than a hand-off costs.
  */
 final class FollowerApplyQueue {
     /** The iterations of a restarted node take 100 ms and more. A fixed slice would leave its new leaders a twentieth of them. */
@@ -25,6 +27,10 @@ final class FollowerApplyQueue {
     private final Queue<Replica> workerReplicas = new ArrayDeque<>();
     private long unappliedBytes;
 
+    // The awaited entries of this iteration: all that were offered, and those that wait for startAwaitedTasks.
+    private long offeredBytes;
+    private long queuedBytes;
+
     FollowerApplyQueue(@Nullable ApplyWorkers workers, TimeSource time) {
         this.workers = workers;
         leaderSlice = new TimeSlice(time, TimeSlice.MAX_NANOS, MAX_LEADER_SLICE_NANOS);
@@ -32,6 +38,25 @@ final class FollowerApplyQueue {
 
     void add(Replica replica) {
         (workers != null && replica.canLendState() ? workerReplicas : loopReplicas).add(replica);
+    }
+
+    /** See {@link io.fencelog.replica.ReplicaOwner#offerToWorkers}. */
+    void offerToWorkers(Replica replica, boolean isLoopBusy) {
+        long byteCount = replica.getUnappliedBytes();
+        offeredBytes += byteCount;
+        if (workers != null && (isLoopBusy || offeredBytes > workers.getHandOffBytes())) {
+            replica.lendState(workers);
+            queuedBytes += byteCount;
+        }
+    }
+
+    /** Ends a flush. */
+    void startAwaitedTasks() {
+        if (workers != null && queuedBytes > 0) {
+            workers.startTasks(queuedBytes, true);
+        }
+        offeredBytes = 0;
+        queuedBytes = 0;
     }
 
     /** Applies at least one entry, and more until {@code isOver}. Returns whether more can follow at once. */
@@ -70,7 +95,7 @@ final class FollowerApplyQueue {
         }
         long workerBytes = countUnappliedBytes(workerReplicas);
         if (workers != null && !workerReplicas.isEmpty()) {
-            workers.startTasks(workerBytes);
+            workers.startTasks(workerBytes, false);
         }
         unappliedBytes = workerBytes + countUnappliedBytes(loopReplicas);
     }

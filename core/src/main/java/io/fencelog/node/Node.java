@@ -434,6 +434,7 @@ public final class Node {
         do {
             replicas.flush(storage, applySlice::isOver);
         } while (delivery.flush(replicas.isFlushRequested()));
+        followers.startAwaitedTasks();
         hasUnfinishedFlush = applySlice.isOver() || replicas.hasReadBacklog();
         peers.endIteration();
         Replica metadataReplica = replicas.find(ClusterMetadata.METADATA_SHARD);
@@ -664,6 +665,11 @@ public final class Node {
         @Override
         public void requestApply(Replica replica) {
             followers.add(replica);
+        }
+
+        @Override
+        public void offerToWorkers(Replica replica, boolean isLoopBusy) {
+            followers.offerToWorkers(replica, isLoopBusy);
         }
 
         @Override

@@ -103,6 +103,11 @@ final class Follower implements Role {
         return leaderId != NodeInfo.NO_NODE && verifiedIndex > 0 && !isInConflict();
     }
 
+    /** Returns whether a reply of this replica would count toward a read round of its leader. */
+    boolean isCountedByLeader() {
+        return recovery.isFinished() && !isInConflict();
+    }
+
     void onRecovered() {
         replyDue = true;
         deferElection(0);

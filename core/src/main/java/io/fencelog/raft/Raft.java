@@ -108,6 +108,14 @@ public final class Raft {
         recovery.adoptProbes(probes);
     }
 
+    /** Returns whether this replica follows {@code leaderId} in {@code term}, and can vouch that it has never been in a later term. */
+    public boolean canConfirmLeader(int leaderId, long term) {
+        return term == getTerm()
+                && roles.getRole() instanceof Follower follower
+                && follower.getLeaderId() == leaderId
+                && follower.isCountedByLeader();
+    }
+
     /** Reports that {@code nodeId} runs, but still loads its replicas. */
     public void onPeerLoading(int nodeId) {
         recovery.onPeerLoading(nodeId);

@@ -73,7 +73,7 @@ final class LeaderService {
         validator = new RequestValidator(
                 replica.getShard(), context.host().getMetadata().shardCount());
         proposals = new ProposalQueue(context, leader, log, state);
-        reads = new ReadQueue(context, applied, leader, log);
+        reads = new ReadQueue(context, applied, leader, log, confirmation.hasQueryVotes());
         CheckpointRequests checkpoints = new CheckpointRequests(applied.state, proposals, reads);
         SessionOpener opener = new SessionOpener(replica.getShard(), context.host(), proposals, replica::requestFlush);
         GrowthFilter growth = new GrowthFilter(replica, context.host());

@@ -43,7 +43,7 @@ import org.slf4j.LoggerFactory;
 public final class Replica extends ReplicaCore {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
 
-    /** A follower applies this much on the event loop while its leader's replies wait. A worker takes up to two ticks. */
+    /** A follower applies this much on the event loop ahead of the iteration's output, if its leader's replies wait and no worker takes it. */
     private static final int MAX_IMMEDIATE_APPLY_BYTES = 16 << 10;
 
     private final ReplicaOwner owner;
@@ -107,7 +107,7 @@ public final class Replica extends ReplicaCore {
             }
             raft.onMessage(senderId, message);
             onRaftInput();
-            if (message instanceof RaftMessage.QueryCheck check && senderId == getLeaderId()) {
+            if (message instanceof RaftMessage.QueryCheck check && raft.canConfirmLeader(senderId, check.term())) {
                 queryRunner.addCheck(check);
             }
         }
@@ -225,7 +225,7 @@ public final class Replica extends ReplicaCore {
 
     /** See {@code Applier.lendState}. Requires {@link #canLendState}. */
     public void lendState(ApplyWorkers workers) {
-        applier.lendState(workers);
+        applier.lendState(workers, isAwaitedForResults());
     }
 
     /** Returns whether {@link #getState} would interrupt a worker. */
@@ -253,6 +253,9 @@ public final class Replica extends ReplicaCore {
         boolean canApply = false;
         if (isAwaitedForResults()) {
             applier.recallFinishedState();
+            if (applier.canApply() && canLendState()) {
+                owner.offerToWorkers(this, isOver.getAsBoolean());
+            }
         }
         if (hasUnappliedEntries()) {
             if (raft.getLeader() != null || shard == ClusterMetadata.METADATA_SHARD || canReportAtOnce(isOver)) {
@@ -285,7 +288,8 @@ public final class Replica extends ReplicaCore {
         if (haltReason == null && (due || hasInputSinceReplication || (canApply && !isOver.getAsBoolean()))) {
             return NextFlush.NOW;
         }
-        flushRequested = haltReason == null && (writesPending || canApply || hasReadBacklog());
+        flushRequested = haltReason == null
+                && (writesPending || canApply || hasReadBacklog() || (isStateLent() && isAwaitedForResults()));
         return flushRequested ? NextFlush.NEXT_ITERATION : NextFlush.ON_REQUEST;
     }
 

@@ -14,6 +14,9 @@ public interface ReplicaOwner {
     /** Has the committed entries of a follower applied, until {@link Replica#tryEndApplyRequest}. */
     void requestApply(Replica replica);
 
+    /** Offers a follower whose results its leader awaits to the workers, which the node may decline for few entries unless {@code isLoopBusy}. */
+    void offerToWorkers(Replica replica, boolean isLoopBusy);
+
     /** Reports that the replica's known leader changed, or that it started to serve. */
     void onLeaderChanged(Replica replica);
 }

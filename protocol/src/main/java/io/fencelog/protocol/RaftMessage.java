@@ -60,20 +60,29 @@ public sealed interface RaftMessage extends PeerMessage {
             implements Row {}
 
     /**
-     * Tells a follower that {@code index} is committed, and asks it to run a client's {@code query} after that entry, or at once if it is further.
+     * Tells a follower that {@code index} is committed, and asks it to run clients' {@code queries} after that entry, or at once if it is further.
      *
-     * @param answerHash that of the leader's answer
-     * @param recovery whether {@code query} is instead a page of stored entries, and its answer the hash of their messages
+     * @param answerHash that of all the leader's answers
+     * @param recovery whether the only query is instead a page of stored entries, and its answer the hash of their messages
      */
-    @SuppressWarnings("ArrayRecordComponent")
-    record QueryCheck(int shard, long term, long index, long checkId, long answerHash, boolean recovery, byte[] query)
-            implements Row {}
+    record QueryCheck(
+            int shard, long term, long index, long checkId, long answerHash, boolean recovery, List<byte[]> queries)
+            implements Row {
+        public int countQueryBytes() {
+            int byteCount = 0;
+            for (byte[] query : queries) {
+                byteCount += query.length;
+            }
+            return byteCount;
+        }
+    }
 
     /**
      * Answers the {@link QueryCheck} of {@code checkTerm} from the state at {@code index}. The sender's term may not be durable, so {@code term} is 0.
+     * Like the {@code readRound} of an {@link AppendReply}, it shows that the sender was a recovered follower in {@code checkTerm} when the check arrived.
      *
      * @param copied whether the state derives from a peer's snapshot, and no majority has confirmed it since
-     * @param answer empty if the leader has it
+     * @param answer empty if the leader has it, or if the check has several queries
      */
     @SuppressWarnings("ArrayRecordComponent")
     record QueryReport(
@@ -86,7 +95,7 @@ public sealed interface RaftMessage extends PeerMessage {
             boolean copied,
             byte[] answer)
             implements Row {
-        /** The {@code answerHash} of a query that threw. */
+        /** The {@code answerHash} of a check in which a query threw. */
         public static final long FAILED = 0;
     }
 

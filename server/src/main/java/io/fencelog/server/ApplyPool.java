@@ -10,10 +10,15 @@ import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The {@code apply} threads, which share one queue of tasks. */
+/** The {@code apply} threads, which share the queues of tasks. */
 final class ApplyPool implements ApplyWorkers {
     /** A worker applies this much of the ledger's entries in less than a tick. */
     static final int BYTES_PER_WORKER = 512 << 10;
+
+    /** A worker applies this much in about an iteration of a saturated event loop. */
+    static final int AWAITED_BYTES_PER_WORKER = 32 << 10;
+
+    private static final int HAND_OFF_BYTES = 2 << 10;
 
     /** The event loop and the WAL writer. */
     private static final int RESERVED_PROCESSORS = 2;
@@ -22,39 +27,71 @@ final class ApplyPool implements ApplyWorkers {
     private static final int MAX_WORKERS = 7;
 
     private final List<Executor> workers;
-    private final Queue<QueuedTask> tasks = new ConcurrentLinkedQueue<>();
+    private final Runnable loopWaker;
+    private final Queue<QueuedTask> awaitedTasks = new ConcurrentLinkedQueue<>();
+    private final Queue<QueuedTask> otherTasks = new ConcurrentLinkedQueue<>();
 
-    ApplyPool(List<Executor> workers) {
+    /** @param loopWaker makes the event loop run an iteration */
+    ApplyPool(List<Executor> workers, Runnable loopWaker) {
         this.workers = workers;
+        this.loopWaker = loopWaker;
     }
 
     /** Returns null if none of {@code processorCount} is spare. Each thread starts with its first task. */
-    static @Nullable ApplyPool create(BackgroundThreads threads, int processorCount) {
+    static @Nullable ApplyPool create(BackgroundThreads threads, int processorCount, Runnable loopWaker) {
         return processorCount <= RESERVED_PROCESSORS
                 ? null
-                : new ApplyPool(Stream.generate(() -> threads.createSerialExecutor("apply"))
-                        .limit(Math.min(MAX_WORKERS, processorCount - RESERVED_PROCESSORS))
-                        .toList());
+                : new ApplyPool(
+                        Stream.generate(() -> threads.createSerialExecutor("apply"))
+                                .limit(Math.min(MAX_WORKERS, processorCount - RESERVED_PROCESSORS))
+                                .toList(),
+                        loopWaker);
     }
 
     @Override
-    public Task queueTask(Runnable work) {
+    public Task queueTask(Runnable work, boolean isAwaited) {
         QueuedTask task = new QueuedTask(work);
-        tasks.add(task);
+        (isAwaited ? awaitedTasks : otherTasks).add(task);
         return task;
     }
 
+    /** The two kinds take their workers from opposite ends, so that an awaited task seldom finds its worker busy. */
     @Override
-    public void startTasks(long entryBytes) {
-        for (int index = 0; index < Math.min(workers.size(), 1 + entryBytes / BYTES_PER_WORKER); index++) {
-            workers.get(index).execute(this::runTasks);
+    public void startTasks(long entryBytes, boolean isAwaited) {
+        long workerCount =
+                Math.min(workers.size(), 1 + entryBytes / (isAwaited ? AWAITED_BYTES_PER_WORKER : BYTES_PER_WORKER));
+        for (int index = 0; index < workerCount; index++) {
+            if (isAwaited) {
+                workers.get(workers.size() - 1 - index).execute(this::runAwaitedTasks);
+            } else {
+                workers.get(index).execute(this::runAllTasks);
+            }
         }
     }
 
-    private void runTasks() {
-        for (QueuedTask task = tasks.poll(); task != null; task = tasks.poll()) {
-            task.run();
+    @Override
+    public int getHandOffBytes() {
+        return HAND_OFF_BYTES;
+    }
+
+    private void runAwaitedTasks() {
+        QueuedTask task = awaitedTasks.poll();
+        if (task != null) {
+            for (; task != null; task = awaitedTasks.poll()) {
+                task.run();
+            }
+            loopWaker.run();
         }
+    }
+
+    /** A leader may have begun to await any of these tasks since it was queued. */
+    private void runAllTasks() {
+        runAwaitedTasks();
+        for (QueuedTask task = otherTasks.poll(); task != null; task = otherTasks.poll()) {
+            task.run();
+            runAwaitedTasks();
+        }
+        loopWaker.run();
     }
 
     /** Only the first thread that calls {@link #run} runs the work. */

@@ -137,7 +137,10 @@ public final class FencelogServer implements AutoCloseable {
                 tls,
                 auditLog,
                 BackgroundThreads.awaitResult(loop),
-                ApplyPool.create(threads, Runtime.getRuntime().availableProcessors()));
+                ApplyPool.create(
+                        threads,
+                        Runtime.getRuntime().availableProcessors(),
+                        BackgroundThreads.awaitResult(loop)::wakeUp));
         CompletableFuture<HttpListener> http =
                 threads.startStep("start-http", () -> HttpListener.start(runtime, metrics));
         resources.push(() -> closeIfStarted(http));

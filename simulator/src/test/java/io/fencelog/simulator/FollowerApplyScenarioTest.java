@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** Node 2 has an apply worker, and node 5 applies on its event loop. */
+/** Nodes 2 and 4 have apply workers, and node 5 applies on its event loop. Node 4 hands off even the smallest awaited entry. */
 class FollowerApplyScenarioTest extends Scenario {
     @Test
     void formerLeaderLendsItsStateOnlyAfterItsReadsOfTheHistory() {
@@ -42,6 +42,20 @@ class FollowerApplyScenarioTest extends Scenario {
         assertThat(awaitReply(page)).isInstanceOf(Reply.Entries.class);
         commitPayments(1);
         simulation.waitUntil("state-lent", getReplica(2)::isStateLent);
+    }
+
+    @Test
+    void awaitedEntryGoesToAWorkerWithoutWaitingForATick() {
+        crashNodes(List.of(2, 3));
+        commitPayments(5);
+        for (int sequence = 1; sequence <= 20; sequence++) {
+            CompletableFuture<Reply> reply = sendAppend(1, sequence);
+            simulation.waitUntil("state-lent", getReplica(4)::isStateLent);
+            events.runFor(2);
+
+            assertThat(getReplica(4).isStateLent()).isFalse();
+            assertThat(awaitReply(reply)).isInstanceOf(Reply.Applied.class);
+        }
     }
 
     @Test

@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 final class NodeProcess {
     private static final int LOOP_DELAY_MICROS = 30;
     private static final int DECODED_CALLS_PER_STEP = 4;
+    private static final int AWAITED_APPLY_MICROS = 500;
+    private static final int HAND_OFF_BYTES = 256;
     private static final int DISK_OUTLIER_MICROS = 50_000;
 
     final PeerAdmission admission;
@@ -274,8 +276,16 @@ final class NodeProcess {
 
     private SimulatedApplyWorkers createApplyWorkers() {
         Random random = new Random(storage.getDirectoryId());
+        return new SimulatedApplyWorkers(
+                createApplyThread(random, 1500 * Node.TICK_MILLIS),
+                createApplyThread(random, AWAITED_APPLY_MICROS),
+                machine.id % 4 == 0 ? 0 : HAND_OFF_BYTES,
+                this::wakeEventLoop);
+    }
+
+    private Executor createApplyThread(Random random, int maxDelayMicros) {
         SimulatedThread thread = new SimulatedThread(
-                context.events(), () -> random.nextInt(1500 * Node.TICK_MILLIS), this::isScheduled, tasks -> {
+                context.events(), () -> random.nextInt(maxDelayMicros), this::isScheduled, tasks -> {
                     for (int remaining = 1 + random.nextInt(2 * tasks.size());
                             remaining > 0 && !tasks.isEmpty();
                             remaining--) {
@@ -283,7 +293,7 @@ final class NodeProcess {
                     }
                 });
         threads.add(thread);
-        return new SimulatedApplyWorkers(thread);
+        return thread;
     }
 
     private Storage openStorage() {

@@ -10,8 +10,11 @@ import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -57,6 +60,108 @@ class QueryConfirmationScenarioTest extends Scenario {
         assertThat(reply)
                 .isCompletedWithValueMatching(
                         value -> value instanceof Reply.Failure failure && failure.code() == ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void queryTakesOneRoundTrip() {
+        network.delayPackets(packet -> packet.message() instanceof RaftMessage.Row ? 20 : 0);
+
+        assertThat(measureQueryMillis()).isBetween(40L, 50L);
+    }
+
+    @Test
+    void recoveringFollowerHasNoVote() {
+        ActiveFault recovery = network.dropPackets(packet -> packet.message() instanceof RaftMessage.RejoinGranted);
+        crashNodes(List.of(2));
+        startNodes(List.of(2));
+        commitPayments(1);
+        simulation.waitUntil(
+                "node-2-follows",
+                () -> getReplica(2).getAppliedIndex() == getLog(1).getCommitIndex());
+        network.dropPackets(packet -> packet.message() instanceof RaftMessage.QueryReport && packet.senderId() > 3);
+
+        CompletableFuture<Reply> reply = sendQuery();
+        events.runFor(200);
+
+        // Its disk may lack a later term, in which another leader has changed the balance.
+        assertThat(getReplica(2).isRecovering()).isTrue();
+        assertThat(reply).isNotDone();
+        recovery.heal();
+        assertThat(awaitReply(reply)).isInstanceOf(Reply.Value.class);
+    }
+
+    @Test
+    void deposedLeaderAnswersNoQuery() {
+        ActiveFault partition = network.partitionNodes(List.of(1));
+        simulation.waitUntil(
+                "leader-elected", () -> getReplica(2).getTerm() > getReplica(1).getTerm());
+        assertThat(getReplica(1).isServing()).isTrue();
+
+        assertThat(awaitReply(sendQuery())).isInstanceOf(Reply.Failure.class);
+
+        partition.heal();
+        events.runFor(500);
+        callWithRetries(new Request.TransferLeader(1), SHARD);
+        simulation.waitUntil("leader-serves", () -> getReplica(1).isServing());
+    }
+
+    @Test
+    void queriesOfOneFlushShareACheck() {
+        Set<Long> checkIds = new HashSet<>();
+        network.observePackets((packet, delivery) -> {
+            if (packet.message() instanceof RaftMessage.QueryCheck check) {
+                checkIds.add(check.checkId());
+            }
+        });
+
+        sendQueriesOfSizes(10).forEach(reply -> assertThat(awaitReply(reply)).isInstanceOf(Reply.Value.class));
+
+        assertThat(checkIds).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void oneWrongAnswerInASharedCheckIsOutvoted(int accountCount) {
+        long expectedBalance = getBalance(awaitReply(sendQuery()));
+        DivergentMachine.observeQueryResults(
+                getReplica(1), result -> result[0] += (byte) (result.length == accountCount * Long.BYTES ? 1 : 0));
+
+        List<CompletableFuture<Reply>> replies = sendQueriesOfSizes(3);
+        events.runFor(20);
+
+        replies.forEach(
+                reply -> assertThat(reply).isCompletedWithValueMatching(value -> getBalance(value) == expectedBalance));
+    }
+
+    @Test
+    void nondeterministicQueryFailsNoOtherOfItsCheck() {
+        for (int nodeId : ALL_NODE_IDS) {
+            DivergentMachine.observeQueryResults(
+                    getReplica(nodeId), result -> result[0] += (byte) (result.length == 2 * Long.BYTES ? nodeId : 0));
+        }
+
+        List<CompletableFuture<Reply>> replies = sendQueriesOfSizes(3);
+        events.runFor(20);
+
+        assertThat(replies)
+                .extracting(reply -> reply.getNow(null) instanceof Reply.Value)
+                .containsExactly(true, false, true);
+        assertThat(replies.get(1)).isDone();
+    }
+
+    @Test
+    void lateCheckOfAChangingBalanceWaitsForNoRetryInterval() {
+        IntStream.range(0, 3).forEach(unused -> awaitReply(sendQuery()));
+        network.dropPackets(packet -> packet.message() instanceof RaftMessage.QueryReport && packet.senderId() == 2);
+        List<CompletableFuture<Reply>> replies = new ArrayList<>();
+        for (int round = 0; round < 30; round++) {
+            engine.submitPayment(Payment.create(simulation.context, new LedgerOperation.Deposit(getAccount(), 1), 0));
+            replies.add(sendQuery());
+            events.runFor(1);
+        }
+        events.runFor(20);
+
+        replies.forEach(reply -> assertThat(reply).isCompletedWithValueMatching(Reply.Value.class::isInstance));
     }
 
     @Test
@@ -180,9 +285,9 @@ class QueryConfirmationScenarioTest extends Scenario {
     @Test
     void laggingFollowerRunsNoExpiredCheck() {
         List<Integer> answerSizes = new ArrayList<>();
-        DivergentMachine.observeQueryResults(getReplica(5), result -> answerSizes.add(result.length));
+        DivergentMachine.observeQueryResults(getReplica(2), result -> answerSizes.add(result.length));
         ActiveFault lag = network.dropPackets(
-                packet -> packet.message() instanceof RaftMessage.AppendEntries && packet.receiverId() == 5);
+                packet -> packet.message() instanceof RaftMessage.AppendEntries && packet.receiverId() == 2);
         commitPayments(1);
         awaitReply(sendLargeQueries(1).get(0));
         events.runFor(800);
@@ -235,6 +340,21 @@ class QueryConfirmationScenarioTest extends Scenario {
         Request query = new Request.Query(LedgerQuery.encodeBalances(
                 LongStream.rangeClosed(1, LedgerQuery.MAX_ACCOUNTS).toArray()));
         return Stream.generate(() -> serveOnLeader(query)).limit(queryCount).toList();
+    }
+
+    /** Serves queries for 1 to {@code queryCount} copies of one balance, in one iteration of the leader. */
+    private List<CompletableFuture<Reply>> sendQueriesOfSizes(int queryCount) {
+        List<CompletableFuture<Reply>> replies =
+                Stream.generate(CompletableFuture<Reply>::new).limit(queryCount).toList();
+        cluster.getNode(1).getProcess().submit(node -> {
+            for (int index = 0; index < queryCount; index++) {
+                long[] accounts =
+                        LongStream.generate(this::getAccount).limit(index + 1).toArray();
+                getReplica(1)
+                        .serve(new Request.Query(LedgerQuery.encodeBalances(accounts)), replies.get(index)::complete);
+            }
+        });
+        return replies;
     }
 
     private void falsifyAnswers(int nodeId, int error) {

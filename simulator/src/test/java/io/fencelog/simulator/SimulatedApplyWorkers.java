@@ -5,17 +5,24 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 
-/** One worker on a simulated thread, so that other events fall between the hand-off of a state and its return. */
+/** Two workers on simulated threads, so that other events fall between the hand-off of a state and its return. */
 final class SimulatedApplyWorkers implements ApplyWorkers {
     private final Executor thread;
-    private final Queue<Task> tasks = new ArrayDeque<>();
+    private final Executor awaitedThread;
+    private final int handOffBytes;
+    private final Runnable loopWaker;
+    private final Queue<Task> awaitedTasks = new ArrayDeque<>();
+    private final Queue<Task> otherTasks = new ArrayDeque<>();
 
-    SimulatedApplyWorkers(Executor thread) {
+    SimulatedApplyWorkers(Executor thread, Executor awaitedThread, int handOffBytes, Runnable loopWaker) {
         this.thread = thread;
+        this.awaitedThread = awaitedThread;
+        this.handOffBytes = handOffBytes;
+        this.loopWaker = loopWaker;
     }
 
     @Override
-    public Task queueTask(Runnable work) {
+    public Task queueTask(Runnable work, boolean isAwaited) {
         Task task = new Task() {
             private boolean done;
 
@@ -32,14 +39,29 @@ final class SimulatedApplyWorkers implements ApplyWorkers {
                 }
             }
         };
-        tasks.add(task);
+        (isAwaited ? awaitedTasks : otherTasks).add(task);
         return task;
     }
 
     @Override
-    public void startTasks(long entryBytes) {
-        while (!tasks.isEmpty()) {
-            thread.execute(tasks.remove()::join);
+    public void startTasks(long entryBytes, boolean isAwaited) {
+        startQueue(awaitedTasks, awaitedThread);
+        if (!isAwaited) {
+            startQueue(otherTasks, thread);
+        }
+    }
+
+    @Override
+    public int getHandOffBytes() {
+        return handOffBytes;
+    }
+
+    private void startQueue(Queue<Task> tasks, Executor executor) {
+        if (!tasks.isEmpty()) {
+            while (!tasks.isEmpty()) {
+                executor.execute(tasks.remove()::join);
+            }
+            executor.execute(loopWaker);
         }
     }
 }

@@ -56,7 +56,7 @@ final class BundleSender {
         } else {
             destination.replies.add(row);
             if (row instanceof RaftMessage.QueryCheck check) {
-                destination.queryBytes += check.query().length;
+                destination.queryBytes += check.countQueryBytes();
             } else if (row instanceof RaftMessage.QueryReport report) {
                 destination.queryBytes += report.answer().length;
             }

@@ -32,8 +32,9 @@ public final class Confirmation {
         this.applier = applier;
         this.queryRunner = queryRunner;
         quorum = new ConfirmationQuorum(replica, context);
-        unconfirmedQueries = new UnconfirmedQueries(replica, context, quorum, queryRunner);
-        unconfirmedReplies = new UnconfirmedReplies(replica, context, applier, quorum);
+        VoterSelector selector = new VoterSelector(replica, context, quorum);
+        unconfirmedQueries = new UnconfirmedQueries(replica, context, quorum, selector, queryRunner);
+        unconfirmedReplies = new UnconfirmedReplies(replica, context, applier, quorum, selector);
         resultReporter = new ResultReporter(replica, context, applier);
         applier.setHashListener(unconfirmedReplies::onEntryApplied);
     }
@@ -57,10 +58,15 @@ public final class Confirmation {
         resultReporter.onQuery(senderId, query);
     }
 
+    /** Returns whether {@link #holdReply} releases the outcome of a query only after a majority has confirmed the leader's term. */
+    public boolean hasQueryVotes() {
+        return quorum.isDataShard();
+    }
+
     /** Passes the leader's {@code reply} to {@code callback} once it is confirmed. */
     public void holdReply(Request request, Reply reply, Consumer<Reply> callback) {
         if (request instanceof Request.Query query && UnconfirmedQueries.isOutcome(reply)) {
-            unconfirmedQueries.addQuery(false, query.query(), reply, callback);
+            unconfirmedQueries.addQuery(query.query(), reply, callback);
         } else {
             unconfirmedReplies.addReply(reply, callback);
         }
@@ -92,7 +98,7 @@ public final class Confirmation {
                 return;
             }
             Reply.Value answer = new Reply.Value(hash);
-            unconfirmedQueries.addQuery(true, check, answer, reply -> {
+            unconfirmedQueries.addRecoveryCheck(check, answer, reply -> {
                 boolean isMatch = reply instanceof Reply.Value value && Arrays.equals(value.bytes(), hash);
                 if (!isMatch && reply instanceof Reply.Value) {
                     boolean unused = replica.getMembership().voters().stream().anyMatch(leadership::transferTo);
@@ -107,9 +113,10 @@ public final class Confirmation {
         unconfirmedQueries.tick();
     }
 
-    /** Releases the confirmed replies, and sends the queries and reports of results that are due. */
+    /** Releases the confirmed replies, and sends the requests for votes and the reports of results that are due. */
     public void flush() {
         unconfirmedReplies.flush();
+        unconfirmedQueries.flush();
         resultReporter.flush();
     }
 

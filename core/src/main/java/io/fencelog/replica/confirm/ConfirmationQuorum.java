@@ -22,9 +22,12 @@ final class ConfirmationQuorum {
         this.context = context;
     }
 
+    boolean isDataShard() {
+        return replica.getShard() != ClusterMetadata.METADATA_SHARD;
+    }
+
     boolean needsPeers() {
-        return replica.getShard() != ClusterMetadata.METADATA_SHARD
-                && replica.getMembership().getMajority() > 1;
+        return isDataShard() && replica.getMembership().getMajority() > 1;
     }
 
     /** Precedes the count of each report. */
@@ -51,7 +54,7 @@ final class ConfirmationQuorum {
                                 .allMatch(nodeId -> hasMatched.test(nodeId) || !canReport(nodeId)));
     }
 
-    private boolean isCopied(int nodeId) {
+    boolean isCopied(int nodeId) {
         return nodeId == context.raft().nodeId() ? replica.isStateCopied() : copiedPeerIds.contains(nodeId);
     }
 

@@ -4,22 +4,33 @@ import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.Reply;
 import io.fencelog.raft.Peers;
+import io.fencelog.replica.core.MessageRecovery;
 import io.fencelog.replica.core.QueryRunner;
 import io.fencelog.replica.core.ReplicaContext;
 import io.fencelog.replica.core.ReplicaCore;
+import java.security.MessageDigest;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Has every voter run a leader's queries, and returns the answer that a majority has computed, whether or not it is the leader's.
+ * Has a majority run a leader's queries, and returns the answer that a majority has computed, whether or not it is the leader's.
  * No replica halts or steps down over an answer, so no caller can harm a shard with a nondeterministic query.
  *
- * <p>Invariant: each vote is from a committed state at or after the read index, so it is linearizable and stays valid.
+ * <p>Invariant: each vote is from a committed state at or after the read index, and from a voter that confirmed the leader's term after
+ * the query had arrived. So the votes are the query's ReadIndex round too, and its answer is linearizable.
+ *
+ * <p>The queries of one flush share a check and a hash. If that has no majority, each is checked by itself.
  */
 final class UnconfirmedQueries {
     private static final Logger LOG = LoggerFactory.getLogger(UnconfirmedQueries.class);
@@ -34,7 +45,11 @@ final class UnconfirmedQueries {
     /** The queries in flight of all shards. Appends share their connections, so this is far below a peer's congestion threshold. */
     private static final long MAX_NODE_QUERY_BYTES = 512 << 10;
 
-    private static final int OBJECT_BYTES = 512;
+    private static final int MAX_QUERIES_PER_CHECK = 64;
+
+    /** A voter runs a check without interruption, so a query and answer of this size get their own. */
+    private static final int MIN_SEPARATE_BYTES = 2 << 10;
+
     private static final long MAX_NODE_BYTES = 16 << 20;
     private static final long MAX_SHARD_BYTES = 4 << 20;
 
@@ -42,73 +57,33 @@ final class UnconfirmedQueries {
     private final ReplicaContext context;
     private final ConfirmationQuorum quorum;
     private final QueryRunner queryRunner;
+    private final VoterSelector selector;
+    private final MessageDigest digest = QueryRunner.createDigest();
     private final long windowBytes;
     private final long queryWindowBytes;
 
     /** In the order of their start. */
-    private final Map<Long, HeldQuery> queriesById = new LinkedHashMap<>();
+    private final Map<Long, HeldCheck> checksById = new LinkedHashMap<>();
 
+    /** The checks that are not late yet, in the same order. Completed ones leave from the front. */
+    private final Queue<HeldCheck> timelyChecks = new ArrayDeque<>();
+
+    /** The queries of this flush that have no check yet. */
+    private List<HeldCheck.HeldQuery> uncheckedQueries = new ArrayList<>();
+
+    private int heldCount;
     private long heldBytes;
     private long heldQueryBytes;
     private long lastCheckId;
     private long warnedTerm;
 
-    private record Vote(int nodeId, long index, long answerHash) {}
-
-    private static final class HeldQuery {
-        final Reply answer;
-        final Consumer<Reply> callback;
-        final long startMillis;
-
-        /** The first is that of {@link #answer}. */
-        final List<Vote> votes = new ArrayList<>();
-
-        RaftMessage.QueryCheck check;
-        long sentMillis;
-
-        HeldQuery(RaftMessage.QueryCheck check, Reply answer, Consumer<Reply> callback, long startMillis) {
-            this.check = check;
-            this.answer = answer;
-            this.callback = callback;
-            this.startMillis = startMillis;
-        }
-
-        boolean hasVote(int nodeId, long answerHash) {
-            for (Vote vote : votes) {
-                if (vote.nodeId() == nodeId && vote.answerHash() == answerHash) {
-                    return true;
-                }
-            }
-            return false;
-        }
-
-        boolean hasAnyVote(int nodeId) {
-            for (Vote vote : votes) {
-                if (vote.nodeId() == nodeId) {
-                    return true;
-                }
-            }
-            return false;
-        }
-
-        boolean hasVoteAt(int nodeId, long index) {
-            for (Vote vote : votes) {
-                if (vote.nodeId() == nodeId && vote.index() == index) {
-                    return true;
-                }
-            }
-            return false;
-        }
-
-        long countBytes() {
-            return (long) OBJECT_BYTES
-                    + check.query().length
-                    + (answer instanceof Reply.Value value ? value.bytes().length : 0);
-        }
-    }
-
     UnconfirmedQueries(
-            ReplicaCore replica, ReplicaContext context, ConfirmationQuorum quorum, QueryRunner queryRunner) {
+            ReplicaCore replica,
+            ReplicaContext context,
+            ConfirmationQuorum quorum,
+            VoterSelector selector,
+            QueryRunner queryRunner) {
+        this.selector = selector;
         this.queryRunner = queryRunner;
         this.replica = replica;
         this.context = context;
@@ -132,75 +107,105 @@ final class UnconfirmedQueries {
     }
 
     /** Passes a majority's answer, or else a failure, to {@code callback}. The current state has computed {@code answer}. */
-    void addQuery(boolean isRecovery, byte[] query, Reply answer, Consumer<Reply> callback) {
-        if (!quorum.needsPeers()) {
+    void addQuery(byte[] query, Reply answer, Consumer<Reply> callback) {
+        if (!needsVotes()) {
             callback.accept(answer);
             return;
         }
-        long hash = answer instanceof Reply.Value value
-                ? QueryRunner.hashAnswer(value.bytes())
-                : RaftMessage.QueryReport.FAILED;
-        HeldQuery held = new HeldQuery(
-                createCheck(++lastCheckId, hash, isRecovery, query),
-                answer,
-                callback,
-                context.time().getMonotonicMillis());
-        held.votes.add(new Vote(context.raft().nodeId(), replica.getAppliedIndex(), hash));
-        queriesById.put(lastCheckId, held);
-        heldBytes += held.countBytes();
-        heldQueryBytes += query.length;
-        sendChecks(held, true);
+        HeldCheck.HeldQuery held = holdQuery(query, answer, callback);
+        if (!(answer instanceof Reply.Value value) || query.length + value.bytes().length >= MIN_SEPARATE_BYTES) {
+            startSharedCheck();
+            startCheck(false, List.of(held));
+            return;
+        }
+        uncheckedQueries.add(held);
+        if (uncheckedQueries.size() == MAX_QUERIES_PER_CHECK) {
+            startSharedCheck();
+        }
+    }
+
+    /** As {@link #addQuery}, for an input of {@link MessageRecovery#runCheck}. */
+    void addRecoveryCheck(byte[] page, Reply answer, Consumer<Reply> callback) {
+        if (needsVotes()) {
+            startCheck(true, List.of(holdQuery(page, answer, callback)));
+        } else {
+            callback.accept(answer);
+        }
+    }
+
+    /** Sends the check of the added queries, and asks further voters about the late checks. */
+    void flush() {
+        startSharedCheck();
+        while (!timelyChecks.isEmpty()) {
+            HeldCheck held = timelyChecks.element();
+            if (checksById.containsKey(held.check.checkId())) {
+                if (!selector.isLate(held.startNanos)) {
+                    return;
+                }
+                Set<Integer> askedIds = Set.copyOf(held.askedIds);
+                sendCheck(held, nodeId -> !askedIds.contains(nodeId) && !held.hasAnyVote(nodeId));
+            }
+            timelyChecks.remove();
+        }
     }
 
     void onReport(int senderId, RaftMessage.QueryReport report) {
-        HeldQuery held = queriesById.get(report.checkId());
+        selector.onAnswer(senderId, VoterSelector.Subject.QUERIES, report.checkId());
+        HeldCheck held = checksById.get(report.checkId());
         if (held == null || report.checkTerm() != held.check.term()) {
             return;
         }
         long hash = report.answerHash();
-        held.votes.add(new Vote(senderId, report.index(), hash));
+        held.addVote(senderId, report.index(), hash);
         boolean isOwnAnswer = hash == held.check.answerHash();
-        if ((isOwnAnswer || hash != RaftMessage.QueryReport.FAILED)
-                && quorum.isMetBy(nodeId -> held.hasVote(nodeId, hash))) {
-            if (!isOwnAnswer && report.index() == held.votes.get(0).index()) {
-                warnOfWrongAnswer(report.index());
-            }
-            completeQuery(held, isOwnAnswer ? held.answer : new Reply.Value(report.answer()));
-        } else if (haveLiveVotersReported(held)) {
-            completeQuery(
-                    held,
-                    new Reply.Failure(
-                            ErrorCode.UNAVAILABLE,
-                            "the replicas of shard=" + replica.getShard()
-                                    + " have different answers to the query, and none has a majority; check that the query is deterministic"));
+        if (isOwnAnswer || report.index() == held.getAnswerIndex()) {
+            selector.onComparison(senderId, VoterSelector.Subject.QUERIES, isOwnAnswer);
+        }
+        boolean hasMajority = (isOwnAnswer || hash != RaftMessage.QueryReport.FAILED)
+                && quorum.isMetBy(nodeId -> held.hasVote(nodeId, hash));
+        if (hasMajority && isOwnAnswer) {
+            completeCheck(held, HeldCheck.HeldQuery::answer);
+        } else if (hasMajority || haveLiveVotersReported(held)) {
+            rejectOwnAnswer(held, hasMajority ? report : null);
+        } else if (!isOwnAnswer && !held.hasDissent) {
+            held.hasDissent = true;
+            sendCheck(held, nodeId -> !held.askedIds.containsInt(nodeId));
         }
     }
 
-    /** Expires queries, and repeats the checks whose votes disagree or are missing. */
+    /** Expires checks, and repeats those whose votes disagree or are missing. */
     void tick() {
+        if (checksById.isEmpty()) {
+            return;
+        }
         long nowMillis = context.time().getMonotonicMillis();
-        List<HeldQuery> dueQueries = queriesById.values().stream()
+        List<HeldCheck> dueChecks = checksById.values().stream()
                 .takeWhile(held -> nowMillis - held.startMillis >= RETRY_MILLIS)
                 .filter(held -> nowMillis >= Math.min(computeRetryMillis(held), held.startMillis + TIMEOUT_MILLIS))
                 .toList();
-        for (HeldQuery held : dueQueries) {
+        for (HeldCheck held : dueChecks) {
+            boolean hasDisagreement = hasDisagreement(held);
             if (nowMillis - held.startMillis >= TIMEOUT_MILLIS) {
-                completeQuery(
+                failCheck(
                         held,
                         new Reply.Failure(
                                 ErrorCode.NO_QUORUM,
                                 "no majority of shard=" + replica.getShard()
                                         + " has computed one answer to the query"));
+            } else if (hasDisagreement && held.queries.size() > 1) {
+                splitCheck(held);
             } else {
-                held.check = createCheck(
-                        held.check.checkId(), held.check.answerHash(), held.check.recovery(), held.check.query());
-                sendChecks(held, hasDisagreement(held));
+                sendCheck(held, nodeId -> hasDisagreement || !held.hasAnyVote(nodeId));
             }
         }
     }
 
     void failAll(Reply.Failure failure) {
-        List.copyOf(queriesById.values()).forEach(held -> completeQuery(held, failure));
+        List<HeldCheck.HeldQuery> unchecked = uncheckedQueries;
+        uncheckedQueries = new ArrayList<>();
+        timelyChecks.clear();
+        List.copyOf(checksById.values()).forEach(held -> failCheck(held, failure));
+        unchecked.forEach(query -> completeQuery(query, failure));
     }
 
     /** Returns whether the leader must pause its queries. */
@@ -208,7 +213,7 @@ final class UnconfirmedQueries {
         if (heldBytes >= windowBytes || heldQueryBytes >= queryWindowBytes) {
             return true;
         }
-        for (HeldQuery held : queriesById.values()) {
+        for (HeldCheck held : checksById.values()) {
             if (!hasDisagreement(held)) {
                 return context.time().getMonotonicMillis() - held.startMillis >= MAX_VOTE_DELAY_MILLIS;
             }
@@ -217,70 +222,167 @@ final class UnconfirmedQueries {
     }
 
     int getCount() {
-        return queriesById.size();
+        return heldCount;
     }
 
-    /** No voter has passed the commit index, so all of them can answer from the same state, however often it changes. */
-    private RaftMessage.QueryCheck createCheck(long checkId, long answerHash, boolean isRecovery, byte[] query) {
-        return new RaftMessage.QueryCheck(
-                replica.getShard(),
-                replica.getTerm(),
-                replica.getRaft().getLog().getCommitIndex(),
-                checkId,
-                answerHash,
-                isRecovery,
-                query);
+    /** A leader that has removed itself is no longer the only voter. */
+    private boolean needsVotes() {
+        return quorum.needsPeers()
+                || (quorum.isDataShard()
+                        && !replica.getMembership()
+                                .voters()
+                                .contains(context.raft().nodeId()));
+    }
+
+    private HeldCheck.HeldQuery holdQuery(byte[] query, Reply answer, Consumer<Reply> callback) {
+        HeldCheck.HeldQuery held = new HeldCheck.HeldQuery(query, replica.getAppliedIndex(), answer, callback);
+        heldCount++;
+        heldBytes += held.countBytes();
+        heldQueryBytes += query.length;
+        return held;
+    }
+
+    private void startSharedCheck() {
+        if (!uncheckedQueries.isEmpty()) {
+            List<HeldCheck.HeldQuery> queries = uncheckedQueries;
+            uncheckedQueries = new ArrayList<>();
+            startCheck(false, queries);
+        }
+    }
+
+    /** Requires that {@code queries} have values as their answers, or that there is only one. */
+    private void startCheck(boolean isRecovery, List<HeldCheck.HeldQuery> queries) {
+        List<byte[]> inputs = new ArrayList<>(queries.size());
+        List<byte[]> values = new ArrayList<>(queries.size());
+        for (HeldCheck.HeldQuery query : queries) {
+            inputs.add(query.query());
+            if (query.answer() instanceof Reply.Value value) {
+                values.add(value.bytes());
+            }
+        }
+        long hash = values.isEmpty() ? RaftMessage.QueryReport.FAILED : QueryRunner.hashAnswers(digest, values);
+        HeldCheck held = new HeldCheck(
+                new RaftMessage.QueryCheck(
+                        replica.getShard(),
+                        replica.getTerm(),
+                        getCommitIndex(),
+                        ++lastCheckId,
+                        hash,
+                        isRecovery,
+                        inputs),
+                queries,
+                context.time());
+        held.addVote(context.raft().nodeId(), held.getAnswerIndex(), hash);
+        checksById.put(lastCheckId, held);
+        timelyChecks.add(held);
+        selector.selectFollowers(VoterSelector.Subject.QUERIES);
+        sendCheck(held, nodeId -> isRecovery || selector.isSelected(nodeId));
+    }
+
+    /** Ends a check whose votes are not for the leader's answers. They are for that of {@code majorityReport}, or for none. */
+    private void rejectOwnAnswer(HeldCheck held, RaftMessage.@Nullable QueryReport majorityReport) {
+        if (held.queries.size() > 1) {
+            splitCheck(held);
+        } else if (majorityReport == null) {
+            failCheck(
+                    held,
+                    new Reply.Failure(
+                            ErrorCode.UNAVAILABLE,
+                            "the replicas of shard=" + replica.getShard()
+                                    + " have different answers to the query, and none has a majority; check that the query is deterministic"));
+        } else {
+            if (majorityReport.index() == held.getAnswerIndex()) {
+                warnOfWrongAnswer(majorityReport.index());
+            }
+            completeCheck(held, query -> new Reply.Value(majorityReport.answer()));
+        }
+    }
+
+    /** So a nondeterministic query fails no other, and the voters send the answers that differ from the leader's. */
+    private void splitCheck(HeldCheck held) {
+        if (checksById.remove(held.check.checkId()) != null) {
+            held.queries.forEach(query -> startCheck(false, List.of(query)));
+        }
     }
 
     /** Returns whether a majority has voted on {@code held}, which has no answer yet. */
-    private boolean hasDisagreement(HeldQuery held) {
+    private boolean hasDisagreement(HeldCheck held) {
         return quorum.isMetBy(held::hasAnyVote);
     }
 
-    private long computeRetryMillis(HeldQuery held) {
+    private long computeRetryMillis(HeldCheck held) {
         long minDelayMillis = hasDisagreement(held) ? RETRY_MILLIS : MISSING_VOTE_RETRY_MILLIS;
         return held.sentMillis + Math.max(minDelayMillis, held.sentMillis - held.startMillis);
     }
 
-    private void sendChecks(HeldQuery held, boolean includesVoted) {
+    /**
+     * Sends the check to the voters that pass {@code filter}, with the current commit index. No voter has passed that index, so all of
+     * them can answer from the same state, however often it changes.
+     */
+    private void sendCheck(HeldCheck held, IntPredicate filter) {
+        RaftMessage.QueryCheck previous = held.check;
+        if (previous.index() != getCommitIndex()) {
+            held.askedIds.clear();
+            held.check = new RaftMessage.QueryCheck(
+                    previous.shard(),
+                    previous.term(),
+                    getCommitIndex(),
+                    previous.checkId(),
+                    previous.answerHash(),
+                    previous.recovery(),
+                    previous.queries());
+        }
         Peers peers = context.raft().peers();
+        int ownId = context.raft().nodeId();
         // A delivery waits for its one page, which must not starve behind appends.
-        boolean ignoresCongestion = held.check.recovery()
-                && !quorum.isMetBy(nodeId ->
-                        nodeId == context.raft().nodeId() || (peers.isAlive(nodeId) && !peers.isCongested(nodeId)));
+        boolean ignoresCongestion =
+                previous.recovery() && !quorum.isMetBy(nodeId -> nodeId == ownId || selector.isReachable(nodeId));
         for (int nodeId : replica.getMembership().voters()) {
-            if (!includesVoted && held.hasAnyVote(nodeId)) {
-                continue;
-            }
-            if (nodeId == context.raft().nodeId()) {
-                if (!held.hasVoteAt(nodeId, held.check.index())) {
+            if (nodeId == ownId) {
+                if (filter.test(nodeId) && !held.hasCurrentVote(nodeId)) {
                     queryRunner.addCheck(held.check);
                     replica.requestFlush();
                 }
-            } else if (peers.isAlive(nodeId) && (ignoresCongestion || !peers.isCongested(nodeId))) {
+            } else if (filter.test(nodeId)
+                    && (ignoresCongestion ? peers.isAlive(nodeId) : selector.isReachable(nodeId))) {
                 peers.send(nodeId, held.check);
+                held.askedIds.addInt(nodeId);
+                selector.onRequestSent(nodeId, VoterSelector.Subject.QUERIES, previous.checkId());
             }
         }
         held.sentMillis = context.time().getMonotonicMillis();
     }
 
-    private boolean haveLiveVotersReported(HeldQuery held) {
+    private long getCommitIndex() {
+        return replica.getRaft().getLog().getCommitIndex();
+    }
+
+    private boolean haveLiveVotersReported(HeldCheck held) {
         for (int nodeId : replica.getMembership().voters()) {
-            if (!held.hasVoteAt(nodeId, held.check.index())
+            if (!held.hasCurrentVote(nodeId)
                     && (nodeId == context.raft().nodeId()
                             || context.raft().peers().isAlive(nodeId))) {
                 return false;
             }
         }
-        return quorum.isMetBy(nodeId -> held.hasVoteAt(nodeId, held.check.index()));
+        return quorum.isMetBy(held::hasCurrentVote);
     }
 
-    private void completeQuery(HeldQuery held, Reply reply) {
-        if (queriesById.remove(held.check.checkId()) != null) {
-            heldBytes -= held.countBytes();
-            heldQueryBytes -= held.check.query().length;
-            held.callback.accept(reply);
+    private void failCheck(HeldCheck held, Reply.Failure failure) {
+        completeCheck(held, query -> failure);
+    }
+
+    private void completeCheck(HeldCheck held, Function<HeldCheck.HeldQuery, Reply> replies) {
+        if (checksById.remove(held.check.checkId()) != null) {
+            held.queries.forEach(query -> completeQuery(query, replies.apply(query)));
         }
+    }
+
+    private void completeQuery(HeldCheck.HeldQuery query, Reply reply) {
+        heldCount--;
+        heldBytes -= query.countBytes();
+        heldQueryBytes -= query.query().length;
+        query.callback().accept(reply);
     }
 
     private void warnOfWrongAnswer(long index) {

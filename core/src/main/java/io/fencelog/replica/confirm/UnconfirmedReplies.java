@@ -36,6 +36,7 @@ final class UnconfirmedReplies {
     private final ReplicaContext context;
     private final Applier applier;
     private final ConfirmationQuorum quorum;
+    private final VoterSelector selector;
     private final Deque<HeldReply> replies = new ArrayDeque<>();
 
     /** The hash of this replica's results at the index of each held reply, and wherever it changed since the first. */
@@ -47,10 +48,20 @@ final class UnconfirmedReplies {
     /** A majority has computed this replica's results through this index. */
     private long confirmedIndex;
 
+    /** The selected followers have a query for this index. It is 0 if the selection may have changed. */
+    private long selectionIndex;
+
     private record HeldReply(
-            long index, long resultsHash, long startMillis, long bytes, Reply reply, Consumer<Reply> callback) {}
+            long index,
+            long resultsHash,
+            long startMillis,
+            long startNanos,
+            long bytes,
+            Reply reply,
+            Consumer<Reply> callback) {}
 
     private static final class Voter {
+        final int nodeId;
         long matchedIndex;
         long queriedIndex;
         long retryMillis;
@@ -58,9 +69,19 @@ final class UnconfirmedReplies {
 
         /** The lowest report beyond this replica's applied index. */
         RaftMessage.@Nullable ResultReport pendingReport;
+
+        Voter(int nodeId) {
+            this.nodeId = nodeId;
+        }
     }
 
-    UnconfirmedReplies(ReplicaCore replica, ReplicaContext context, Applier applier, ConfirmationQuorum quorum) {
+    UnconfirmedReplies(
+            ReplicaCore replica,
+            ReplicaContext context,
+            Applier applier,
+            ConfirmationQuorum quorum,
+            VoterSelector selector) {
+        this.selector = selector;
         this.quorum = quorum;
         this.replica = replica;
         this.context = context;
@@ -119,6 +140,7 @@ final class UnconfirmedReplies {
     void onReport(int senderId, RaftMessage.ResultReport report) {
         Voter voter = getVoter(senderId);
         voter.backlogMillis = report.backlogMillis();
+        selector.onAnswer(senderId, VoterSelector.Subject.RESULTS, report.index());
         if (report.index() <= applier.getAppliedIndex()) {
             compareReport(voter, report);
         } else if (voter.pendingReport == null || report.index() < voter.pendingReport.index()) {
@@ -142,7 +164,7 @@ final class UnconfirmedReplies {
                 completeFirst(createFailure());
             } else {
                 hashesByIndex.headMap(first.index()).clear();
-                sendQueries(replies.getLast().index());
+                sendQueries(replies.getLast().index(), selector.isLate(first.startNanos()));
                 return;
             }
         }
@@ -152,6 +174,7 @@ final class UnconfirmedReplies {
     void failAll() {
         votersById.clear();
         confirmedIndex = 0;
+        selectionIndex = 0;
         while (!replies.isEmpty()) {
             completeFirst(createFailure());
         }
@@ -185,6 +208,7 @@ final class UnconfirmedReplies {
                 applier.getAppliedIndex(),
                 applier.getResultsHash(),
                 context.getNowMillis(),
+                context.time().getMonotonicNanos(),
                 OBJECT_BYTES + countBytes(reply),
                 reply,
                 callback);
@@ -237,25 +261,41 @@ final class UnconfirmedReplies {
 
     private void compareReport(Voter voter, RaftMessage.ResultReport report) {
         Map.Entry<Long, Long> own = hashesByIndex.floorEntry(report.index());
-        if (own != null && own.getValue() == report.resultsHash()) {
+        if (own == null) {
+            return;
+        }
+        boolean isMatch = own.getValue() == report.resultsHash();
+        selector.onComparison(voter.nodeId, VoterSelector.Subject.RESULTS, isMatch);
+        if (isMatch) {
             voter.matchedIndex = Math.max(voter.matchedIndex, report.index());
+        }
+        if (!isMatch || report.copied()) {
+            selectionIndex = 0;
         }
     }
 
-    private void sendQueries(long index) {
+    /** Asks the selected followers about {@code index}, or all of them if {@code isLate}. */
+    private void sendQueries(long index, boolean isLate) {
+        if (index == selectionIndex && !isLate && replica.isLeading()) {
+            return;
+        }
+        selectionIndex = index;
+        selector.selectFollowers(VoterSelector.Subject.RESULTS);
         Peers peers = context.raft().peers();
         // A former leader's term may not be durable yet.
         long term = replica.isLeading() ? replica.getTerm() : 0;
         for (int nodeId : replica.getMembership().voters()) {
+            if (nodeId == context.raft().nodeId() || !(isLate || selector.isSelected(nodeId))) {
+                continue;
+            }
             Voter voter = getVoter(nodeId);
-            if (nodeId != context.raft().nodeId()
-                    && voter.matchedIndex < index
+            if (voter.matchedIndex < index
                     && (voter.queriedIndex < index || context.getNowMillis() >= voter.retryMillis)
-                    && peers.isAlive(nodeId)
-                    && !peers.isCongested(nodeId)) {
+                    && selector.isReachable(nodeId)) {
                 voter.queriedIndex = index;
                 voter.retryMillis = context.getNowMillis() + RETRY_MILLIS + peers.getRoundTripMillis(nodeId);
                 peers.send(nodeId, new RaftMessage.ResultQuery(replica.getShard(), term, index));
+                selector.onRequestSent(nodeId, VoterSelector.Subject.RESULTS, index);
             }
         }
     }
@@ -270,7 +310,7 @@ final class UnconfirmedReplies {
     }
 
     private Voter getVoter(int nodeId) {
-        return votersById.computeIfAbsent(nodeId, unused -> new Voter());
+        return votersById.computeIfAbsent(nodeId, Voter::new);
     }
 
     private Reply createFailure() {

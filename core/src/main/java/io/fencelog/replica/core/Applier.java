@@ -110,7 +110,7 @@ public final class Applier {
     }
 
     /** Stores the results of a worker that has finished, and queues the next batch. */
-    public void lendState(ApplyWorkers workers) {
+    public void lendState(ApplyWorkers workers, boolean isAwaited) {
         recallFinishedState();
         if (canApply()) {
             selectEntries();
@@ -118,14 +118,16 @@ public final class Applier {
             resultsHashBeforeTask = getResultsHash();
             state.setLent(true);
             isRecalled = false;
-            task = workers.queueTask(() -> {
-                state.setLent(false);
-                if (context.admission().results.hasRoomForWorker()) {
-                    batch.applyTo(state, false, () -> isRecalled);
-                    context.admission().results.addWorkerBytes(batch.oversizedResultBytes);
-                }
-                state.setLent(true);
-            });
+            task = workers.queueTask(
+                    () -> {
+                        state.setLent(false);
+                        if (context.admission().results.hasRoomForWorker()) {
+                            batch.applyTo(state, false, () -> isRecalled);
+                            context.admission().results.addWorkerBytes(batch.oversizedResultBytes);
+                        }
+                        state.setLent(true);
+                    },
+                    isAwaited);
         }
     }
 

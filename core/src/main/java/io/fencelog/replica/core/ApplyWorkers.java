@@ -10,8 +10,15 @@ public interface ApplyWorkers {
         void join();
     }
 
-    Task queueTask(Runnable work);
+    /** Queues {@code work}. If {@code isAwaited}, replies of a leader wait for it, and it precedes all other work. */
+    Task queueTask(Runnable work, boolean isAwaited);
 
-    /** Starts the queued tasks, on as many threads as entries of {@code entryBytes} are worth. */
-    void startTasks(long entryBytes);
+    /**
+     * Starts the queued tasks of one kind, on as many threads as entries of {@code entryBytes} are worth. The event loop runs an iteration
+     * after they have ended.
+     */
+    void startTasks(long entryBytes, boolean isAwaited);
+
+    /** Returns the size of the entries that the event loop applies in the time that a hand-off takes. */
+    int getHandOffBytes();
 }

@@ -41,6 +41,7 @@ public final class QueryRunner {
             Comparator.comparingLong(RaftMessage.QueryCheck::index)
                     .thenComparingLong(RaftMessage.QueryCheck::checkId)));
     private final List<Answer> answers = new ArrayList<>();
+    private final MessageDigest digest = createDigest();
     private long scheduledBytes;
     private long scheduledTerm;
     private long answerBytes;
@@ -65,12 +66,18 @@ public final class QueryRunner {
     }
 
     /** Never returns {@link RaftMessage.QueryReport#FAILED}. */
-    public static long hashAnswer(byte[] answer) {
-        return ByteBuffer.wrap(createDigest().digest(answer)).getLong() >>> 1 | 1;
+    public static long hashAnswers(MessageDigest digest, List<byte[]> answers) {
+        for (byte[] answer : answers) {
+            for (int shift = 0; shift < Integer.SIZE; shift += Byte.SIZE) {
+                digest.update((byte) (answer.length >>> shift));
+            }
+            digest.update(answer);
+        }
+        return ByteBuffer.wrap(digest.digest()).getLong() >>> 1 | 1;
     }
 
     /** A CRC would be the same for all answers of one length that end with their own CRC. */
-    static MessageDigest createDigest() {
+    public static MessageDigest createDigest() {
         try {
             return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException exception) {
@@ -144,11 +151,19 @@ public final class QueryRunner {
 
     private Answer runCheck(ShardState state, long appliedIndex, RaftMessage.QueryCheck check) {
         try {
-            byte[] answer =
-                    check.recovery() ? MessageRecovery.runCheck(state, check.query()) : runQuery(state, check.query());
-            answerBytes += answer.length;
-            long hash = hashAnswer(answer);
-            return new Answer(check, appliedIndex, hash, hash == check.answerHash() ? NO_ANSWER : answer);
+            List<byte[]> values = new ArrayList<>(check.queries().size());
+            for (byte[] query : check.queries()) {
+                byte[] value = check.recovery() ? MessageRecovery.runCheck(state, query) : runQuery(state, query);
+                answerBytes += value.length;
+                values.add(value);
+                if (values.size() < check.queries().size() && answerBytes >= 2 * maxBytes) {
+                    // The leader's answers fit in its window, so these differ.
+                    return new Answer(check, appliedIndex, RaftMessage.QueryReport.FAILED, NO_ANSWER);
+                }
+            }
+            long hash = hashAnswers(digest, values);
+            boolean isAnswerNeeded = hash != check.answerHash() && values.size() == 1;
+            return new Answer(check, appliedIndex, hash, isAnswerNeeded ? values.get(0) : NO_ANSWER);
         } catch (Throwable exception) {
             // As on the leader, a failed query halts nothing.
             return new Answer(check, appliedIndex, RaftMessage.QueryReport.FAILED, NO_ANSWER);
@@ -156,6 +171,6 @@ public final class QueryRunner {
     }
 
     private static long countBytes(RaftMessage.QueryCheck check) {
-        return (long) OBJECT_BYTES + check.query().length;
+        return (long) OBJECT_BYTES * check.queries().size() + check.countQueryBytes();
     }
 }

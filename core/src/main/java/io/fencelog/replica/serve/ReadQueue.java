@@ -18,7 +18,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A leader's reads. Each waits for its ReadIndex round, and a subscriber's first waits for new records. */
+/** A leader's reads. Each waits for its ReadIndex round or, as a query, for votes that replace it, and a subscriber's first waits for new records. */
 public final class ReadQueue {
     private static final int MAX_READ_BYTES = 1 << 20;
 
@@ -39,6 +39,7 @@ public final class ReadQueue {
     /** Below a caller's timeout, so that a backlog holds no query beside its retry. Like that timeout, it includes stalls of the loop. */
     private static final long QUERY_EXPIRY_MILLIS = 1000;
 
+    private static final long NO_ROUND = 0;
     private static final long SLOW_QUERY_MILLIS = 2;
     private static final long MAX_QUERY_PAUSE_MILLIS = 2000;
 
@@ -59,6 +60,7 @@ public final class ReadQueue {
     private final AppliedState applied;
     private final Leader leader;
     private final RaftLog log;
+    private final boolean hasQueryVotes;
     private final PageReadQueue pageReads;
     private final Queue<PendingRead> pendingReads = new ArrayDeque<>();
 
@@ -85,7 +87,9 @@ public final class ReadQueue {
 
     private record Poll(long deadlineMillis, Request.Read read, Consumer<Reply> callback) {}
 
-    public ReadQueue(ReplicaContext context, AppliedState applied, Leader leader, RaftLog log) {
+    /** With {@code hasQueryVotes}, the caller releases the outcome of a query only after a majority has confirmed this leader's term. */
+    public ReadQueue(ReplicaContext context, AppliedState applied, Leader leader, RaftLog log, boolean hasQueryVotes) {
+        this.hasQueryVotes = hasQueryVotes;
         this.context = context;
         this.applied = applied;
         this.leader = leader;
@@ -195,7 +199,7 @@ public final class ReadQueue {
                                 > Math.max(largeQueries.element().startMillis(), lastLargeQueryMillis));
     }
 
-    /** Every voter runs the queries of all its shards, so a slow query is followed by a multiple of its time for replication. */
+    /** A voter may run the queries of all its shards, so a slow query is followed by a multiple of its time for replication. */
     private void pauseAfterSlowQuery(long startMillis) {
         long durationMillis = context.time().getMonotonicMillis() - startMillis;
         if (durationMillis >= LONG_QUERY_MILLIS) {
@@ -226,7 +230,7 @@ public final class ReadQueue {
             reads = query.query().length <= MAX_SMALL_QUERY_BYTES ? smallQueries : largeQueries;
         }
         reads.add(new PendingRead(
-                leader.requestReadRound(),
+                hasQueryVotes && request instanceof Request.Query ? NO_ROUND : leader.requestReadRound(),
                 log.getCommitIndex(),
                 context.time().getMonotonicMillis(),
                 request,

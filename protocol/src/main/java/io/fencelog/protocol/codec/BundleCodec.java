@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  *                int8 rejoinRequested, int8 historyComplete
  * ResultQuery:   int64 index
  * ResultReport:  int64 index, int64 resultsHash, int32 backlogMillis, int8 copied
- * QueryCheck:    int64 index, int64 checkId, int64 answerHash, int8 recovery, int32 length, query
+ * QueryCheck:    int64 index, int64 checkId, int64 answerHash, int8 recovery, int32 queryCount; per query: int32 length, data
  * QueryReport:   int64 checkTerm, int64 checkId, int64 index, int64 answerHash, int8 copied, int32 length, answer
  * </pre>
  */
@@ -97,8 +97,8 @@ final class BundleCodec {
             buffer.put(toFlag(report.copied()));
         } else if (row instanceof RaftMessage.QueryCheck check) {
             buffer.putLong(check.index()).putLong(check.checkId()).putLong(check.answerHash());
-            buffer.put(toFlag(check.recovery()));
-            encodeBytes(check.query());
+            buffer.put(toFlag(check.recovery())).putInt(check.queries().size());
+            check.queries().forEach(this::encodeBytes);
         } else if (row instanceof RaftMessage.QueryReport report) {
             buffer.putLong(report.checkTerm()).putLong(report.checkId()).putLong(report.index());
             buffer.putLong(report.answerHash()).put(toFlag(report.copied()));
@@ -141,7 +141,7 @@ final class BundleCodec {
                         bytes.getLong(),
                         bytes.getLong(),
                         bytes.get() != 0,
-                        decodeBytes(bytes));
+                        decodeQueries(bytes));
             case QUERY_REPORT ->
                 new RaftMessage.QueryReport(
                         bytes.getInt(),
@@ -167,6 +167,16 @@ final class BundleCodec {
         byte[] array = new byte[length];
         bytes.get(array);
         return array;
+    }
+
+    private static List<byte[]> decodeQueries(ByteBuffer bytes) {
+        int queryCount = bytes.getInt();
+        Limits.checkRange("queryCount", queryCount, 0, bytes.remaining() / Integer.BYTES);
+        List<byte[]> queries = new ArrayList<>(queryCount);
+        for (int index = 0; index < queryCount; index++) {
+            queries.add(decodeBytes(bytes));
+        }
+        return queries;
     }
 
     private void reserveBytes(int byteCount) {

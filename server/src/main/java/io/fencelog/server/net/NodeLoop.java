@@ -66,6 +66,11 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
         }
     }
 
+    /** Makes the loop run another iteration. Called from any thread. */
+    public void wakeUp() {
+        executeGuarded(() -> {});
+    }
+
     /** Repeats a task with a fixed delay, so that a stall or SIGSTOP is not followed by a burst of runs. */
     public void scheduleGuarded(Runnable task, long delayMillis) {
         scheduleWithFixedDelay(() -> runGuarded(task), delayMillis, delayMillis, TimeUnit.MILLISECONDS);
@@ -128,7 +133,7 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
         }
         deferredWork.run();
         if (!connectionsToFlush.isEmpty()) {
-            executeGuarded(() -> {});
+            wakeUp();
         }
     }
 

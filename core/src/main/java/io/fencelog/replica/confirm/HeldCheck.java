@@ -1,0 +1,85 @@
+package io.fencelog.replica.confirm;
+
+import io.fencelog.protocol.RaftMessage;
+import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.TimeSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.agrona.collections.IntArrayList;
+
+/** The queries of one {@link RaftMessage.QueryCheck}, with the leader's answers and the votes so far. */
+final class HeldCheck {
+    private static final int OBJECT_BYTES = 512;
+
+    final List<HeldQuery> queries;
+    final long startMillis;
+    final long startNanos;
+
+    /** The voters that have got {@link #check} with its current index. */
+    final IntArrayList askedIds = new IntArrayList();
+
+    RaftMessage.QueryCheck check;
+    long sentMillis;
+
+    /** Whether a differing vote has had the check repeated at once. Further repetitions wait for their interval. */
+    boolean hasDissent;
+
+    private final List<Vote> votes = new ArrayList<>();
+
+    /** A query that the leader has answered from its state at {@code index}. */
+    @SuppressWarnings("ArrayRecordComponent")
+    record HeldQuery(byte[] query, long index, Reply answer, Consumer<Reply> callback) {
+        long countBytes() {
+            return (long) OBJECT_BYTES
+                    + query.length
+                    + (answer instanceof Reply.Value value ? value.bytes().length : 0);
+        }
+    }
+
+    private record Vote(int nodeId, long index, long answerHash) {}
+
+    HeldCheck(RaftMessage.QueryCheck check, List<HeldQuery> queries, TimeSource time) {
+        this.check = check;
+        this.queries = queries;
+        startMillis = time.getMonotonicMillis();
+        startNanos = time.getMonotonicNanos();
+    }
+
+    /** Returns the index of the state from which the leader has its answers. */
+    long getAnswerIndex() {
+        return queries.get(0).index();
+    }
+
+    void addVote(int nodeId, long index, long answerHash) {
+        votes.add(new Vote(nodeId, index, answerHash));
+    }
+
+    boolean hasVote(int nodeId, long answerHash) {
+        for (Vote vote : votes) {
+            if (vote.nodeId() == nodeId && vote.answerHash() == answerHash) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    boolean hasAnyVote(int nodeId) {
+        for (Vote vote : votes) {
+            if (vote.nodeId() == nodeId) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether {@code nodeId} has voted from its state at the index of {@link #check}. */
+    boolean hasCurrentVote(int nodeId) {
+        for (Vote vote : votes) {
+            if (vote.nodeId() == nodeId && vote.index() == check.index()) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

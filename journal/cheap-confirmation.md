@@ -1,0 +1,44 @@
+# Confirmation with fewer hops and rows
+
+## Problem
+
+Release 0.5.0 confirms every result and every answer with a majority. A profile of `production` attributed 30% of its median to the confirmation of queries,
+and 12 of 19.5 rows per transfer to both. It also put 89% of the followers' entries back on the event loop. A loop is 95% busy even at 25,000/s,
+so a request waits for its number of hops times the length of an iteration, and the reads' rows lengthen the writes' iterations.
+
+## A query's votes are its ReadIndex round
+
+A query waited for a round, possibly behind the one in flight, and then for its votes: four to six hops, and 16 rows. It now takes two hops and four rows.
+
+ReadIndex needs the leader's commit index at the query's arrival, and then a majority that was still in the leader's term after that arrival.
+A check leaves after its queries have arrived. A follower runs it only if it would acknowledge a round at that moment: it follows the sender in that term,
+has recovered, and has no conflict with the leader's log (`Raft.canConfirmLeader`). So a majority of votes is such a round. A recovering replica used to vote; it may have
+forgotten a later term, so it no longer does. The metadata shard takes no votes, and keeps its rounds. A refusal of a fenced reader needs neither, since a session never reopens.
+
+Running the round beside the votes would have saved the same hops without this argument, but none of the round's eight rows.
+
+The queries of one flush share a check and a SHA-256, up to 64 of them. If the leader's hash gets no majority, each query gets its own check, so one nondeterministic query
+fails no other. A query that threw, or that has 2 KiB with its answer, starts alone.
+
+## The leader asks only a majority
+
+`VoterSelector` takes the followers in the order of their IDs from the leader's on, and passes over one that is late, copied or has computed other output.
+Late means 1 ms more than twice the delay within which a majority last answered. A request that is itself that old goes to all voters.
+A follower that is passed over gets a request every 20 ms, or every 100 ms while it is silent, for which nothing waits.
+
+| Option | Why not |
+| --- | --- |
+| Ask the followers whose acknowledgements committed the entry | The pair would change with most entries. A follower that is asked now and then has often lent its state to a worker, and must first apply a tick's entries. Not built |
+| Exclude a late follower for a fixed time | A lasting fault would cost a timeout per period, and false alarms would soon exclude all four. Not built |
+
+A late check goes out with the current commit index, because the further voters may have passed the first one.
+
+## Awaited entries go to workers at once
+
+Workers used to start only at a tick, so an awaited follower applied on the loop. Now the loop applies the first 2 KiB of awaited entries of an iteration, and lends the other states
+at the end of the flush. A worker takes those first, and wakes the loop when it has finished them.
+
+## Wrong guesses
+
+- The selector first limited each measured delay to 25 ms and a round trip, so that an outage would leave no long timeout. Once the majority needed over 12 ms, no follower
+  could then count as late, and every call waited for the slow one. Only the timeout is limited now.
