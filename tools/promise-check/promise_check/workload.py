@@ -12,7 +12,7 @@ from .actor import BALANCE_ROUTE, RECORDS_ROUTE, RESOLVE_ROUTE, WRITER_COUNT, Ac
 from .backups import BackupTaker
 from .changes import CheckpointChanger, SettingChanger
 from .cluster import Cluster
-from .history import Json, RequestId, get_paying_account
+from .history import Call, Json, RequestId, get_paying_account
 from .keys import KEYED_WRITER_COUNT, KeyedDuplicator, KeyedWriter
 from .ledger import SHARD_COUNT, get_shard
 
@@ -125,6 +125,10 @@ class Consumer(Actor):
         self._shard = shard
         self._trim_offset = 0
 
+    def _send_with_condition(self, route: str, request: Json) -> Call:
+        call = self.send_call("admin", route, request)
+        return self.send_call("admin", f"{route}?{call.reply['condition']}", request) if "condition" in call.reply else call
+
     def run_step(self) -> None:
         time.sleep(0.1)
         request = {"shard": self._shard, "from": self.shared.tail_offsets[self._shard], "limit": 1000}
@@ -135,12 +139,9 @@ class Consumer(Actor):
         # Odd shards retain everything, so that a wiped node has a long history to fetch.
         if self._shard % 2 == 0 and self.random.random() < 0.03:
             checkpoint = {"shard": self._shard, "offset": offset // 2}
-            if self.send_call("admin", "PUT /v1/shards/{shard}/consumers/promise-check", checkpoint).status == 200:
+            if self._send_with_condition("PUT /v1/shards/{shard}/consumers/promise-check", checkpoint).status == 200:
                 trim = {"shard": self._shard, "beforeOffset": self.random.randint(0, offset)}
-                call = self.send_call("admin", TRIM_ROUTE, trim)
-                if "condition" in call.reply:
-                    call = self.send_call("admin", f"{TRIM_ROUTE}?{call.reply['condition']}", trim)
-                reply = call.reply
+                reply = self._send_with_condition(TRIM_ROUTE, trim).reply
                 if reply.get("trimOffset", 0) > self._trim_offset:
                     self._trim_offset = reply["trimOffset"]
                     self.shared.cluster.count_load_event("trims", self.shared.cluster.nodes)

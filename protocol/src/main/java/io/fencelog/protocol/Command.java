@@ -153,7 +153,7 @@ public sealed interface Command extends Request {
         /** The {@code offset} that deletes the checkpoint. */
         public static final long DELETE = -1;
 
-        /** The {@code readIndex} of a sender that has read nothing. It may raise a checkpoint that was never reset. */
+        /** The {@code readIndex} of a sender that has read nothing. It may register a checkpoint that was never reset. */
         public static final long NO_READ = 0;
 
         /** Creates an unconditional change, as the log stores it and as clients before 0.3.0 send it. */

@@ -65,10 +65,13 @@ final class Retention {
         appliedIndex = index;
     }
 
+    /** A move without a read is always stale: a delayed one cannot be told from a new one. */
     boolean isStale(Command.SetCheckpoint change) {
-        boolean raisesWithoutRead =
-                hasFormat2 && change.readIndex() == Command.SetCheckpoint.NO_READ && !isReset(change);
-        return raisesWithoutRead
+        boolean registersWithoutRead = hasFormat2
+                && change.readIndex() == Command.SetCheckpoint.NO_READ
+                && !change.isDeletion()
+                && checkpoints.getOrDefault(change.consumer(), change.offset()) == change.offset();
+        return registersWithoutRead
                 ? changes.wasEverReset(change.consumer())
                 : changes.isStale(change, change.readIndex() - Generation.getBase(generation));
     }

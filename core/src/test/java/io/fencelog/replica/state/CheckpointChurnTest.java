@@ -23,7 +23,7 @@ class CheckpointChurnTest {
     void registerAndDeleteManyConsumers() throws IOException {
         retention.beginEntry(++index);
         retention.raiseFormat(ReplicatedFormat.CURRENT);
-        applyChange("raised", 1);
+        applyChange("saved", 1);
         applyChange("lowered", 5);
         applyChange("lowered", 1);
         applyChange("deleted", 1);
@@ -44,33 +44,39 @@ class CheckpointChurnTest {
         retention = new Retention(Set.of());
         retention.beginEntry(++index);
         retention.raiseFormat(ReplicatedFormat.V3);
-        applyChange("raised", 1);
+        applyChange("saved", 1);
         for (int count = 0; count < CheckpointChanges.MAX_NAMES; count++) {
             applyChange("job-" + count, 0);
             applyChange("job-" + count, SetCheckpoint.DELETE);
         }
 
-        assertThat(isRaiseRefused("raised")).isTrue();
+        assertThat(isRegistrationRefused("saved")).isTrue();
     }
 
     @Test
-    void checkpointThatWasNeverResetNeedsNoCondition() {
-        assertThat(isRaiseRefused("raised")).isFalse();
-        assertThat(isRaiseRefused("new")).isFalse();
+    void registrationThatWasNeverResetNeedsNoCondition() {
+        assertThat(isRegistrationRefused("saved")).isFalse();
+        assertThat(isRegistrationRefused("new")).isFalse();
         applyChange("new", 1);
-        assertThat(isRaiseRefused("new")).isFalse();
+        assertThat(isRegistrationRefused("new")).isFalse();
+    }
+
+    @Test
+    void raiseNeedsItsCondition() {
+        assertThat(retention.isStale(new SetCheckpoint("saved", 2, SetCheckpoint.NO_READ, 0)))
+                .isTrue();
     }
 
     @Test
     void checkpointThatWasResetNeedsItsCondition() {
-        assertThat(isRaiseRefused("lowered")).isTrue();
-        assertThat(isRaiseRefused("deleted")).isTrue();
+        assertThat(isRegistrationRefused("lowered")).isTrue();
+        assertThat(isRegistrationRefused("deleted")).isTrue();
         applyChange("deleted", 1);
-        assertThat(isRaiseRefused("deleted")).isTrue();
+        assertThat(isRegistrationRefused("deleted")).isTrue();
     }
 
-    private boolean isRaiseRefused(String consumer) {
-        return retention.isStale(new SetCheckpoint(consumer, END_OFFSET, SetCheckpoint.NO_READ, 0));
+    private boolean isRegistrationRefused(String consumer) {
+        return retention.isStale(new SetCheckpoint(consumer, 1, SetCheckpoint.NO_READ, 0));
     }
 
     private void applyChange(String consumer, long offset) {

@@ -56,7 +56,7 @@ final class RetentionRoutes {
         });
     }
 
-    /** Only a change that raises a checkpoint which was never deleted or lowered needs no {@code readIndex}. */
+    /** Only the registration of a checkpoint that was never deleted or lowered needs no {@code readIndex}. */
     private static CompletableFuture<Response> changeCheckpoint(Exchange exchange, long offset) {
         String consumer = exchange.getName("consumer");
         long readIndex = exchange.getOptionalLong("readIndex", 0, Long.MAX_VALUE, Command.SetCheckpoint.NO_READ);

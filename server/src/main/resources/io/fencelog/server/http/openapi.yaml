@@ -1053,7 +1053,7 @@ components:
     readIndex:
       name: readIndex
       in: query
-      description: From getCheckpoint. 409 refuses a change that would undo a later one. Without it, 428 refuses all but raising a checkpoint that was never deleted or lowered
+      description: From getCheckpoint. 409 refuses a change that would undo a later one. Without it, 428 refuses all but registering a checkpoint that was never deleted or lowered
       schema: {type: integer, format: int64, minimum: 0}
     abandonmentReadIndex:
       name: readIndex

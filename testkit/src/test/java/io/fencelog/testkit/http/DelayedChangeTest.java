@@ -66,6 +66,16 @@ class DelayedChangeTest {
     }
 
     @Test
+    void raiseWithoutConditionKeepsALaterAndLowerSave() throws Exception {
+        node.call(SAVE, "{'offset':1}").assertSuccess();
+        node.call(SAVE, "{'offset':1}").assertSuccess();
+        node.callWithCondition(SAVE, "{'offset':3}").assertSuccess();
+
+        node.call(SAVE, "{'offset':6}").assertError(428, "CONDITION_REQUIRED");
+        assertThat(client.trim(0, 6).join().trimOffset()).isEqualTo(3);
+    }
+
+    @Test
     void repeatedChangeSucceedsUntilAnotherFollows() throws Exception {
         client.setCheckpoint("audit", 0, 5).join();
         String conditionalSave = node.addCondition(SAVE, "{'offset':2}");
@@ -106,7 +116,7 @@ class DelayedChangeTest {
         node.call(SAVE, "{'offset':2}").assertSuccess();
         String conditionalTrim = node.addCondition(TRIM, "{'beforeOffset':6}");
         node.call(conditionalTrim, "{'beforeOffset':6}").assertSuccess();
-        node.call(SAVE, "{'offset':5}").assertSuccess();
+        node.callWithCondition(SAVE, "{'offset':5}").assertSuccess();
 
         node.call(conditionalTrim, "{'beforeOffset':6}").assertSuccess();
         node.call(TRIM, "{'beforeOffset':6}").assertError(428, "CONDITION_REQUIRED");
