@@ -2,7 +2,7 @@ package io.fencelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fencelog.node.GenerationPlanner;
+import io.fencelog.node.generation.GenerationPlanner;
 import io.fencelog.protocol.ChunkRequest.FetchKeys;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.EntryCompression;
@@ -10,7 +10,7 @@ import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.RecordVerdict.Status;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Setting;
-import io.fencelog.replica.ReplicaMetrics;
+import io.fencelog.replica.core.ReplicaMetrics;
 import io.fencelog.storage.LostHistoryFile;
 import io.fencelog.storage.disk.DiskFullException;
 import io.fencelog.storage.disk.MemoryDisk;

@@ -1,6 +1,6 @@
 package io.fencelog.server.net;
 
-import io.fencelog.node.PeerAdmission;
+import io.fencelog.node.enrollment.PeerAdmission;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.NodeIdentity;
@@ -8,7 +8,7 @@ import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.TimeSource;
 import io.fencelog.protocol.TrafficClass;
 import io.fencelog.protocol.transport.MessageChannel;
-import io.fencelog.replica.PeerNetwork;
+import io.fencelog.replica.core.PeerNetwork;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.EnumMap;

@@ -1,11 +1,11 @@
 package io.fencelog.server.status;
 
-import io.fencelog.node.NodeObservation;
 import io.fencelog.node.delivery.DeliveryStatus;
+import io.fencelog.node.membership.NodeObservation;
 import io.fencelog.protocol.Health;
 import io.fencelog.protocol.NodeInfo;
-import io.fencelog.replica.ReplicaMetrics;
 import io.fencelog.replica.ReplicaStatus;
+import io.fencelog.replica.core.ReplicaMetrics;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
