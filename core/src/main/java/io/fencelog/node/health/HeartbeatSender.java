@@ -8,6 +8,7 @@ import io.fencelog.node.peer.DiskPositions;
 import io.fencelog.node.peer.PeerTable;
 import io.fencelog.node.peer.StateLimit;
 import io.fencelog.protocol.Health;
+import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.ShardLeader;
 import io.fencelog.protocol.TimeSource;
@@ -60,7 +61,11 @@ public final class HeartbeatSender {
         for (Replica replica : replicas.getAll()) {
             peerIds.addAll(replica.getMembership().getMembers());
             peerIds.addAll(metadataStore.getMetadata().getPlacement(replica.getShard()));
+            // An empty learner has no membership, and its leader may be absent from the placement. Without heartbeats,
+            // that leader would keep this node's last report of a full disk, and never resume the learner.
+            peerIds.add(replica.getLeaderId());
         }
+        peerIds.remove(NodeInfo.NO_NODE);
         peerIds.remove(localNodeId);
         peers.setMonitoredPeers(peerIds);
     }
