@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 class MonitoringTest {
@@ -55,6 +57,30 @@ class MonitoringTest {
         List<String> metricNames = findMatches("fencelog_\\w+", Files.readString(file));
         assertThat(fetchMetrics())
                 .contains(metricNames.stream().map(name -> "\n" + name).toList());
+    }
+
+    @Test
+    void exportsEveryMetricOfTheDashboard() throws IOException {
+        List<String> exportedNames = findMatches("(?m)^\\w+", fetchMetrics());
+        assertThat(readDashboardQueries())
+                .flatMap(query -> findMatches("\\w+(?=\\{)", query))
+                .isNotEmpty()
+                // Prometheus adds this series.
+                .filteredOn(name -> !name.equals("up"))
+                .isSubsetOf(exportedNames);
+    }
+
+    @Test
+    @ExternalProgram.Required
+    void promtoolParsesEveryQueryOfTheDashboard() throws Exception {
+        List<Map<String, String>> rules = readDashboardQueries().stream()
+                .map(query -> Map.of("record", "query", "expr", query.replace("$__rate_interval", "1m")))
+                .toList();
+        Path file = directory.resolve("rules.json");
+        new JsonMapper().writeValue(file, Map.of("groups", List.of(Map.of("name", "dashboard", "rules", rules))));
+        assertThat(ExternalProgram.runCommand(
+                        directory, "", List.of("promtool", "check", "rules", "--lint=none", file.toString())))
+                .contains("SUCCESS: " + rules.size() + " rules");
     }
 
     @Test
@@ -120,6 +146,10 @@ class MonitoringTest {
             command.add("--no-sandbox");
         }
         return ExternalProgram.runCommand(directory, "", command);
+    }
+
+    private static List<String> readDashboardQueries() {
+        return new JsonMapper().readTree(Path.of("../deploy/dashboard.json")).findValuesAsString("expr");
     }
 
     private static List<String> findMatches(String pattern, String text) {
