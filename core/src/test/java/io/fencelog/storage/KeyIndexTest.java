@@ -268,7 +268,8 @@ class KeyIndexTest {
     }
 
     private static byte[] createPayloadHash(int ordinal) {
-        byte[] hash = new byte[ordinal % 2 == 0 ? PayloadHash.CHECKSUM_BYTES : PayloadHash.DIGEST_BYTES];
+        int[] lengths = {PayloadHash.CHECKSUM_BYTES, PayloadHash.DIGEST_BYTES, PayloadHash.SPELLED_DIGEST_BYTES};
+        byte[] hash = new byte[lengths[ordinal % lengths.length]];
         new SplittableRandom(ordinal).nextBytes(hash);
         return hash;
     }

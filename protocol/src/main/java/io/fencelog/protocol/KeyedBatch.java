@@ -50,13 +50,13 @@ public final class KeyedBatch {
                 decodeIdempotencyKey(batch));
     }
 
-    /** Returns a valid {@code append} as the log stores it, with a UUID or ULID in lower case, unless it is a {@link PaddedSpelling}. */
+    /** Returns a valid {@code append} as the log stores it, with a UUID or ULID in lower case, unless it is a {@link LookalikeKey}. */
     public static Command.Append normalizeCase(Command.Append append) {
         RecordBatch batch = new RecordBatch().wrap(append.batch(), 0);
         batch.next();
         String text = decodeIdempotencyKey(batch);
         String normalized = IdempotencyKey.normalizeCase(text);
-        if (normalized.equals(text) || PaddedSpelling.parseKey(text) != null) {
+        if (normalized.equals(text) || LookalikeKey.parseKey(text) != null) {
             return append;
         }
         return new Command.Append(ByteBuffer.wrap(append.batch().clone())

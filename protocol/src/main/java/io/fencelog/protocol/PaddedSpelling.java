@@ -3,7 +3,7 @@ package io.fencelog.protocol;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The letter case of a ULID whose time is 0. It may equally be a zero-padded counter, whose other spellings are other requests.
+ * The letter case of a {@link LookalikeKey} that starts with ten zeros, as the key entries of replicated format 4 store it.
  * Each mask has one bit for each of the 16 digits after the time.
  */
 public record PaddedSpelling(int letterMask, int upperCaseMask) {

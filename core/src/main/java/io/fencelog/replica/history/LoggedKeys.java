@@ -29,7 +29,7 @@ public final class LoggedKeys {
                 recordVerdicts.put(
                         KeyId.of(records.getBatch()),
                         KeyLookup.Settled.ofRecord(
-                                records, state.getMachineVersions().getStartOffset()));
+                                records, state.getMachineVersions().getStartOffset(), state.getFormat5Offset()));
             }
         }
         RecordBatch batch = new RecordBatch();

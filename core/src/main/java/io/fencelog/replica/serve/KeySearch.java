@@ -4,7 +4,7 @@ import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.IdempotencyKey;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.KeyedBatch;
-import io.fencelog.protocol.PaddedSpelling;
+import io.fencelog.protocol.LookalikeKey;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Reply;
 import io.fencelog.replica.state.KeySpellings;
@@ -21,13 +21,13 @@ import org.jspecify.annotations.Nullable;
  * @param id what the request reserves and settles. No other spelling can gain an entry, so none needs a reservation
  * @param spellingIds what the index may hold, starting with the spelling as sent
  * @param provesAbsence false if the caller gave only a request ID, and the key may have another one
- * @param paddedSpelling null unless another spelling of the key may be another request
+ * @param lookalikeKey null unless another spelling of the key may be another request
  */
 public record KeySearch(
         KeyId id,
         List<KeyId> spellingIds,
         boolean provesAbsence,
-        @Nullable PaddedSpelling paddedSpelling) {
+        @Nullable LookalikeKey lookalikeKey) {
     public KeySearch(KeyId id, List<KeyId> spellingIds, boolean provesAbsence) {
         this(id, spellingIds, provesAbsence, null);
     }
@@ -37,7 +37,7 @@ public record KeySearch(
                 id,
                 key != null && spellings == KeySpellings.CASE_SENSITIVE_ENTRIES ? key.listSpellingIds() : List.of(id),
                 key != null || spellings == KeySpellings.NORMALIZED,
-                key == null ? null : PaddedSpelling.parseKey(key.text()));
+                key == null ? null : LookalikeKey.parseKey(key.text()));
     }
 
     public static KeySearch ofBatch(byte[] keyedBatch, KeySpellings spellings) {
@@ -48,9 +48,9 @@ public record KeySearch(
 
     /** Returns a refusal if {@code lookup} is the verdict of a record that may belong to another request, or null. */
     Reply.@Nullable Failure findSpellingRefusal(KeyLookup lookup) {
-        return paddedSpelling != null
+        return lookalikeKey != null
                         && lookup instanceof KeyLookup.Settled settled
-                        && PayloadHash.hasOtherSpelling(settled.payloadHash(), paddedSpelling)
+                        && PayloadHash.hasOtherSpelling(settled.payloadHash(), lookalikeKey)
                 ? new Reply.Failure(
                         ErrorCode.INVALID_REQUEST,
                         "idempotencyKey reads as a ULID, and the record at offset=%d has it in another letter case, so this spelling cannot commit; use that spelling for the same request, or add a prefix to the key for another"

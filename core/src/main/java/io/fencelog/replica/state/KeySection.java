@@ -7,22 +7,32 @@ import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.protocol.Reply;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.util.Arrays;
 
-/** The {@link KeyState}, and the count of the keys that predate normalization. */
+/** The {@link KeyState}, and the points at which the rules for letter case changed. */
 final class KeySection implements StateSection {
     private final KeyState keys;
     private final Versions versions;
+    private final LogPosition position;
 
     /** The number of keys that were settled in format 2, or -1 unless the shard has left that format. */
     private long caseSensitiveKeyCount = -1;
 
-    KeySection(KeyState keys, Versions versions) {
+    /** The end of the records that an earlier format has applied. Those may have a look-alike of a ULID in lower case. */
+    private long format5Offset = Long.MAX_VALUE;
+
+    KeySection(KeyState keys, Versions versions, LogPosition position) {
+        this.position = position;
         this.keys = keys;
         this.versions = versions;
     }
 
     long getCaseSensitiveKeyCount() {
         return caseSensitiveKeyCount;
+    }
+
+    long getFormat5Offset() {
+        return format5Offset;
     }
 
     @Override
@@ -32,9 +42,7 @@ final class KeySection implements StateSection {
 
     @Override
     public StateMachine.Snapshot snapshot() {
-        return normalizesKeys()
-                ? StateMachine.Snapshot.concat(keys.snapshot(), StateMachine.Snapshot.ofLongs(caseSensitiveKeyCount))
-                : keys.snapshot();
+        return StateMachine.Snapshot.concat(keys.snapshot(), StateMachine.Snapshot.ofLongs(getFields()));
     }
 
     @Override
@@ -43,12 +51,14 @@ final class KeySection implements StateSection {
         if (normalizesKeys()) {
             caseSensitiveKeyCount = input.readLong();
         }
+        if (versions.hasFormat(ReplicatedFormat.V5)) {
+            format5Offset = input.readLong();
+        }
     }
 
     @Override
     public long extendHash(long hash) {
-        long keysHash = Hashing.combine(hash, keys.getContentHash());
-        return normalizesKeys() ? Hashing.combine(keysHash, caseSensitiveKeyCount) : keysHash;
+        return Arrays.stream(getFields()).reduce(Hashing.combine(hash, keys.getContentHash()), Hashing::combine);
     }
 
     @Override
@@ -67,6 +77,16 @@ final class KeySection implements StateSection {
         if (previousFormatVersion == ReplicatedFormat.V2 && normalizesKeys()) {
             caseSensitiveKeyCount = keys.getCount();
         }
+        if (previousFormatVersion < ReplicatedFormat.V5 && versions.hasFormat(ReplicatedFormat.V5)) {
+            format5Offset = position.getEndOffset();
+        }
+    }
+
+    private long[] getFields() {
+        if (versions.hasFormat(ReplicatedFormat.V5)) {
+            return new long[] {caseSensitiveKeyCount, format5Offset};
+        }
+        return normalizesKeys() ? new long[] {caseSensitiveKeyCount} : new long[0];
     }
 
     private boolean normalizesKeys() {

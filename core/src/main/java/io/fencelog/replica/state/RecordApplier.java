@@ -13,7 +13,6 @@ import io.fencelog.protocol.EntryCompression;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.RecordBatch;
-import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Results;
 import io.fencelog.replica.messages.Outbox;
@@ -156,9 +155,7 @@ final class RecordApplier implements StateSection {
                     id,
                     new KeyLookup.Settled(
                             position.getEndOffset() - 1,
-                            versions.hasFormat(ReplicatedFormat.V4)
-                                    ? PayloadHash.computeDigest(batch)
-                                    : PayloadHash.computeChecksum(batch),
+                            PayloadHash.computeHash(batch, versions.getFormatVersion()),
                             Results.copyResult(results.getArray(), resultIndex)));
         }
         if (replies != null && (isDeferred || position.getEndOffset() - firstOffset < newCount)) {

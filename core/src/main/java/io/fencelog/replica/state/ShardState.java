@@ -91,7 +91,7 @@ public final class ShardState {
         versions = new Versions(machine.getSupportedVersion(), this::notifySections);
         position = new LogPosition(versions);
         retention = new Retention(migration.getInitialConsumers());
-        keySection = new KeySection(keys, versions);
+        keySection = new KeySection(keys, versions, position);
         recovery = new RecoverySection(shard != ClusterMetadata.METADATA_SHARD, versions, generations, keys, orphans);
         abandoned = new AbandonedSection(outbox);
         recordApplier = new RecordApplier(machine, versions, position, sessions, keys, messages);
@@ -357,6 +357,11 @@ public final class ShardState {
 
     public long getCaseSensitiveKeyCount() {
         return keySection.getCaseSensitiveKeyCount();
+    }
+
+    /** Returns the end of the records that a format before 5 has applied. */
+    public long getFormat5Offset() {
+        return keySection.getFormat5Offset();
     }
 
     public KeySpellings getKeySpellings() {

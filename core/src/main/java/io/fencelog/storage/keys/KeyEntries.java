@@ -16,7 +16,8 @@ import java.util.function.IntPredicate;
  * int48 ordinal, int48 offset (-1: fence, -2: lost), 6 bytes of payloadHash, int16 tailLength, tail          (little-endian)
  * </pre>
  *
- * The tail is the result. If bit 15 of {@code tailLength} is set, the other 10 bytes of the payload hash precede it.
+ * The tail is the result. If bit 15 of {@code tailLength} is set, the other 10 bytes of the payload hash precede it, or 14
+ * if bit 13 is set too.
  */
 final class KeyEntries {
     static final int ID_BYTES = 22;
@@ -29,6 +30,7 @@ final class KeyEntries {
     private static final int PAYLOAD_HASH_FIELD = 34;
     private static final int TAIL_LENGTH_FIELD = 40;
     private static final int DIGEST_FLAG = 1 << 15;
+    private static final int SPELLING_FLAG = 1 << 13;
 
     private KeyEntries() {}
 
@@ -54,15 +56,17 @@ final class KeyEntries {
         int hashTailBytes = hash.length - PayloadHash.CHECKSUM_BYTES;
         int tailLength = hashTailBytes + verdict.result().length;
         System.arraycopy(hash, 0, array, index + PAYLOAD_HASH_FIELD, PayloadHash.CHECKSUM_BYTES);
-        LittleEndian.putShort(
-                array, index + TAIL_LENGTH_FIELD, (short) (tailLength | (hashTailBytes > 0 ? DIGEST_FLAG : 0)));
+        int flags =
+                (hashTailBytes > 0 ? DIGEST_FLAG : 0) | (hash.length > PayloadHash.DIGEST_BYTES ? SPELLING_FLAG : 0);
+        LittleEndian.putShort(array, index + TAIL_LENGTH_FIELD, (short) (tailLength | flags));
         System.arraycopy(hash, PayloadHash.CHECKSUM_BYTES, array, index + FIXED_BYTES, hashTailBytes);
         System.arraycopy(verdict.result(), 0, array, index + FIXED_BYTES + hashTailBytes, verdict.result().length);
     }
 
     static KeyLookup.Settled decodeVerdict(byte[] array, int index) {
-        boolean hasDigest = (LittleEndian.getShort(array, index + TAIL_LENGTH_FIELD) & DIGEST_FLAG) != 0;
-        byte[] hash = new byte[hasDigest ? PayloadHash.DIGEST_BYTES : PayloadHash.CHECKSUM_BYTES];
+        int flags = LittleEndian.getShort(array, index + TAIL_LENGTH_FIELD);
+        int digestBytes = (flags & SPELLING_FLAG) != 0 ? PayloadHash.SPELLED_DIGEST_BYTES : PayloadHash.DIGEST_BYTES;
+        byte[] hash = new byte[(flags & DIGEST_FLAG) != 0 ? digestBytes : PayloadHash.CHECKSUM_BYTES];
         int hashTailBytes = hash.length - PayloadHash.CHECKSUM_BYTES;
         System.arraycopy(array, index + PAYLOAD_HASH_FIELD, hash, 0, PayloadHash.CHECKSUM_BYTES);
         System.arraycopy(array, index + FIXED_BYTES, hash, PayloadHash.CHECKSUM_BYTES, hashTailBytes);
@@ -77,7 +81,7 @@ final class KeyEntries {
     }
 
     static int getLength(byte[] array, int index) {
-        return FIXED_BYTES + (LittleEndian.getShort(array, index + TAIL_LENGTH_FIELD) & (DIGEST_FLAG - 1));
+        return FIXED_BYTES + (LittleEndian.getShort(array, index + TAIL_LENGTH_FIELD) & (SPELLING_FLAG - 1));
     }
 
     static long getTimeMillis(byte[] array, int index) {

@@ -1,6 +1,7 @@
 package io.fencelog.storage.keys;
 
 import io.fencelog.protocol.AppliedRecordCursor;
+import io.fencelog.protocol.ReplicatedFormat;
 
 /** What an index knows about one key. */
 public sealed interface KeyLookup {
@@ -25,19 +26,21 @@ public sealed interface KeyLookup {
 
         /** Returns whether this is a record's verdict with a {@link PayloadHash#computeChecksum}. */
         public boolean lacksDigest() {
-            return offset >= 0 && payloadHash.length != PayloadHash.DIGEST_BYTES;
+            return offset >= 0 && payloadHash.length == PayloadHash.CHECKSUM_BYTES;
         }
 
-        /** Returns the verdict of the current record of {@code records}. */
+        /** Returns the verdict of the current record of {@code records}, as format 4 stores it. */
         public static Settled ofRecord(AppliedRecordCursor records) {
-            return ofRecord(records, 0);
+            return ofRecord(records, 0, Long.MAX_VALUE);
         }
 
-        /** As {@link #ofRecord(AppliedRecordCursor)}, on a shard that has logged format 4 from {@code format4Offset} on. */
-        public static Settled ofRecord(AppliedRecordCursor records, long format4Offset) {
+        /** Returns the verdict of the current record, on a shard that has reached formats 4 and 5 at the given offsets. */
+        public static Settled ofRecord(AppliedRecordCursor records, long format4Offset, long format5Offset) {
             byte[] digest = records.getOffset() < format4Offset
                     ? PayloadHash.computeEarlierDigest(records.getBatch())
-                    : PayloadHash.computeDigest(records.getBatch());
+                    : PayloadHash.computeHash(
+                            records.getBatch(),
+                            records.getOffset() < format5Offset ? ReplicatedFormat.V4 : ReplicatedFormat.V5);
             return new Settled(records.getOffset(), digest, records.copyResult());
         }
 

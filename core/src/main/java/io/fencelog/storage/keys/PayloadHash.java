@@ -3,8 +3,10 @@ package io.fencelog.storage.keys;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.LittleEndian;
+import io.fencelog.protocol.LookalikeKey;
 import io.fencelog.protocol.PaddedSpelling;
 import io.fencelog.protocol.RecordBatch;
+import io.fencelog.protocol.ReplicatedFormat;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.function.ToIntFunction;
@@ -16,26 +18,42 @@ import org.jspecify.annotations.Nullable;
 public final class PayloadHash {
     public static final int DIGEST_BYTES = 16;
     public static final int CHECKSUM_BYTES = 6;
+
+    /** A digest, and the int32 {@link LookalikeKey#computeUpperCaseMask}. */
+    public static final int SPELLED_DIGEST_BYTES = DIGEST_BYTES + Integer.BYTES;
+
     private static final int SPELLING_INDEX = DIGEST_BYTES - Character.BYTES;
 
     private PayloadHash() {}
 
-    /** Returns 128 bits of the SHA-256 digest of the current record's payload. A {@link PaddedSpelling} replaces the last 16. */
-    public static byte[] computeDigest(RecordBatch batch) {
+    /** Returns the hash that {@code formatVersion} stores for the current record. */
+    public static byte[] computeHash(RecordBatch batch, int formatVersion) {
+        if (formatVersion < ReplicatedFormat.V5) {
+            return formatVersion < ReplicatedFormat.V4 ? computeChecksum(batch) : computeDigest(batch);
+        }
+        byte[] digest = computeSha256(batch);
+        LookalikeKey key = LookalikeKey.parseKey(KeyedBatch.findIdempotencyKey(batch));
+        return key == null
+                ? Arrays.copyOf(digest, DIGEST_BYTES)
+                : LittleEndian.wrap(Arrays.copyOf(digest, SPELLED_DIGEST_BYTES))
+                        .putInt(DIGEST_BYTES, key.computeUpperCaseMask())
+                        .array();
+    }
+
+    /** Returns the hash of format 4: 128 bits of the payload's SHA-256 digest. A {@link PaddedSpelling} replaces the last 16. */
+    static byte[] computeDigest(RecordBatch batch) {
         return computeDigest(batch, PaddedSpelling::upperCaseMask);
     }
 
     /** Like {@link #computeDigest}, for a record of an earlier format. Format 3 logged every spelling in lower case, so that proves none. */
-    public static byte[] computeEarlierDigest(RecordBatch batch) {
+    static byte[] computeEarlierDigest(RecordBatch batch) {
         return computeDigest(
                 batch,
                 spelling -> spelling.upperCaseMask() == 0 ? PaddedSpelling.UNKNOWN_MASK : spelling.upperCaseMask());
     }
 
     private static byte[] computeDigest(RecordBatch batch, ToIntFunction<PaddedSpelling> maskFunction) {
-        MessageDigest digest = KeyId.getThreadDigest();
-        digest.update(batch.getArray(), batch.getPayloadIndex(), batch.getPayloadLength());
-        byte[] hash = Arrays.copyOf(digest.digest(), DIGEST_BYTES);
+        byte[] hash = Arrays.copyOf(computeSha256(batch), DIGEST_BYTES);
         PaddedSpelling spelling = findSpelling(batch);
         if (spelling != null) {
             LittleEndian.wrap(hash).putChar(SPELLING_INDEX, (char) maskFunction.applyAsInt(spelling));
@@ -43,9 +61,20 @@ public final class PayloadHash {
         return hash;
     }
 
-    /** Returns whether {@code storedHash} shows that its record's key had another letter case than {@code spelling}. */
-    public static boolean hasOtherSpelling(byte[] storedHash, PaddedSpelling spelling) {
+    private static byte[] computeSha256(RecordBatch batch) {
+        MessageDigest digest = KeyId.getThreadDigest();
+        digest.update(batch.getArray(), batch.getPayloadIndex(), batch.getPayloadLength());
+        return digest.digest();
+    }
+
+    /** Returns whether {@code storedHash} shows that its record's key had another letter case than {@code key}. */
+    public static boolean hasOtherSpelling(byte[] storedHash, LookalikeKey key) {
+        if (storedHash.length == SPELLED_DIGEST_BYTES) {
+            return LittleEndian.getInt(storedHash, DIGEST_BYTES) != key.computeUpperCaseMask();
+        }
+        PaddedSpelling spelling = PaddedSpelling.parseKey(key.text());
         return storedHash.length == DIGEST_BYTES
+                && spelling != null
                 && spelling.conflictsWith(LittleEndian.wrap(storedHash).getChar(SPELLING_INDEX));
     }
 
@@ -63,11 +92,11 @@ public final class PayloadHash {
 
     /** Compares the current record's payload by the function that produced {@code storedHash}, and by no other. */
     public static boolean matchesPayload(byte[] storedHash, RecordBatch batch) {
-        if (storedHash.length != DIGEST_BYTES) {
+        if (storedHash.length == CHECKSUM_BYTES) {
             return Arrays.equals(storedHash, computeChecksum(batch));
         }
-        int length = findSpelling(batch) == null ? DIGEST_BYTES : SPELLING_INDEX;
-        return Arrays.equals(storedHash, 0, length, computeDigest(batch), 0, length);
+        int length = storedHash.length == DIGEST_BYTES && findSpelling(batch) != null ? SPELLING_INDEX : DIGEST_BYTES;
+        return Arrays.equals(storedHash, 0, length, computeSha256(batch), 0, length);
     }
 
     private static @Nullable PaddedSpelling findSpelling(RecordBatch batch) {
