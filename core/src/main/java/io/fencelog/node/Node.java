@@ -393,6 +393,7 @@ public final class Node {
             reconciler.reconcile();
             leaderPolicy.balance();
             heartbeats.updatePeers();
+            callScheduler.setRoundTripMillis(peers.getMajorityRoundTripMillis());
             forwarder.expireCalls();
             clusterClock.compareWithPeers(
                     heartbeats.getPeerIds().stream().filter(peers::isAlive).toList());
@@ -474,7 +475,7 @@ public final class Node {
     }
 
     public NodeStatus getStatus() {
-        return statusCollector.collectStatus(delivery.getStatus(), heartbeats.getPeerIds());
+        return statusCollector.collectStatus(delivery.getStatus(), callScheduler.getStatus(), heartbeats.getPeerIds());
     }
 
     private long getQueueDelayMicros() {

@@ -1,6 +1,7 @@
 package io.fencelog.node;
 
 import io.fencelog.node.delivery.DeliveryStatus;
+import io.fencelog.node.flow.FlowStatus;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Health;
 import io.fencelog.replica.ReplicaStatus;
@@ -19,6 +20,7 @@ public record NodeStatus(
         Health health,
         ClusterMetadata metadata,
         DeliveryStatus messages,
+        List<FlowStatus> flow,
         long diskLagMillis,
         long stateBytes,
         long maxStateBytes,

@@ -7,6 +7,7 @@ import io.fencelog.node.delivery.DeliveryStatus;
 import io.fencelog.node.divergence.DivergenceDetector;
 import io.fencelog.node.enrollment.Enrollment;
 import io.fencelog.node.enrollment.PeerAdmission;
+import io.fencelog.node.flow.FlowStatus;
 import io.fencelog.node.health.HealthMonitor;
 import io.fencelog.node.peer.ClusterClock;
 import io.fencelog.node.peer.PeerTable;
@@ -58,7 +59,7 @@ final class StatusCollector {
         this.admission = admission;
     }
 
-    NodeStatus collectStatus(DeliveryStatus messages, Set<Integer> peerIds) {
+    NodeStatus collectStatus(DeliveryStatus messages, List<FlowStatus> flow, Set<Integer> peerIds) {
         List<String> problems = new ArrayList<>(health.getProblems());
         problems.addAll(stateLimit.findProblems());
         problems.addAll(admission.findProblems(peers::isAlive));
@@ -87,6 +88,7 @@ final class StatusCollector {
                 health.getHealth(),
                 metadataStore.getMetadata(),
                 messages,
+                flow,
                 storage.getLagMillis(),
                 stateLimit.getStateBytes(),
                 tuning.maxStateBytes(),

@@ -33,6 +33,7 @@ final class StatusPublisher {
                 Health.STARTING,
                 seedMetadata,
                 DeliveryStatus.IDLE,
+                List.of(),
                 0,
                 0,
                 0,

@@ -49,6 +49,7 @@ class StatusPublisherTest {
                 Health.WARMING_UP,
                 metadata,
                 DeliveryStatus.IDLE,
+                List.of(),
                 0,
                 0,
                 0,

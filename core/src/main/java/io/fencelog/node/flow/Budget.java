@@ -4,14 +4,22 @@ import io.fencelog.protocol.CallClass;
 
 /**
  * Sizes the budget of one {@link CallClass} and the window of its senders. The budget is a base plus what the node
- * answers in {@link #TARGET_DELAY_NANOS}, so by Little's law a call spends little more than that in a saturated node. It
- * grows beyond that while the node's queue is short, since its calls then wait for the network. See journal/flow-control.md.
+ * answers within a target delay, like a congestion window: it grows while that raises the throughput, and stops when
+ * calls take longer instead. It grows without answers while the node's queue is short, since its calls then wait for
+ * the network. See journal/flow-control.md and journal/budget-follows-throughput.md.
  */
 final class Budget {
     /** Carries the peak rate of five nodes at a commit latency of about 200 ms. */
     static final int BASE_BYTES = CallClass.INITIAL_WINDOW_BYTES / 2;
 
+    /** The shortest target delay. */
     static final long TARGET_DELAY_NANOS = 20_000_000;
+
+    /** Half of a call's expiry, so that a call which starts late still has an answer in time. */
+    private static final long MAX_TARGET_DELAY_NANOS = CallQueue.EXPIRY_MILLIS * 1_000_000 / 2;
+
+    /** The target delay in round trips. A forwarded call needs three, and batches form while it waits as long again. */
+    private static final int TARGET_ROUND_TRIPS = 6;
 
     /** A window grows this much slower than it shrinks, because its effect shows only after a round trip. */
     private static final int GROWTH_DIVISOR = 5;
@@ -26,6 +34,7 @@ final class Budget {
     private static final double STEP_PER_TICK = 0.1;
 
     private final long maxBytes;
+    private double targetDelayNanos = TARGET_DELAY_NANOS;
     private double multiplier = 1;
     private double answeredBytes;
     private double meanDurationMillis;
@@ -43,6 +52,12 @@ final class Budget {
         meanDurationMillis += (durationMillis - meanDurationMillis) / AVERAGED_CALL_COUNT;
     }
 
+    /** {@code roundTripMillis} must include no wait behind calls, or a larger budget would raise its own target. */
+    void setRoundTripMillis(double roundTripMillis) {
+        targetDelayNanos = Math.max(
+                TARGET_DELAY_NANOS, Math.min(TARGET_ROUND_TRIPS * roundTripMillis * 1e6, MAX_TARGET_DELAY_NANOS));
+    }
+
     /** Called at each tick. An unused budget does not grow, or a sudden backlog would start all at once. */
     void adaptToQueueDelay(long queueDelayMicros, long usedBytes) {
         boolean isNeeded = 2 * usedBytes >= limitBytes && BASE_BYTES * multiplier < maxBytes;
@@ -58,8 +73,8 @@ final class Budget {
      */
     void update(long nowNanos, double memoryUsage, long queuedBytes, int senderCount) {
         double elapsedDelays = (double) (nowNanos - updateNanos) / TARGET_DELAY_NANOS;
+        answeredBytes /= 1 + (nowNanos - updateNanos) / targetDelayNanos;
         updateNanos = nowNanos;
-        answeredBytes /= 1 + elapsedDelays;
         double desiredBytes = Math.min(BASE_BYTES * multiplier + answeredBytes, (double) maxBytes);
         limitBytes = Math.max(1, (long) (desiredBytes * Math.min(1, 2 * (1 - memoryUsage))));
         // Full windows hold the started calls, and as many queued ones to follow them.

@@ -3,6 +3,7 @@ package io.fencelog.node.flow;
 import io.fencelog.protocol.CallClass;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.TimeSource;
+import java.util.List;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 
@@ -94,6 +95,18 @@ public final class CallScheduler {
         fences.tick(nowNanos, Math.max(queueDelayMicros, diskDelayMicros));
         appends.tick(nowNanos, Math.max(queueDelayMicros, diskDelayMicros));
         reads.tick(nowNanos, queueDelayMicros);
+    }
+
+    /** Sets the round trip to a majority of the peers, which a call needs however little the node has to do. */
+    public void setRoundTripMillis(double roundTripMillis) {
+        for (ClassScheduler classScheduler : List.of(fences, appends, reads)) {
+            classScheduler.budget.setRoundTripMillis(roundTripMillis);
+        }
+    }
+
+    /** Returns the status of each class that has a budget. */
+    public List<FlowStatus> getStatus() {
+        return List.of(fences.getStatus(), appends.getStatus(), reads.getStatus());
     }
 
     ClassScheduler getClassScheduler(CallClass callClass) {

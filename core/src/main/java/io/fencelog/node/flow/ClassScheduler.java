@@ -10,6 +10,7 @@ import java.util.function.DoubleSupplier;
 /** Divides the time, the {@link Budget} and the memory of one {@link CallClass} among the senders, which take turns. */
 final class ClassScheduler {
     private static final int TURN_BYTES = 32 << 10;
+    private static final long WAIT_WINDOW_NANOS = 1_000_000_000;
 
     /** Larger calls use no slot, since one for each shard would be a multiple of the budget. */
     private static final int MAX_SLOT_CALL_BYTES = Budget.BASE_BYTES / 4;
@@ -44,6 +45,10 @@ final class ClassScheduler {
 
     /** The queues with unanswered calls. */
     private int senderCount;
+
+    private long waitWindowStartNanos;
+    private long maxWaitMillis;
+    private long previousMaxWaitMillis;
 
     ClassScheduler(
             CallScheduler scheduler,
@@ -102,6 +107,15 @@ final class ClassScheduler {
         }
         // Their calls may have expired, or the budget may have grown.
         resumeBlockedQueues();
+        if (nowNanos - waitWindowStartNanos >= WAIT_WINDOW_NANOS) {
+            waitWindowStartNanos = nowNanos;
+            previousMaxWaitMillis = maxWaitMillis;
+            maxWaitMillis = 0;
+        }
+    }
+
+    FlowStatus getStatus() {
+        return new FlowStatus(callClass, budget.getLimitBytes(), Math.max(maxWaitMillis, previousMaxWaitMillis));
     }
 
     boolean isResumeRequested() {
@@ -149,6 +163,7 @@ final class ClassScheduler {
 
     void onCallDequeued(QueuedCall call) {
         queuedBytes -= call.costBytes;
+        maxWaitMillis = Math.max(maxWaitMillis, call.startMillis - call.arrivalMillis);
         call.usesBudget = usedBudgetBytes < budget.getLimitBytes();
         addStartedBytes(call, call.costBytes);
     }

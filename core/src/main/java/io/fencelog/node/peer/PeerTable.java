@@ -13,6 +13,7 @@ import io.fencelog.storage.ReserveLevel;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.function.ToDoubleFunction;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ public final class PeerTable implements Peers {
     private static final class Peer {
         final LeaderReturn leaderReturn = new LeaderReturn();
         final TrafficMeter traffic = new TrafficMeter();
+        final RoundTripMeter roundTrips = new RoundTripMeter();
         PeerMessage.@Nullable Heartbeat heartbeat;
         boolean connected;
         boolean isOutOfSpace;
@@ -122,6 +124,21 @@ public final class PeerTable implements Peers {
     /** A connection is reset after four quorum timeouts without an answer, so a longer sample includes a pause. */
     public void setRoundTripMillis(int nodeId, long roundTripMillis) {
         getPeer(nodeId).roundTripMillis = Math.min(roundTripMillis, 4L * tuning.quorumTimeoutMillis());
+        getPeer(nodeId).roundTrips.addSample(roundTripMillis);
+    }
+
+    /** Returns the mean round trip within which a majority answers, delays of the event loops included. */
+    public double getMajorityRoundTripMillis() {
+        return selectMajorityValue(RoundTripMeter::getMeanMillis);
+    }
+
+    private double selectMajorityValue(ToDoubleFunction<RoundTripMeter> getter) {
+        double[] values = monitoredPeers.stream()
+                .filter(this::isAlive)
+                .mapToDouble(peer -> getter.applyAsDouble(peer.roundTrips))
+                .sorted()
+                .toArray();
+        return values.length == 0 ? 0 : values[Math.min(values.length - 1, (monitoredPeers.size() - 1) / 2)];
     }
 
     public void onDisconnected(int nodeId) {
@@ -234,7 +251,10 @@ public final class PeerTable implements Peers {
 
     @Override
     public boolean isAlive(int nodeId) {
-        Peer peer = getPeer(nodeId);
+        return isAlive(getPeer(nodeId));
+    }
+
+    private boolean isAlive(Peer peer) {
         return peer.connected && clock.getAsLong() - peer.messageMillis <= getFailureTimeoutMillis(peer);
     }
 

@@ -261,6 +261,44 @@ class CallSchedulerTest {
         assertThat(startedCount == 256).as("startedCount=%d", startedCount).isEqualTo(isGrowthExpected);
     }
 
+    /** Each call takes 100 ms, or longer if more than {@code maxCallsPerStep} would be answered in 5 ms. */
+    @ParameterizedTest
+    @CsvSource({"0, 8, 32, 70", "25, 8, 240, 300", "25, 2, 60, 110"})
+    void budgetOfADelayedNodeGrowsWithItsRoundTripWhileThatRaisesThroughput(
+            int roundTripMillis, int maxCallsPerStep, int minStartedCount, int maxStartedCount) {
+        scheduler.setRoundTripMillis(roundTripMillis);
+        Queue<Integer> dueSteps = new ArrayDeque<>();
+        for (int step = 0; step < 1000; step++) {
+            greedy.addCalls(0, BATCH, 500 - greedy.unansweredCount);
+            runTick(50_000, 0);
+            while (dueSteps.size() < greedy.callbacks.size()) {
+                dueSteps.add(step + 20);
+            }
+            for (int count = 0; count < maxCallsPerStep && !dueSteps.isEmpty() && dueSteps.element() <= step; count++) {
+                dueSteps.remove();
+                greedy.callbacks.remove().accept(new Reply.Done());
+            }
+        }
+
+        assertThat(greedy.callbacks).hasSizeBetween(minStartedCount, maxStartedCount);
+    }
+
+    @Test
+    void statusReportsTheWaitOfACallUntilItsWindowHasPassed() {
+        greedy.addCalls(0, LARGE_READ, 2);
+        runRoundTrip(0);
+        runRoundTrip(300_000_000);
+        assertThat(scheduler.getStatus())
+                .extracting(FlowStatus::queueWaitMillis)
+                .containsExactly(0L, 0L, 300L);
+
+        for (int tickCount = 0; tickCount < 400; tickCount++) {
+            runTick(0, 0);
+        }
+
+        assertThat(scheduler.getStatus()).contains(new FlowStatus(CallClass.READ, Budget.BASE_BYTES, 0));
+    }
+
     @Test
     void largeAppendsWaitForAnIdleWalButDoNotStarve() {
         walBacklogBytes = 1 << 20;

@@ -124,6 +124,7 @@ final class StatusRoutes {
                 node.health(),
                 node.metadata(),
                 DeliveryStatus.IDLE,
+                List.of(),
                 0,
                 0,
                 0,

@@ -2,6 +2,7 @@ package io.fencelog.server.metrics;
 
 import io.fencelog.api.Version;
 import io.fencelog.node.NodeStatus;
+import io.fencelog.node.flow.FlowStatus;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.transport.TlsContexts;
 import io.fencelog.replica.ReplicaMetrics;
@@ -21,6 +22,7 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
@@ -138,6 +140,13 @@ final class NodeCollector implements MultiCollector {
                         "loop_lag_seconds", "Longest recent stall of the event loop.", status.loopLagMillis() / 1e3),
                 createGauge(
                         "disk_lag_seconds", "Age of the oldest write that is not durable.", node.diskLagMillis() / 1e3),
+                createFlowGauge("call_budget_bytes", "Cost of started calls at which further ones wait.", node, flow ->
+                        (double) flow.budgetBytes()),
+                createFlowGauge(
+                        "call_queue_wait_seconds",
+                        "Longest recent wait of a call before it started.",
+                        node,
+                        flow -> flow.queueWaitMillis() / 1e3),
                 createGauge(
                         "undelivered_messages",
                         "Messages without a receipt, from the shards that this node leads.",
@@ -169,6 +178,17 @@ final class NodeCollector implements MultiCollector {
                 createGauge("client_connections", "Open connections on the client port.", status.clientConnections()),
                 createGauge("metadata_version", "Version of this node's cluster metadata.", (double)
                         node.metadata().version()));
+    }
+
+    private static GaugeSnapshot createFlowGauge(
+            String name, String help, NodeStatus node, ToDoubleFunction<FlowStatus> getter) {
+        return createGauge(
+                name,
+                help,
+                node.flow().stream()
+                        .map(flow -> createPoint(
+                                getter.applyAsDouble(flow),
+                                Labels.of("class", flow.callClass().name().toLowerCase(Locale.ROOT)))));
     }
 
     private static Stream<GaugeDataPointSnapshot> createConsumerLags(ReplicaStatus replica) {

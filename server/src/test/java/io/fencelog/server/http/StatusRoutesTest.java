@@ -99,6 +99,8 @@ class StatusRoutesTest {
                 .contains(
                         "fencelog_never_verdicts_total 3.0",
                         "fencelog_loop_lag_seconds 0.25",
+                        "fencelog_call_budget_bytes{class=\"append\"} 4096.0",
+                        "fencelog_call_queue_wait_seconds{class=\"append\"} 0.5",
                         "fencelog_commit_duration_seconds_bucket{le=\"0.001\"} 1",
                         "fencelog_commit_duration_seconds_bucket{le=\"0.002\"} 2",
                         "fencelog_fsync_duration_seconds_bucket{le=\"5.0\"} 0",

@@ -3,7 +3,9 @@ package io.fencelog.server.http;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.node.NodeStatus;
 import io.fencelog.node.delivery.DeliveryStatus;
+import io.fencelog.node.flow.FlowStatus;
 import io.fencelog.node.metadata.Placement;
+import io.fencelog.protocol.CallClass;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Health;
@@ -84,7 +86,19 @@ final class StubNodeService implements NodeService, AutoCloseable {
         ClusterMetadata metadata = Placement.createInitial("test", 1, 1, "ledger", nodes);
         status = new ServerStatus(
                 new NodeStatus(
-                        1, health, metadata, DeliveryStatus.IDLE, 0, 0, 0, 0, List.of(), List.of(), replicas, false),
+                        1,
+                        health,
+                        metadata,
+                        DeliveryStatus.IDLE,
+                        List.of(new FlowStatus(CallClass.APPEND, 4096, 500)),
+                        0,
+                        0,
+                        0,
+                        0,
+                        List.of(),
+                        List.of(),
+                        replicas,
+                        false),
                 health,
                 phase,
                 loopLagMillis,

@@ -1,0 +1,33 @@
+# A budget that follows throughput
+
+## Problem
+
+At about half of its capacity, a cluster of 0.5.0 let 1% of the transfers wait for 10 to 99 s while the median stayed near 100 ms. That showed on 5, 9 and 100 machines.
+One cause was the [budget](flow-control.md) of appends. It was 512 KiB plus what the node answers in 20 ms, and grew beyond that only while the node's queue delay
+was under 4 ms or an eighth of a call's duration. That delay includes the wait for the followers' confirmation, which is a whole round trip. So with distant peers the budget stayed near its base:
+572 KiB at 531 bytes per call and 97 ms per call is 11,400 calls/s, however idle the node is.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Tolerate a queue delay of half of a call's duration | A trial lowered p99 from 13 s to 0.5 s. Rejected by reasoning: a larger budget lengthens the calls, which raises the tolerance, so nothing but the hard limit ends the growth under overload |
+| Probe a larger budget, and keep it if the rate rises | Not built. Rates of 100 ms vary by more than the gain that has to be detected, and every probe of a saturated node delays its small clients |
+| A multiple of the shortest recent call, as in BBR | Not built. Under a lasting backlog no call is short, so the budget must be drained at intervals, and each drain is a spike in the tail |
+| **What the node answers in six round trips of its heartbeats**, and at least in 20 ms | Chosen |
+
+Heartbeats pass both event loops and the network, but wait behind no call, and time slices bound an iteration. So they measure what a call needs on an empty node, also while
+the node is full. While calls take less than the target, each answer adds more than its own cost, and the budget grows exponentially. Once throughput stops rising, calls take
+longer, and the budget settles at the base plus throughput times the target. The target is at most 500 ms, half of a call's expiry.
+
+A forwarded call needs three round trips: to the leader, for replication and for confirmation. Work is batched, so at a utilization of one half a call takes about twice its minimum. That gives six. Other factors were not tried.
+
+## Result
+
+Five nodes on 8 shared processors, 20 ms apart, 45,000 keyed transfers/s from 2,000 Zipf payers. The leader of the busiest shard was stopped for 40% of every 10 ms.
+One run each, on a machine with other load; the figures are the medians of ten seconds.
+
+| | p50 ms | p99 ms | the slow node's budget |
+| --- | --- | --- | --- |
+| 0.5.0 | 82 | 5,884 | not exported |
+| six round trips | 60 | 162 | 1.7 to 3.0 MiB; its peers had 1.0 to 1.4 |
