@@ -14,7 +14,7 @@ import io.fencelog.node.peer.PeerTable;
 import io.fencelog.node.peer.StateLimit;
 import io.fencelog.protocol.Setting;
 import io.fencelog.replica.Replica;
-import io.fencelog.replica.Tuning;
+import io.fencelog.replica.core.Tuning;
 import io.fencelog.storage.LostHistoryFile;
 import io.fencelog.storage.Storage;
 import java.util.ArrayList;

@@ -9,9 +9,9 @@ import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.TrafficClass;
-import io.fencelog.replica.PeerNetwork;
-import io.fencelog.replica.ReplicaMetrics;
-import io.fencelog.replica.Tuning;
+import io.fencelog.replica.core.PeerNetwork;
+import io.fencelog.replica.core.ReplicaMetrics;
+import io.fencelog.replica.core.Tuning;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,7 +49,7 @@ public final class Forwarder {
         network = context.network();
         metrics = context.metrics();
         this.directory = directory;
-        // A context.random() start keeps a reply to an earlier boot from matching a new call.
+        // A random start keeps a reply to an earlier boot from matching a new call.
         nextCallId = context.random().nextLong();
     }
 

@@ -1,9 +1,9 @@
 package io.fencelog.node.core;
 
 import io.fencelog.protocol.TimeSource;
-import io.fencelog.replica.PeerNetwork;
-import io.fencelog.replica.ReplicaMetrics;
-import io.fencelog.replica.Tuning;
+import io.fencelog.replica.core.PeerNetwork;
+import io.fencelog.replica.core.ReplicaMetrics;
+import io.fencelog.replica.core.Tuning;
 import io.fencelog.storage.Storage;
 import java.util.random.RandomGenerator;
 

@@ -91,7 +91,7 @@ public final class ReplicaSet {
     public long getLongestConfirmationDelayMillis() {
         long delayMillis = 0;
         for (Replica replica : all) {
-            delayMillis = Math.max(delayMillis, replica.getConfirmationDelayMillis());
+            delayMillis = Math.max(delayMillis, replica.getConfirmation().getBacklogDelayMillis());
         }
         return delayMillis;
     }

@@ -2,8 +2,8 @@ package io.fencelog.node.divergence;
 
 import io.fencelog.node.core.ReplicaSet;
 import io.fencelog.protocol.LittleEndian;
-import io.fencelog.replica.IndexRange;
 import io.fencelog.replica.Replica;
+import io.fencelog.replica.core.IndexRange;
 import io.fencelog.storage.NodeValue;
 import io.fencelog.storage.Storage;
 import java.nio.ByteBuffer;

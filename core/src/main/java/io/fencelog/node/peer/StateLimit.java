@@ -3,7 +3,8 @@ package io.fencelog.node.peer;
 import io.fencelog.node.core.ReplicaSet;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.replica.Replica;
-import io.fencelog.replica.StateGrowth;
+import io.fencelog.replica.core.ReplicaCore;
+import io.fencelog.replica.core.StateGrowth;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -125,7 +126,7 @@ public final class StateLimit {
     }
 
     /** A record affects the members of its shard. An epoch is opened on every shard, so it affects all peers. */
-    public @Nullable String findRefusal(Replica replica, StateGrowth growth) {
+    public @Nullable String findRefusal(ReplicaCore replica, StateGrowth growth) {
         if (refusalMasksByNode.isEmpty()) {
             return null;
         }
