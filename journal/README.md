@@ -81,6 +81,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Periodic work on the event loop](loop-stalls.md)
 - [The cost of many shards](idle-shards.md)
 - [Windows in place of refusals](flow-control.md)
+- [A budget that follows throughput](budget-follows-throughput.md)
 - [Sharing a node by cost](share-by-cost.md)
 - [Keeping other paths from delaying commits](side-path-isolation.md)
 - [Large records and pages](large-inputs.md)

@@ -396,7 +396,7 @@ public final class Node {
             reconciler.reconcile();
             leaderPolicy.balance();
             heartbeats.updatePeers();
-            callScheduler.setRoundTripMillis(peers.getMajorityRoundTripMillis());
+            callScheduler.setRoundTripMillis(peers.getMeanRoundTripMillis());
             forwarder.expireCalls();
             clusterClock.compareWithPeers(
                     heartbeats.getPeerIds().stream().filter(peers::isAlive).toList());

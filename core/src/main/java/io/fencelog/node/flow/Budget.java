@@ -4,21 +4,22 @@ import io.fencelog.protocol.CallClass;
 
 /**
  * Sizes the budget of one {@link CallClass} and the window of its senders. The budget is a base plus what the node
- * answers within a target delay, like a congestion window: it grows while that raises the throughput, and stops when
- * calls take longer instead. It grows without answers while the node's queue is short, since its calls then wait for
- * the network. See journal/flow-control.md and journal/budget-follows-throughput.md.
+ * answers in {@link #TARGET_DELAY_NANOS}, so by Little's law a call spends little more than that in a saturated node. The
+ * base grows while the node's queue is short, since its calls then wait for the network.
+ *
+ * <p>Like a congestion window, the budget also covers what the node answers in {@link #TARGET_ROUND_TRIPS}. It thus
+ * grows while that raises the throughput, and stops when calls take longer instead. See journal/flow-control.md and journal/budget-follows-throughput.md.
  */
 final class Budget {
     /** Carries the peak rate of five nodes at a commit latency of about 200 ms. */
     static final int BASE_BYTES = CallClass.INITIAL_WINDOW_BYTES / 2;
 
-    /** The shortest target delay. */
     static final long TARGET_DELAY_NANOS = 20_000_000;
 
     /** Half of a call's expiry, so that a call which starts late still has an answer in time. */
-    private static final long MAX_TARGET_DELAY_NANOS = CallQueue.EXPIRY_MILLIS * 1_000_000 / 2;
+    private static final long MAX_PIPELINE_NANOS = CallQueue.EXPIRY_MILLIS * 1_000_000 / 2;
 
-    /** The target delay in round trips. A forwarded call needs three, and batches form while it waits as long again. */
+    /** A forwarded call needs three round trips, and batches form while it waits as long again. */
     private static final int TARGET_ROUND_TRIPS = 6;
 
     /** A window grows this much slower than it shrinks, because its effect shows only after a round trip. */
@@ -34,7 +35,11 @@ final class Budget {
     private static final double STEP_PER_TICK = 0.1;
 
     private final long maxBytes;
-    private double targetDelayNanos = TARGET_DELAY_NANOS;
+    private double pipelineNanos = TARGET_DELAY_NANOS;
+
+    /** What the node has answered in {@link #pipelineNanos}. */
+    private double pipelineBytes;
+
     private double multiplier = 1;
     private double answeredBytes;
     private double meanDurationMillis;
@@ -49,13 +54,14 @@ final class Budget {
 
     void recordAnswer(int costBytes, long durationMillis) {
         answeredBytes += costBytes;
+        pipelineBytes += costBytes;
         meanDurationMillis += (durationMillis - meanDurationMillis) / AVERAGED_CALL_COUNT;
     }
 
     /** {@code roundTripMillis} must include no wait behind calls, or a larger budget would raise its own target. */
     void setRoundTripMillis(double roundTripMillis) {
-        targetDelayNanos = Math.max(
-                TARGET_DELAY_NANOS, Math.min(TARGET_ROUND_TRIPS * roundTripMillis * 1e6, MAX_TARGET_DELAY_NANOS));
+        pipelineNanos =
+                Math.max(TARGET_DELAY_NANOS, Math.min(TARGET_ROUND_TRIPS * roundTripMillis * 1e6, MAX_PIPELINE_NANOS));
     }
 
     /** Called at each tick. An unused budget does not grow, or a sudden backlog would start all at once. */
@@ -73,17 +79,22 @@ final class Budget {
      */
     void update(long nowNanos, double memoryUsage, long queuedBytes, int senderCount) {
         double elapsedDelays = (double) (nowNanos - updateNanos) / TARGET_DELAY_NANOS;
-        answeredBytes /= 1 + (nowNanos - updateNanos) / targetDelayNanos;
+        answeredBytes /= 1 + elapsedDelays;
+        pipelineBytes /= 1 + (nowNanos - updateNanos) / pipelineNanos;
         updateNanos = nowNanos;
-        double desiredBytes = Math.min(BASE_BYTES * multiplier + answeredBytes, (double) maxBytes);
-        limitBytes = Math.max(1, (long) (desiredBytes * Math.min(1, 2 * (1 - memoryUsage))));
-        // Full windows hold the started calls, and as many queued ones to follow them.
-        double totalBytes = 2.0 * limitBytes;
-        double nextBytes = queuedBytes > limitBytes
+        long maxQueuedBytes = limitToMemory(BASE_BYTES * multiplier + answeredBytes, memoryUsage);
+        limitBytes = Math.max(maxQueuedBytes, limitToMemory(pipelineBytes, memoryUsage));
+        // Full windows hold the started calls, and queued ones to follow them. Round trips add none of the latter.
+        double totalBytes = (double) (limitBytes + maxQueuedBytes);
+        double nextBytes = queuedBytes > maxQueuedBytes
                 ? windowBytes / (1 + elapsedDelays)
                 : windowBytes * (1 + elapsedDelays / GROWTH_DIVISOR);
         windowBytes =
                 Math.max(Math.max(CallClass.SLOT_BYTES, totalBytes / senderCount), Math.min(nextBytes, totalBytes));
+    }
+
+    private long limitToMemory(double desiredBytes, double memoryUsage) {
+        return Math.max(1, (long) (Math.min(desiredBytes, (double) maxBytes) * Math.min(1, 2 * (1 - memoryUsage))));
     }
 
     /** Returns the cost of started calls at which further ones wait. */

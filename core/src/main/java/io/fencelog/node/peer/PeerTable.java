@@ -128,7 +128,7 @@ public final class PeerTable implements Peers {
     }
 
     /** Returns the mean round trip within which a majority answers, delays of the event loops included. */
-    public double getMajorityRoundTripMillis() {
+    public double getMeanRoundTripMillis() {
         return selectMajorityValue(RoundTripMeter::getMeanMillis);
     }
 

@@ -263,7 +263,7 @@ class CallSchedulerTest {
 
     /** Each call takes 100 ms, or longer if more than {@code maxCallsPerStep} would be answered in 5 ms. */
     @ParameterizedTest
-    @CsvSource({"0, 8, 32, 70", "25, 8, 240, 300", "25, 2, 60, 110"})
+    @CsvSource({"0, 8, 32, 70", "25, 8, 230, 290", "25, 2, 55, 100"})
     void budgetOfADelayedNodeGrowsWithItsRoundTripWhileThatRaisesThroughput(
             int roundTripMillis, int maxCallsPerStep, int minStartedCount, int maxStartedCount) {
         scheduler.setRoundTripMillis(roundTripMillis);
