@@ -14,11 +14,13 @@ was under 4 ms or an eighth of a call's duration. That delay includes the wait f
 | Tolerate a queue delay of half of a call's duration | A trial lowered p99 from 13 s to 0.5 s. Rejected by reasoning: a larger budget lengthens the calls, which raises the tolerance, so nothing but the hard limit ends the growth under overload |
 | Probe a larger budget, and keep it if the rate rises | Not built. Rates of 100 ms vary by more than the gain that has to be detected, and every probe of a saturated node delays its small clients |
 | A multiple of the shortest recent call, as in BBR | Not built. Under a lasting backlog no call is short, so the budget must be drained at intervals, and each drain is a spike in the tail |
-| **What the node answers in six round trips of its heartbeats**, and at least in 20 ms | Chosen |
+| The base plus what the node answers in six round trips of its heartbeats | Built first. In `BacklogScenarioTest`, saturated loops lengthened the round trips, calls expired in the queue, and the client sent 100,000 appends 140,070 times |
+| The same, with the loops' delays weighted two instead of six, and no larger queue | 112,720 sends: in a saturated loop even the shortest round trip is long |
+| **The larger of the old budget and what the node answers in six round trips**, with no larger queue | Chosen. That test passes, since a saturated node keeps its old budget |
 
 Heartbeats pass both event loops and the network, but wait behind no call, and time slices bound an iteration. So they measure what a call needs on an empty node, also while
 the node is full. While calls take less than the target, each answer adds more than its own cost, and the budget grows exponentially. Once throughput stops rising, calls take
-longer, and the budget settles at the base plus throughput times the target. The target is at most 500 ms, half of a call's expiry.
+longer, and the budget settles at throughput times the target. The target is at most 500 ms, half of a call's expiry.
 
 A forwarded call needs three round trips: to the leader, for replication and for confirmation. Work is batched, so at a utilization of one half a call takes about twice its minimum. That gives six. Other factors were not tried.
 
@@ -30,4 +32,4 @@ One run each, on a machine with other load; the figures are the medians of ten s
 | | p50 ms | p99 ms | the slow node's budget |
 | --- | --- | --- | --- |
 | 0.5.0 | 82 | 5,884 | not exported |
-| six round trips | 60 | 162 | 1.7 to 3.0 MiB; its peers had 1.0 to 1.4 |
+| the base plus six round trips | 60 | 162 | 1.7 to 3.0 MiB; its peers had 1.0 to 1.4 |
