@@ -396,6 +396,7 @@ public final class Node {
             reconciler.reconcile();
             leaderPolicy.balance();
             heartbeats.updatePeers();
+            callScheduler.setRoundTripMillis(peers.getMeanRoundTripMillis());
             forwarder.expireCalls();
             clusterClock.compareWithPeers(
                     heartbeats.getPeerIds().stream().filter(peers::isAlive).toList());
@@ -478,7 +479,7 @@ public final class Node {
     }
 
     public NodeStatus getStatus() {
-        return statusCollector.collectStatus(delivery.getStatus(), heartbeats.getPeerIds());
+        return statusCollector.collectStatus(delivery.getStatus(), callScheduler.getStatus(), heartbeats.getPeerIds());
     }
 
     private long getQueueDelayMicros() {
