@@ -1,13 +1,13 @@
 package io.fencelog.server;
 
-import io.fencelog.node.ClientConnection;
 import io.fencelog.node.Node;
-import io.fencelog.node.StartupMonitor;
+import io.fencelog.node.call.ClientConnection;
+import io.fencelog.node.startup.StartupMonitor;
 import io.fencelog.protocol.ClientMessage;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.RaftMessage;
-import io.fencelog.replica.Tuning;
+import io.fencelog.replica.core.Tuning;
 import io.fencelog.server.net.NodeInput;
 import io.fencelog.server.net.NodeLoop;
 import java.util.Objects;

@@ -3,7 +3,7 @@ package io.fencelog.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.ledger.LedgerOperation;
-import io.fencelog.node.GenerationPlanner;
+import io.fencelog.node.generation.GenerationPlanner;
 import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.Chunk;
 import io.fencelog.protocol.ChunkRequest.FetchHistory;
@@ -14,7 +14,7 @@ import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.StateDigest;
-import io.fencelog.replica.ReplicaMetrics;
+import io.fencelog.replica.core.ReplicaMetrics;
 import io.fencelog.storage.disk.MemoryDisk;
 import java.util.ArrayList;
 import java.util.HashMap;
