@@ -21,7 +21,7 @@ NODE_IDS = (1, 2, 3, 4)
 REPLICA_COUNT = 3
 SHARD_COUNT = 6
 ENGINE_COUNT = 2
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 # The releases whose Java clients a node of this release serves.
 SERVED_CLIENT_VERSIONS = ("0.5.0",)
 PAYMENTS_PER_STEP = 1500
