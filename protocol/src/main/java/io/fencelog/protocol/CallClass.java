@@ -2,7 +2,7 @@ package io.fencelog.protocol;
 
 /** The calls that share a budget in a node and a window on a connection, in the order in which a node starts them. */
 public enum CallClass {
-    /** Resolve and every other command but Append, and the check for which a keyed append waits. */
+    /** Resolve and every other command but Append, and {@link Request.CheckSession}. */
     FENCE,
     APPEND,
     READ,

@@ -1,16 +1,33 @@
 package io.fencelog.protocol;
 
 import io.fencelog.api.Limits;
+import io.fencelog.api.RequestId;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A {@link RecordBatch} of one record with the request ID of a {@link KeyId}. An int8 length and the idempotency key follow
- * the record, where readers of earlier releases ignore them.
+ * A {@link RecordBatch} of one record with the request ID of a {@link KeyId}. Further fields follow the record, where readers
+ * of earlier releases ignore them.
+ *
+ * <pre>
+ * int8 length, idempotencyKey (ASCII)
+ * optional sender: int8 tag (1), int64 epoch, int8 clientIdLength, clientId (ASCII)          (little-endian)
+ * </pre>
+ *
+ * The sender is the session of the client that sent this attempt. It is no part of the request's identity: it only keeps the
+ * attempt from committing once that session has ended on the shard.
  */
 public final class KeyedBatch {
+    /** The result of {@link #findSenderIndex} for a batch without a sender. */
+    public static final int NO_SENDER = -1;
+
+    private static final byte SENDER_TAG = 1;
+    private static final int SENDER_EPOCH_FIELD = 1;
+    private static final int SENDER_LENGTH_FIELD = 9;
+    private static final int SENDER_HEADER_BYTES = 10;
+
     private KeyedBatch() {}
 
     /** {@code id} is that of {@code key} and {@code idempotencyKey}. Throws if the payload is too long. */
@@ -31,6 +48,55 @@ public final class KeyedBatch {
         output.putShort((short) key.length).putInt(payload.length).put(key).put(payload);
         output.put((byte) idempotencyKey.length()).put(idempotencyKey.getBytes(StandardCharsets.US_ASCII));
         return new Command.Append(batch);
+    }
+
+    /** Returns a copy of {@code append}, which has no sender yet, with {@code sender}. */
+    public static Command.Append addSender(Command.Append append, SessionId sender) {
+        byte[] clientId = sender.clientId().getBytes(StandardCharsets.US_ASCII);
+        int senderIndex = append.batch().length;
+        byte[] batch = Arrays.copyOf(append.batch(), senderIndex + SENDER_HEADER_BYTES + clientId.length);
+        ByteBuffer output = LittleEndian.wrap(batch).position(senderIndex);
+        output.put(SENDER_TAG)
+                .putLong(sender.epoch())
+                .put((byte) clientId.length)
+                .put(clientId);
+        return new Command.Append(batch);
+    }
+
+    /** Returns the sender of a valid keyed {@code append}, or null if it has none. */
+    public static @Nullable SessionId findSender(Command.Append append) {
+        RecordBatch batch = new RecordBatch().wrap(append.batch(), 0);
+        batch.next();
+        int senderIndex = findSenderIndex(batch, append.batch().length);
+        return senderIndex == NO_SENDER ? null : decodeSender(append.batch(), senderIndex);
+    }
+
+    /** Returns where the sender of the current record starts in the array of {@code batch}, which ends at {@code endIndex}. */
+    public static int findSenderIndex(RecordBatch batch, int endIndex) {
+        int keyEndIndex = getKeyEndIndex(batch);
+        return keyEndIndex < endIndex ? keyEndIndex : NO_SENDER;
+    }
+
+    public static SessionId decodeSender(byte[] array, int senderIndex) {
+        return new SessionId(
+                new String(
+                        array,
+                        getSenderClientIdIndex(senderIndex),
+                        getSenderClientIdLength(array, senderIndex),
+                        StandardCharsets.ISO_8859_1),
+                getSenderEpoch(array, senderIndex));
+    }
+
+    public static long getSenderEpoch(byte[] array, int senderIndex) {
+        return LittleEndian.getLong(array, senderIndex + SENDER_EPOCH_FIELD);
+    }
+
+    public static int getSenderClientIdIndex(int senderIndex) {
+        return senderIndex + SENDER_HEADER_BYTES;
+    }
+
+    public static int getSenderClientIdLength(byte[] array, int senderIndex) {
+        return Byte.toUnsignedInt(array[senderIndex + SENDER_LENGTH_FIELD]);
     }
 
     /** Accepts a malformed {@code batch} too. */
@@ -60,23 +126,47 @@ public final class KeyedBatch {
             return append;
         }
         return new Command.Append(ByteBuffer.wrap(append.batch().clone())
-                .put(append.batch().length - text.length(), normalized.getBytes(StandardCharsets.US_ASCII))
+                .put(getKeyEndIndex(batch) - text.length(), normalized.getBytes(StandardCharsets.US_ASCII))
                 .array());
     }
 
-    /** Throws {@link IllegalArgumentException} unless the array ends with a valid key that yields the header's request ID. */
+    /** Throws {@link IllegalArgumentException} unless the key yields the header's request ID, and only a valid sender follows it. */
     static void checkIdentity(RecordBatch batch) {
         byte[] array = batch.getArray();
         int lengthIndex = batch.getPayloadIndex() + batch.getPayloadLength();
         Limits.checkRange("recordCount with an idempotency key", batch.getRecordCount(), 1, 1);
         Limits.checkRange("batch length", array.length, lengthIndex + 1L, RecordBatch.MAX_BYTES);
-        int endIndex = lengthIndex + 1 + Byte.toUnsignedInt(array[lengthIndex]);
+        int endIndex = getKeyEndIndex(batch);
+        if (endIndex < array.length) {
+            endIndex = checkSender(array, endIndex);
+        }
         Limits.checkRange("batch length", array.length, endIndex, endIndex);
         KeyId id = decodeKey(batch).getId();
         if (!batch.hasSession(id.getSession()) || batch.getFirstSequence() != id.getSequence()) {
             throw new IllegalArgumentException("epoch=" + batch.getEpoch() + " and sequence=" + batch.getFirstSequence()
                     + " are not those of the record's idempotency key");
         }
+    }
+
+    /** Returns the index after the sender. */
+    private static int checkSender(byte[] array, int senderIndex) {
+        Limits.checkRange("tag after the idempotency key", array[senderIndex], SENDER_TAG, SENDER_TAG);
+        int clientIdIndex = getSenderClientIdIndex(senderIndex);
+        Limits.checkRange("batch length", array.length, clientIdIndex, RecordBatch.MAX_BYTES);
+        int endIndex = clientIdIndex + getSenderClientIdLength(array, senderIndex);
+        Limits.checkRange("batch length", array.length, endIndex, RecordBatch.MAX_BYTES);
+        SessionId sender = decodeSender(array, senderIndex);
+        Limits.checkName("clientId of the sender", sender.clientId());
+        Limits.checkRange("epoch of the sender", sender.epoch(), 1, RequestId.MAX_NUMBER);
+        if (sender.isKeyed() || sender.isMessageStream()) {
+            throw new IllegalArgumentException("epoch=" + sender.epoch() + " of the sender belongs to no client");
+        }
+        return endIndex;
+    }
+
+    private static int getKeyEndIndex(RecordBatch batch) {
+        int lengthIndex = batch.getPayloadIndex() + batch.getPayloadLength();
+        return lengthIndex + 1 + Byte.toUnsignedInt(batch.getArray()[lengthIndex]);
     }
 
     private static String decodeIdempotencyKey(RecordBatch batch) {

@@ -61,7 +61,10 @@ public sealed interface Request
         SessionRead withSession(SessionId reader);
     }
 
-    /** A linearizable read of nothing but whether {@code session} has ended; answered with {@link Reply.Done} if not. */
+    /**
+     * A linearizable read of nothing but whether {@code session} has ended; answered with {@link Reply.Done} if not. Only clients
+     * of wire version 4 send it, before each keyed append.
+     */
     record CheckSession(SessionId session) implements SessionRead {
         @Override
         public CheckSession withSession(SessionId reader) {

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import io.fencelog.api.MessageStream;
 import io.fencelog.api.RequestId;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -76,5 +79,47 @@ class KeyIdTest {
             assertThatIllegalArgumentException()
                     .isThrownBy(new Command.Append(Arrays.copyOf(append.batch(), bit / Byte.SIZE))::checkFields);
         }
+    }
+
+    @Test
+    void senderSurvivesTheNormalizationOfTheKey() {
+        String key = "017F22E2-79B0-7CC3-98C4-DC0C0C07398F";
+        SessionId sender = new SessionId("Engine-A", 7);
+        Command.Append append = KeyedBatch.createAppend(KeyId.of(RECORD_KEY, key), RECORD_KEY, new byte[3], key);
+
+        Command.Append stored = KeyedBatch.normalizeCase(KeyedBatch.addSender(append, sender));
+
+        stored.checkFields();
+        assertThat(stored.batch())
+                .isEqualTo(KeyedBatch.addSender(KeyedBatch.normalizeCase(append), sender)
+                        .batch());
+        assertThat(KeyedBatch.findSender(stored)).isEqualTo(sender);
+        assertThat(KeyedBatch.findSender(append)).isNull();
+    }
+
+    @Test
+    void malformedSenderIsRefused() {
+        KeyId id = KeyId.of(RECORD_KEY, "a");
+        Command.Append append = KeyedBatch.createAppend(id, RECORD_KEY, new byte[0], "a");
+        byte[] valid = KeyedBatch.addSender(append, new SessionId("engine", 1)).batch();
+        List<byte[]> batches = new ArrayList<>();
+        for (int length = append.batch().length + 1; length < valid.length; length++) {
+            batches.add(Arrays.copyOf(valid, length));
+        }
+        batches.add(Arrays.copyOf(valid, valid.length + 1));
+        batches.add(ByteBuffer.wrap(valid.clone())
+                .put(append.batch().length, (byte) 99)
+                .array());
+        for (SessionId sender : List.of(
+                new SessionId("", 1),
+                new SessionId("a b", 1),
+                new SessionId("engine", 0),
+                id.getSession(),
+                SessionId.of(new MessageStream(0, 0)))) {
+            batches.add(KeyedBatch.addSender(append, sender).batch());
+        }
+
+        batches.forEach(
+                batch -> assertThatIllegalArgumentException().isThrownBy(new Command.Append(batch)::checkFields));
     }
 }

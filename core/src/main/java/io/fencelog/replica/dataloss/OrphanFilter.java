@@ -81,7 +81,7 @@ final class OrphanFilter {
             boolean isReplay,
             Consumer<Reply> callback) {
         Runnable appender = () -> keys.append(append, refusal, isReplay, callback);
-        if (state.getLostGeneration() == 0) {
+        if (state.getLostGeneration() == 0 || keys.findSenderFence(append) != null) {
             appender.run();
             return;
         }

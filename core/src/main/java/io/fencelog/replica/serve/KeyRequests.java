@@ -13,6 +13,7 @@ import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
+import io.fencelog.protocol.SessionId;
 import io.fencelog.protocol.Setting;
 import io.fencelog.replica.core.ReplicaContext;
 import io.fencelog.replica.core.ReplicaCore;
@@ -83,6 +84,15 @@ public final class KeyRequests implements LeaderTask {
         KeyId id = KeyId.of(resolve.session(), resolve.firstSequence());
         new Attempt(KeySearch.of(id, resolve.key(), state.getKeySpellings()), resolve, null, isReplay, callback)
                 .start();
+    }
+
+    /**
+     * Returns {@code FENCED} if the applied state shows that {@code append} cannot commit, or null. Apply repeats this check; this one
+     * keeps an ended session from logging anything, a stored refusal included.
+     */
+    public Reply.@Nullable Failure findSenderFence(Command.Append append) {
+        SessionId sender = KeyedBatch.findSender(append);
+        return sender == null ? null : state.findFence(sender);
     }
 
     /** As {@link #storeLostKey(KeyId, Consumer)}, for the key of {@code append} in any spelling. */
@@ -299,7 +309,9 @@ public final class KeyRequests implements LeaderTask {
             if (stopFailure != null) {
                 return;
             }
-            Reply reply = findReply(search, lookup, command, isReplay);
+            boolean isAbsent = lookup == KeyLookup.Missing.ABSENT || lookup == KeyLookup.Missing.AWAITING_REPLAY;
+            Reply reply = isAbsent && command instanceof Command.Append append ? findSenderFence(append) : null;
+            reply = reply == null ? findReply(search, lookup, command, isReplay) : reply;
             reply = reply == null ? findRefusal() : reply;
             // `--new-keys-since` ends the refusal of a key by its time, but that of a possible orphan must be
             // permanent.

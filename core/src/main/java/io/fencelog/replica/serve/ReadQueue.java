@@ -1,7 +1,6 @@
 package io.fencelog.replica.serve;
 
 import io.fencelog.api.ErrorCode;
-import io.fencelog.api.RequestId;
 import io.fencelog.protocol.MessageReplies;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
@@ -234,16 +233,12 @@ public final class ReadQueue {
     }
 
     private Reply.@Nullable Failure findRefusal(Request request) {
+        if (request instanceof Request.CheckSession check) {
+            return applied.state.findFence(check.session());
+        }
         SessionId reader = request instanceof Request.SessionRead read ? read.session() : null;
         if (reader != null && applied.state.getSettledThrough(reader) == CLOSED_SESSION) {
             return reader.createFencedFailure();
-        }
-        if (request instanceof Request.CheckSession check
-                && applied.state.findLoss(check.session(), RequestId.MAX_NUMBER, 1) != null) {
-            return new Reply.Failure(
-                    ErrorCode.FENCED,
-                    "epoch=%d of clientId=%s has ended, because the shard lost history that may have fenced it; connect again"
-                            .formatted(check.session().epoch(), check.session().clientId()));
         }
         return request instanceof Request.Read read
                 ? applied.state.findOffsetRefusal(read.generation(), read.fromOffset())

@@ -11,6 +11,7 @@ import io.fencelog.protocol.Command;
 import io.fencelog.protocol.CommandCursor;
 import io.fencelog.protocol.EntryCompression;
 import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.ReplicatedFormat;
@@ -144,10 +145,10 @@ final class RecordApplier implements StateSection {
         int resultIndex = results.getLength();
         batch.wrap(command.getData(), command.getBodyIndex());
         KeyId id = KeyId.isKeyEpoch(batch.getEpoch()) ? KeyId.of(batch) : null;
-        Reply expiry = id == null ? null : keys.findExpiry(id);
+        Reply refusal = id == null ? null : findKeyedApplyRefusal(id, command);
         boolean isDeferred = view.getEntrySentBytes() >= Outbox.MAX_SENT_BYTES_BEFORE_APPEND;
         int newCount = 0;
-        if (expiry == null && !isDeferred) {
+        if (refusal == null && !isDeferred) {
             newCount = id == null ? sessions.commitBatch(batch) : 1;
         }
         applyBatch(command, newCount, Outbox.MAX_SENT_BYTES_BEFORE_APPEND);
@@ -167,8 +168,20 @@ final class RecordApplier implements StateSection {
             replies.add(
                     position.getEndOffset() - firstOffset == batch.getRecordCount()
                             ? new Reply.Applied(firstOffset, results.copyFrom(resultIndex))
-                            : expiry);
+                            : refusal);
         }
+    }
+
+    /** Returns why the keyed record of {@link #batch} is skipped, which settles nothing, or null. */
+    private @Nullable Reply findKeyedApplyRefusal(KeyId id, CommandCursor command) {
+        batch.next();
+        int senderIndex = KeyedBatch.findSenderIndex(batch, command.getBodyIndex() + command.getBodyLength());
+        if (versions.hasFormat(ReplicatedFormat.V5)
+                && senderIndex != KeyedBatch.NO_SENDER
+                && sessions.hasSenderEnded(command.getData(), senderIndex)) {
+            return sessions.findFence(KeyedBatch.decodeSender(command.getData(), senderIndex));
+        }
+        return keys.findExpiry(id);
     }
 
     /** Applies the last {@code newCount} records of a batch until the entry has sent {@code maxSentBytes}, and skips the others. */

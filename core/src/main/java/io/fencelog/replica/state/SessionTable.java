@@ -1,10 +1,13 @@
 package io.fencelog.replica.state;
 
+import io.fencelog.api.ErrorCode;
 import io.fencelog.api.RequestId;
 import io.fencelog.api.StateMachine;
 import io.fencelog.api.table.Hashing;
+import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.ReplicatedFormat;
+import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.SessionId;
 import java.io.DataInput;
 import java.io.IOException;
@@ -12,6 +15,7 @@ import java.util.BitSet;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The verdict of every sequence of every session that a shard has seen.
@@ -136,6 +140,29 @@ final class SessionTable {
             return UNSEEN;
         }
         return latest.get(row + EPOCH) == session.epoch() ? latest.get(row + SETTLED_THROUGH) : CLOSED;
+    }
+
+    /** Returns whether the sender at {@code senderIndex} of a {@link KeyedBatch} is closed, superseded or frozen. It allocates nothing. */
+    boolean hasSenderEnded(byte[] array, int senderIndex) {
+        long epoch = KeyedBatch.getSenderEpoch(array, senderIndex);
+        long row = latest.findRow(key.setName(
+                array,
+                KeyedBatch.getSenderClientIdIndex(senderIndex),
+                KeyedBatch.getSenderClientIdLength(array, senderIndex)));
+        return hasEnded(row, epoch);
+    }
+
+    /** Returns {@code FENCED} if {@code session} has ended, also by a loss of history that may have held its fence, or null. */
+    Reply.@Nullable Failure findFence(SessionId session) {
+        if (!hasEnded(findLatestRow(session), session.epoch())) {
+            return null;
+        }
+        return getSettledThrough(session) == CLOSED
+                ? session.createFencedFailure()
+                : new Reply.Failure(
+                        ErrorCode.FENCED,
+                        "epoch=%d of clientId=%s has ended, because the shard lost history that may have fenced it; connect again"
+                                .formatted(session.epoch(), session.clientId()));
     }
 
     /** Returns the end of the never range that continues after {@code sequence} in an open {@code session}, or 0. */
@@ -288,6 +315,11 @@ final class SessionTable {
 
     private long getEpoch(long row) {
         return Math.abs(latest.get(row + EPOCH));
+    }
+
+    /** An epoch that the shard has yet to open has not ended. */
+    private boolean hasEnded(long row, long epoch) {
+        return epoch <= frozenThroughEpoch || (row != RowTable.NONE && epoch <= getEpoch(row) && !isOpen(row, epoch));
     }
 
     private boolean isOpen(long row, long epoch) {

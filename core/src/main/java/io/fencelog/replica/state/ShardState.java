@@ -259,6 +259,11 @@ public final class ShardState {
         return generations.findLoss(session, firstSequence, count);
     }
 
+    /** Returns {@code FENCED} if {@code session} was closed or superseded here, or predates a loss of history; otherwise null. */
+    public Reply.@Nullable Failure findFence(SessionId session) {
+        return getSessions().findFence(session);
+    }
+
     /** Returns why a reader whose last page had {@code generation} cannot continue at {@code offset}, or null. */
     public Reply.@Nullable Failure findOffsetRefusal(long generation, long offset) {
         return generations.findRefusal(generation, offset, position.getEndOffset());
