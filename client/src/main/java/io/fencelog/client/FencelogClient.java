@@ -7,6 +7,7 @@ import io.fencelog.api.Sharding;
 import io.fencelog.client.core.ClientCore;
 import io.fencelog.client.core.ClientEpoch;
 import io.fencelog.client.core.Replies;
+import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import java.util.ArrayList;
@@ -151,7 +152,8 @@ public final class FencelogClient extends LogOperations implements AutoCloseable
     }
 
     @Override
-    void sendKeyedAppend(ClientCore core, int shard, Request append, long startMillis, Consumer<Reply> callback) {
+    void sendKeyedAppend(
+            ClientCore core, int shard, Command.Append append, long startMillis, Consumer<Reply> callback) {
         epoch.sendKeyedAppend(shard, append, startMillis, callback);
     }
 

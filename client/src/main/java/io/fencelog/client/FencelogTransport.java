@@ -2,6 +2,7 @@ package io.fencelog.client;
 
 import io.fencelog.api.Limits;
 import io.fencelog.client.core.ClientCore;
+import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import java.util.concurrent.CompletableFuture;
@@ -74,8 +75,9 @@ public final class FencelogTransport extends LogOperations implements AutoClosea
     }
 
     @Override
-    void sendKeyedAppend(ClientCore core, int shard, Request append, long startMillis, Consumer<Reply> callback) {
-        core.sendKeyedAppend(shard, append, startMillis, callback);
+    void sendKeyedAppend(
+            ClientCore core, int shard, Command.Append append, long startMillis, Consumer<Reply> callback) {
+        core.sendKeyedAppend(shard, markReplay(append), startMillis, callback);
     }
 
     @Override

@@ -6,9 +6,9 @@ import io.fencelog.api.Outcome;
 import io.fencelog.api.RequestId;
 import io.fencelog.api.Verdict;
 import io.fencelog.client.core.Replies;
+import io.fencelog.protocol.Command;
 import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Reply;
-import io.fencelog.protocol.Request;
 import io.fencelog.protocol.TimeSource;
 import java.util.concurrent.CompletableFuture;
 
@@ -20,7 +20,7 @@ final class KeyedCalls {
     private KeyedCalls() {}
 
     /** Does not resolve the request at the deadline: that would use up the key, which the caller may want to send again. */
-    static CompletableFuture<Outcome> append(LogOperations log, RequestId id, Request append) {
+    static CompletableFuture<Outcome> append(LogOperations log, RequestId id, Command.Append append) {
         if (log.isClosed()) {
             return CompletableFuture.failedFuture(PendingCall.createClosedException());
         }

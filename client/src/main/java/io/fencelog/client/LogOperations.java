@@ -106,9 +106,7 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
     public final CompletableFuture<Outcome> append(byte[] key, byte[] payload, String idempotencyKey) {
         KeyId id = KeyId.of(key, idempotencyKey);
         return KeyedCalls.append(
-                this,
-                id.toRequestId(getShard(key)),
-                markReplay(KeyedBatch.createAppend(id, key, payload, idempotencyKey)));
+                this, id.toRequestId(getShard(key)), KeyedBatch.createAppend(id, key, payload, idempotencyKey));
     }
 
     /** Reads the verdict of an idempotency key linearizably. An empty result is no verdict: the record may commit later. */
@@ -347,7 +345,7 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
 
     /** Sends an append with an idempotency key from the I/O thread. */
     abstract void sendKeyedAppend(
-            ClientCore core, int shard, Request append, long startMillis, Consumer<Reply> callback);
+            ClientCore core, int shard, Command.Append append, long startMillis, Consumer<Reply> callback);
 
     /** Sends a read or query from the I/O thread. */
     abstract void sendRead(ClientCore core, int shard, Request request, Consumer<Reply> callback);
@@ -372,7 +370,7 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
         return PendingCall.start(loop, (core, call) -> change.accept(core, call.decodeReply(decoder)));
     }
 
-    private Request markReplay(Request keyedRequest) {
+    final Request markReplay(Request keyedRequest) {
         return sendsReplays ? new Request.Replay(keyedRequest) : keyedRequest;
     }
 

@@ -8,7 +8,6 @@ import io.fencelog.api.FencelogException;
 import io.fencelog.api.Outcome;
 import io.fencelog.api.Unknown;
 import io.fencelog.protocol.Reply;
-import io.fencelog.protocol.Request;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -59,9 +58,8 @@ class RefusalCauseTest {
 
     private void refuseCalls(ErrorCode firstCode, ErrorCode laterCode) {
         AtomicInteger callCount = new AtomicInteger();
-        node.responder = request -> request instanceof Request.CheckSession
-                ? new Reply.Done()
-                : new Reply.Failure(callCount.getAndIncrement() == 0 ? firstCode : laterCode, "scripted");
+        node.responder =
+                request -> new Reply.Failure(callCount.getAndIncrement() == 0 ? firstCode : laterCode, "scripted");
     }
 
     private static void assertUnknownBecauseOfFullDisks(Outcome outcome) {

@@ -1,6 +1,7 @@
 package io.fencelog.simulator;
 
 import io.fencelog.api.RequestId;
+import io.fencelog.protocol.Command;
 import io.fencelog.protocol.IdempotencyKey;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.KeyTimes;
@@ -34,12 +35,12 @@ record KeyedPayment(Payment payment, String idempotencyKey) {
         return getKeyId().toRequestId(payment.shard());
     }
 
-    Request createAppend() {
+    Command.Append createAppend() {
         return KeyedBatch.createAppend(getKeyId(), payment.key(), payment.payload(), idempotencyKey);
     }
 
     /** Returns the append of a caller that reuses the key with a longer memo. */
-    Request createConflictingAppend() {
+    Command.Append createConflictingAppend() {
         byte[] payload = Arrays.copyOf(payment.payload(), payment.payload().length + 1);
         return KeyedBatch.createAppend(getKeyId(), payment.key(), payload, idempotencyKey);
     }

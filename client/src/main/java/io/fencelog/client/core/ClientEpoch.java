@@ -25,7 +25,6 @@ public final class ClientEpoch {
     private final SessionId sessionId;
     private final AtomicLongArray lastSequences;
     private final CallGroup keyedAppends;
-    private final FenceChecks fenceChecks;
 
     /** By shard: the last settled sequence of a session that has no writer. */
     private final long[] settledSequences;
@@ -49,7 +48,6 @@ public final class ClientEpoch {
         this.sessionId = sessionId;
         lastSequences = new AtomicLongArray(shardCount);
         keyedAppends = new CallGroup(context);
-        fenceChecks = new FenceChecks(sessionId, keyedAppends);
         settledSequences = new long[shardCount];
         writers = new SessionWriter[shardCount];
     }
@@ -84,24 +82,15 @@ public final class ClientEpoch {
     }
 
     /**
-     * Sends an append that uses no session, once the shard has confirmed that this epoch has not ended. A later fence does
-     * not stop its retries, so it gets its verdict. {@link #close} waits for its reply, and {@link #abandon} cancels it.
+     * Sends an append with an idempotency key, which cannot commit once this epoch has ended on {@code shard}. {@link #close} waits
+     * for its reply, and {@link #abandon} cancels it.
      */
-    public void sendKeyedAppend(int shard, Request append, long startMillis, Consumer<Reply> callback) {
+    public void sendKeyedAppend(int shard, Command.Append append, long startMillis, Consumer<Reply> callback) {
         // A loss of history on another shard leaves the keyed appends to this one their verdicts.
         if (fenced && historyLoss == null) {
             callback.accept(createFencedFailure());
-        } else if (!isWritable()) {
-            startKeyedAppend(shard, append, startMillis, callback);
-        } else {
-            Consumer<Reply> onConfirmed = unused -> startKeyedAppend(shard, append, startMillis, callback);
-            fenceChecks.checkSession(shard, startMillis, detectFence(Replies.splitReply(onConfirmed, callback)));
-        }
-    }
-
-    private void startKeyedAppend(int shard, Request append, long startMillis, Consumer<Reply> callback) {
-        if (isWritable()) {
-            keyedAppends.startCall(shard, append, startMillis, callback);
+        } else if (isWritable()) {
+            new EpochKeyedAppend(this, keyedAppends, shard, append, startMillis, callback).start();
         } else {
             callback.accept(RetriedCall.CLOSED);
         }

@@ -21,9 +21,7 @@ final class RetriedCall extends RoutedTask {
     private @Nullable Attempt liveAttempt;
     private int attemptCount;
 
-    /** The other attempts may be in a log. */
     private int diskRefusalCount;
-
     private boolean finished;
 
     RetriedCall(
@@ -43,6 +41,11 @@ final class RetriedCall extends RoutedTask {
 
     int getAttemptCount() {
         return attemptCount;
+    }
+
+    /** Returns the number of attempts that did not get {@code DISK_FULL}. Unless it was answered otherwise, each may be in a log. */
+    int getUnrefusedAttemptCount() {
+        return attemptCount - diskRefusalCount;
     }
 
     /** Makes the first {@link Replies#isSelectiveRefusal selective refusal} end this call. */
@@ -91,7 +94,7 @@ final class RetriedCall extends RoutedTask {
     /** An application may give up a record that failed with {@code DISK_FULL}, so no attempt of it may still commit. */
     private void failAtDeadline(long nowMillis) {
         Reply.Failure cause = getLastCause(queue);
-        if (cause.code() == ErrorCode.DISK_FULL && isAppend() && diskRefusalCount < attemptCount) {
+        if (cause.code() == ErrorCode.DISK_FULL && isAppend() && getUnrefusedAttemptCount() > 0) {
             if (liveAttempt != null) {
                 return; // Its reply or its timeout ends the call.
             }

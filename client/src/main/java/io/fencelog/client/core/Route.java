@@ -25,9 +25,6 @@ final class Route {
     /** The application's Resolves leave half of their window to the sessions' fences, for which appends wait. */
     private final SendQueue resolves;
 
-    /** Keyed appends wait for these, so they must not wait behind the connects and closes of other clients. */
-    private final SendQueue sessionChecks;
-
     /** By the other shard of the pair, whose outage must not limit the waits of other pairs, or the polls, to probes. */
     private final Map<Integer, SendQueue> messageQueues = new TreeMap<>();
 
@@ -43,7 +40,6 @@ final class Route {
             replayQueues.put(callClass, new SendQueue(scheduler, this, callClass, 1));
         }
         resolves = new SendQueue(scheduler, this, CallClass.FENCE, 2);
-        sessionChecks = new SendQueue(scheduler, this, CallClass.FENCE, 1);
     }
 
     SendQueue getQueue(CallClass callClass) {
@@ -55,9 +51,6 @@ final class Route {
         CallClass callClass = CallClass.of(request);
         if (request instanceof Request.Replay) {
             return replayQueues.getOrDefault(callClass, getQueue(callClass));
-        }
-        if (request instanceof Request.CheckSession) {
-            return sessionChecks;
         }
         if (request instanceof Request.AwaitDelivery delivery) {
             return getMessageQueue(delivery.destinationShard());
@@ -74,7 +67,6 @@ final class Route {
         replayQueues.values().forEach(queue -> queue.resumeTasks(hasNewLeader));
         messageQueues.values().forEach(queue -> queue.resumeTasks(hasNewLeader));
         resolves.resumeTasks(hasNewLeader);
-        sessionChecks.resumeTasks(hasNewLeader);
     }
 
     private SendQueue getMessageQueue(int otherShard) {

@@ -6,6 +6,8 @@ import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.KeyedBatch;
+import io.fencelog.protocol.RecordVerdict;
+import io.fencelog.protocol.RecordVerdict.Status;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import java.util.ArrayList;
@@ -44,19 +46,72 @@ class EpochEndTest {
     }
 
     @Test
-    void keyedAppendsShareOnlyAnUnsentCheckAndKeepTheirVerdicts() {
+    void keyedAppendsNameTheirSessionAndKeepTheirVerdicts() {
         sendKeyedAppend("payment-1");
         sendKeyedAppend("payment-2");
-        ScriptedCluster.SentCall firstCheck = cluster.takeCall();
+        List<ScriptedCluster.SentCall> pending = cluster.takeCalls();
+        assertThat(pending)
+                .map(call -> KeyedBatch.findSender((Command.Append) call.request()))
+                .containsExactly(epoch.getSessionId(), epoch.getSessionId());
         sendKeyedAppend("payment-3");
         cluster.refuse(cluster.takeCall(), ErrorCode.FENCED);
+        cluster.expectCalls();
         assertThat(replies).containsExactly(new Reply.Failure(ErrorCode.FENCED, "scripted"));
         assertThat(epoch.isFenced()).isTrue();
 
         replies.clear();
-        cluster.reply(firstCheck, new Reply.Done());
-        cluster.takeCalls().forEach(append -> cluster.reply(append, new Reply.Done()));
+        pending.forEach(append -> cluster.reply(append, new Reply.Done()));
         assertThat(replies).containsExactly(new Reply.Done(), new Reply.Done());
+    }
+
+    @Test
+    void fenceAfterAnUnansweredAttemptResolvesTheKeyBeforeTheClientCloses() {
+        ScriptedCluster.SentCall resolve = fenceAfterUnansweredAttempt();
+        epoch.close(() -> {});
+        cluster.expectCalls();
+
+        cluster.replyVerdicts(resolve, Status.NEVER);
+
+        assertThat(replies)
+                .map(reply -> RecordVerdict.ofFirstRecord(reply).status())
+                .containsExactly(Status.NEVER);
+        cluster.expectCalls("Close", "Close");
+    }
+
+    @Test
+    void keyThatAnotherProcessCommittedAfterTheFenceIsComparedWithThePayload() {
+        cluster.replyVerdicts(fenceAfterUnansweredAttempt(), Status.DUPLICATE);
+        assertThat(replies).isEmpty();
+
+        ScriptedCluster.SentCall append = cluster.takeCall();
+        assertThat(append.request()).isInstanceOf(Command.Append.class);
+        cluster.replyVerdicts(append, Status.PAYLOAD_MISMATCH);
+
+        assertThat(replies)
+                .map(reply -> RecordVerdict.ofFirstRecord(reply).status())
+                .containsExactly(Status.PAYLOAD_MISMATCH);
+    }
+
+    @Test
+    void unansweredAttemptStaysUnknownIfFullDisksRefuseItsResolve() {
+        cluster.refuse(fenceAfterUnansweredAttempt(), ErrorCode.DISK_FULL);
+        while (replies.isEmpty()) {
+            cluster.advanceTime(ClientCore.TICK_MILLIS);
+            cluster.takeCalls().forEach(call -> cluster.refuse(call, ErrorCode.DISK_FULL));
+        }
+
+        assertThat(replies).map(reply -> ((Reply.Failure) reply).code()).containsExactly(ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void fenceAfterRefusedAttemptsSettlesNothing() {
+        sendKeyedAppend("payment-1");
+        cluster.refuse(cluster.takeCall(), ErrorCode.DISK_FULL);
+        cluster.advanceTime(100);
+        cluster.refuse(cluster.takeCall(), ErrorCode.FENCED);
+
+        cluster.expectCalls();
+        assertThat(replies).containsExactly(new Reply.Failure(ErrorCode.FENCED, "scripted"));
     }
 
     @Test
@@ -66,7 +121,7 @@ class EpochEndTest {
         }
         assertThat(cluster.takeCalls()).hasSizeLessThan(100);
         sendKeyedAppend("payment-1");
-        assertThat(cluster.takeCall().request()).isInstanceOf(Request.CheckSession.class);
+        assertThat(cluster.takeCall().request()).isInstanceOf(Command.Append.class);
     }
 
     @Test
@@ -76,7 +131,20 @@ class EpochEndTest {
         }
         assertThat(cluster.takeCalls()).hasSizeLessThan(2000);
         sendKeyedAppend("payment-1");
-        assertThat(cluster.takeCall().request()).isInstanceOf(Request.CheckSession.class);
+        assertThat(cluster.takeCall().request()).isInstanceOf(Command.Append.class);
+    }
+
+    /** Returns the Resolve that follows. */
+    private ScriptedCluster.SentCall fenceAfterUnansweredAttempt() {
+        sendKeyedAppend("payment-1");
+        cluster.takeCall();
+        cluster.advanceTime(ClientOptions.DEFAULT.requestTimeoutMillis());
+        cluster.refuse(cluster.takeCall(), ErrorCode.FENCED);
+        assertThat(replies).isEmpty();
+        assertThat(epoch.isFenced()).isTrue();
+        ScriptedCluster.SentCall resolve = cluster.takeCall();
+        assertThat(((Command.Resolve) resolve.request()).key().text()).isEqualTo("payment-1");
+        return resolve;
     }
 
     private void sendKeyedAppend(String idempotencyKey) {

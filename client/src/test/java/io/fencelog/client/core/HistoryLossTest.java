@@ -3,6 +3,7 @@ package io.fencelog.client.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.ErrorCode;
+import io.fencelog.protocol.Command;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.Reply;
@@ -21,7 +22,9 @@ class HistoryLossTest {
 
         epoch.sendKeyedAppend(
                 0, KeyedBatch.createAppend(KeyId.of(key, "payment"), key, key, "payment"), 0, replies::add);
-        cluster.refuse(cluster.expectCall("CheckSession"), ErrorCode.FENCED);
+        ScriptedCluster.SentCall call = cluster.takeCall();
+        assertThat(KeyedBatch.findSender((Command.Append) call.request())).isEqualTo(epoch.getSessionId());
+        cluster.refuse(call, ErrorCode.FENCED);
 
         cluster.expectCalls();
         assertThat(replies).containsExactly(new Reply.Failure(ErrorCode.FENCED, "scripted"));
