@@ -7,6 +7,7 @@ import io.fencelog.client.core.ClientEpoch;
 import io.fencelog.node.generation.GenerationPlanner;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.KeyTimes;
+import io.fencelog.protocol.Message;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Reply;
@@ -129,6 +130,37 @@ class ClosedShardScenarioTest {
                         Reply.Failure.class,
                         failure -> assertThat(failure.code()).isEqualTo(ErrorCode.FENCED));
         assertVerdict(payment.createAppend(), RecordVerdict.Status.APPLIED);
+    }
+
+    @Test
+    void appendWhoseUnansweredAttemptWasLostIsNotReportedAsFenced() {
+        startCluster(Release.CURRENT);
+        ClientEpoch sender = connectClient();
+        KeyedPayment payment = createPayment(0);
+        ActiveFault silence =
+                simulation.cluster.network.dropPackets(packet -> packet.message() instanceof Message.CallReply);
+        CompletableFuture<Reply> reply = new CompletableFuture<>();
+        sender.sendKeyedAppend(
+                SHARD, payment.createAppend(), simulation.context.events().getNowMillis(), reply::complete);
+        simulation.context.events().runFor(100);
+        assertThat(simulation
+                        .cluster
+                        .getNode(1)
+                        .findReplica(SHARD)
+                        .orElseThrow()
+                        .getState()
+                        .getEndOffset())
+                .isEqualTo(2);
+        LOST_NODE_IDS.forEach(nodeId -> simulation.cluster.getNode(nodeId).crash(SimulatedNode.CrashMode.KILL));
+        silence.heal();
+        loseHistory(Access.ONLINE);
+        simulation.waitUntil("sender-is-fenced", sender::isFenced);
+
+        assertVerdict(new Request.Replay(payment.createAppend()), RecordVerdict.Status.APPLIED);
+        simulation.waitUntil("keyed-append-ends", reply::isDone);
+
+        assertThat(reply.join()).isInstanceOf(Reply.Verdicts.class);
+        assertThat(RecordVerdict.ofFirstRecord(reply.join()).status()).isEqualTo(RecordVerdict.Status.DUPLICATE);
     }
 
     private ClientEpoch connectClient() {

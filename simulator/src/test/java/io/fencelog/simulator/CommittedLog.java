@@ -33,6 +33,7 @@ final class CommittedLog {
     private final ShardState state;
 
     private final RecordHistory history;
+    private final FenceModel fences;
     private final List<LogEntry> entries = new ArrayList<>();
     private final LongArrayList stateHashes = new LongArrayList();
     private final LongArrayList endOffsets = new LongArrayList();
@@ -55,6 +56,7 @@ final class CommittedLog {
         machine.initialize(shard, shardCount);
         state = new ShardState(shard, shardCount, machine);
         history = new RecordHistory(shard, new LedgerModel(shard, shardCount), coverage);
+        fences = new FenceModel(coverage);
         recordState();
     }
 
@@ -96,6 +98,10 @@ final class CommittedLog {
 
     RecordHistory getHistory() {
         return history;
+    }
+
+    FenceModel getFences() {
+        return fences;
     }
 
     /** Returns the offset from which every transfer must be credited. */
@@ -188,6 +194,7 @@ final class CommittedLog {
             history.getLedger().refuseClientCreditsFrom(findUpgradeOffset(applied));
         }
         history.addEntry(applied);
+        fences.addEntry(applied);
         recordState();
         if (state.getFormatVersion() == ReplicatedFormat.V1) {
             Release.checkV1Entry(shard, entry);

@@ -1,21 +1,28 @@
 package io.fencelog.simulator;
 
+import io.fencelog.api.ErrorCode;
 import io.fencelog.client.core.ClientCore;
+import io.fencelog.client.core.ClientEpoch;
 import io.fencelog.client.core.ClientOptions;
+import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** Sends, repeats, resolves and looks up payments through two stateless engines. {@link ReplyChecker} checks every reply. */
+/** Sends, repeats, resolves and looks up payments through two engines. These also connect under one client ID, fence each other, and
+ * keep sending in their ended sessions. {@link ReplyChecker} checks every reply. */
 final class KeyedCaller {
     private static final int MAX_UNSETTLED_PAYMENTS = 30;
+    private static final int MAX_SENDERS = 3;
 
     private final SimulationContext context;
     private final SimulatedCluster cluster;
     private final Supplier<ClientOptions> options;
     private final List<ClientProcess> engines = new ArrayList<>();
+    private final List<ClientEpoch> senders = new ArrayList<>();
     private final List<KeyedPayment> payments = new ArrayList<>();
     private int unsettledCount;
 
@@ -31,6 +38,9 @@ final class KeyedCaller {
 
     /** Sends {@code next}, a further request about a payment, or both at once. */
     void runAction(Payment next) {
+        if (context.drawChance(0.05)) {
+            drawEngine().connectClient("keyed-engine", context.drawChance(0.5), this::addSender, failure -> {});
+        }
         if (payments.isEmpty() || (unsettledCount < MAX_UNSETTLED_PAYMENTS && context.drawChance(0.7))) {
             KeyedPayment payment = KeyedPayment.draw(context, next);
             payments.add(payment);
@@ -46,18 +56,36 @@ final class KeyedCaller {
                 case 2 -> payment.createLookup();
                 default -> payment.createAppend();
             };
-            drawEngine().call(payment.payment().shard(), request, reply -> {});
+            sendRequest(payment.payment().shard(), request, reply -> {});
         }
     }
 
     private void sendUntilSettled(KeyedPayment payment) {
-        drawEngine().call(payment.payment().shard(), payment.createAppend(), reply -> {
-            if (reply instanceof Reply.Failure failure && failure.code().isRetriable()) {
+        sendRequest(payment.payment().shard(), payment.createAppend(), reply -> {
+            if (reply instanceof Reply.Failure failure
+                    && (failure.code().isRetriable() || failure.code() == ErrorCode.FENCED)) {
                 sendUntilSettled(payment);
             } else {
                 unsettledCount--;
             }
         });
+    }
+
+    private void sendRequest(int shard, Request request, Consumer<Reply> callback) {
+        senders.removeIf(ClientEpoch::isFenced);
+        if (request instanceof Command.Append append && !senders.isEmpty() && context.drawChance(0.6)) {
+            context.drawElement(senders)
+                    .sendKeyedAppend(shard, append, context.events().getNowMillis(), callback);
+        } else {
+            drawEngine().call(shard, request, callback);
+        }
+    }
+
+    private void addSender(ClientEpoch sender) {
+        senders.add(sender);
+        if (senders.size() > MAX_SENDERS) {
+            senders.remove(0).close(() -> {});
+        }
     }
 
     private ClientCore drawEngine() {

@@ -8,6 +8,9 @@ enum RareState {
     RECORD_BEHIND_FENCE,
     /** A Resolve was sent for an unsettled request, whose record then committed first. */
     RECORD_AHEAD_OF_FENCE,
+    /** A keyed record reached the log after the end of its sender's session. */
+    KEYED_RECORD_BEHIND_FENCE,
+    KEYED_APPEND_FENCED,
     DUPLICATE_RECORD_IN_LOG,
     UNKNOWN_OUTCOME,
     RESEND_AFTER_NEVER,

@@ -15,6 +15,8 @@ import io.fencelog.protocol.Request;
 import io.fencelog.protocol.SessionId;
 import io.fencelog.protocol.codec.MetadataCodec;
 import java.nio.ByteBuffer;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** Checks a node's reply to one call against what was committed between the call's arrival and the reply. */
 final class ReplyChecker {
@@ -81,6 +83,11 @@ final class ReplyChecker {
                         getKeyId().isExpired(log.getState().getKeys().getHorizonMillis()),
                         failure);
             }
+            case FENCED -> {
+                if (call.request() instanceof Command.Append append && append.settlesKey()) {
+                    checkKeyedFence(KeyedBatch.findSender(append), failure);
+                }
+            }
             case OFFSET_TRIMMED -> {
                 if (call.request() instanceof Request.Read read) {
                     coverage.count(RareState.READ_BELOW_TRIM_OFFSET);
@@ -95,6 +102,16 @@ final class ReplyChecker {
                 checkProperty("valid-request-accepted", call.request() instanceof Request.TransferLeader, failure);
             default -> {}
         }
+    }
+
+    /** A deposed leader may know the fence, and lack a later record. */
+    private void checkKeyedFence(@Nullable SessionId sender, Reply.Failure failure) {
+        coverage.count(RareState.KEYED_APPEND_FENCED);
+        OptionalLong fenceOffset =
+                sender == null ? OptionalLong.empty() : log.getFences().findEndOffset(sender);
+        checkProperty("open-session-not-fenced", fenceOffset.isPresent(), failure);
+        long recordOffset = history.findOffset(getKeyId().toRequestId(call.shard()));
+        checkProperty("settled-key-answered", recordOffset < 0 || recordOffset >= fenceOffset.getAsLong(), failure);
     }
 
     private void checkAppend(RecordBatch batch, Reply reply) {
