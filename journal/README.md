@@ -8,6 +8,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Why settling a request takes two fences](term-fence-and-sessions.md)
 - [Idempotency keys and their index](idempotency-keys.md)
 - [Spellings of an idempotency key](key-spellings.md)
+- [A keyed append names its sender](keyed-sender.md)
 - [Delayed changes without a request ID](delayed-changes.md)
 - [A read without a generation](reader-generations.md)
 - [Tables for balances and sessions](state-tables.md)
@@ -17,6 +18,7 @@ Each entry records one design decision: the problem, the options with their numb
 
 - [Bundles and the log cache](bundles.md)
 - [Followers apply off the commit path](follower-apply.md)
+- [Confirmation with fewer hops and rows](cheap-confirmation.md)
 - [The longest wait when a node fails](failover.md)
 - [One health value](health.md)
 - [Slow, cold and silent nodes](slow-nodes.md)
@@ -81,6 +83,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Periodic work on the event loop](loop-stalls.md)
 - [The cost of many shards](idle-shards.md)
 - [Windows in place of refusals](flow-control.md)
+- [A budget that follows throughput](budget-follows-throughput.md)
 - [Sharing a node by cost](share-by-cost.md)
 - [Keeping other paths from delaying commits](side-path-isolation.md)
 - [Large records and pages](large-inputs.md)

@@ -396,6 +396,7 @@ public final class Node {
             reconciler.reconcile();
             leaderPolicy.balance();
             heartbeats.updatePeers();
+            callScheduler.setRoundTripMillis(peers.getMeanRoundTripMillis());
             forwarder.expireCalls();
             clusterClock.compareWithPeers(
                     heartbeats.getPeerIds().stream().filter(peers::isAlive).toList());
@@ -434,6 +435,7 @@ public final class Node {
         do {
             replicas.flush(storage, applySlice::isOver);
         } while (delivery.flush(replicas.isFlushRequested()));
+        followers.startAwaitedTasks();
         hasUnfinishedFlush = applySlice.isOver() || replicas.hasReadBacklog();
         peers.endIteration();
         Replica metadataReplica = replicas.find(ClusterMetadata.METADATA_SHARD);
@@ -477,7 +479,7 @@ public final class Node {
     }
 
     public NodeStatus getStatus() {
-        return statusCollector.collectStatus(delivery.getStatus(), heartbeats.getPeerIds());
+        return statusCollector.collectStatus(delivery.getStatus(), callScheduler.getStatus(), heartbeats.getPeerIds());
     }
 
     private long getQueueDelayMicros() {
@@ -664,6 +666,11 @@ public final class Node {
         @Override
         public void requestApply(Replica replica) {
             followers.add(replica);
+        }
+
+        @Override
+        public void offerToWorkers(Replica replica, boolean isLoopBusy) {
+            followers.offerToWorkers(replica, isLoopBusy);
         }
 
         @Override

@@ -50,7 +50,8 @@ class KeyFilterTest {
 
         assertThat(getIndex().getUsage().runCount()).isGreaterThan(100);
         // The others are false positives.
-        assertThat(IntStream.range(20_000, 21_000).filter(ordinal -> countReads(() -> lookUpKeys(ordinal, ordinal + 1)) == 1))
+        assertThat(IntStream.range(20_000, 21_000)
+                        .filter(ordinal -> countReads(() -> lookUpKeys(ordinal, ordinal + 1)) == 1))
                 .hasSizeGreaterThan(980);
         assertKeys(12_000);
     }

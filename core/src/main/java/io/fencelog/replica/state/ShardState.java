@@ -91,7 +91,7 @@ public final class ShardState {
         versions = new Versions(machine.getSupportedVersion(), this::notifySections);
         position = new LogPosition(versions);
         retention = new Retention(migration.getInitialConsumers());
-        keySection = new KeySection(keys, versions);
+        keySection = new KeySection(keys, versions, position);
         recovery = new RecoverySection(shard != ClusterMetadata.METADATA_SHARD, versions, generations, keys, orphans);
         abandoned = new AbandonedSection(outbox);
         recordApplier = new RecordApplier(machine, versions, position, sessions, keys, messages);
@@ -259,6 +259,11 @@ public final class ShardState {
         return generations.findLoss(session, firstSequence, count);
     }
 
+    /** Returns {@code FENCED} if {@code session} was closed or superseded here, or predates a loss of history; otherwise null. */
+    public Reply.@Nullable Failure findFence(SessionId session) {
+        return getSessions().findFence(session);
+    }
+
     /** Returns why a reader whose last page had {@code generation} cannot continue at {@code offset}, or null. */
     public Reply.@Nullable Failure findOffsetRefusal(long generation, long offset) {
         return generations.findRefusal(generation, offset, position.getEndOffset());
@@ -357,6 +362,11 @@ public final class ShardState {
 
     public long getCaseSensitiveKeyCount() {
         return keySection.getCaseSensitiveKeyCount();
+    }
+
+    /** Returns the end of the records that a format before 5 has applied. */
+    public long getFormat5Offset() {
+        return keySection.getFormat5Offset();
     }
 
     public KeySpellings getKeySpellings() {
