@@ -135,7 +135,7 @@ Each entry says how a bug was found, what caused it, and which test shows the fi
 - [A plain raise of a checkpoint was refused after many consumer names](checkpoint-name-churn.md)
 - [One consumer could take every checkpoint](checkpoint-slots.md)
 - [Partly open: after a recovery, a delayed trim deleted new records, and a delayed checkpoint change undid a later one](delayed-change-after-recovery.md)
-- [Open: a delayed checkpoint raise without a condition replaces a later save](delayed-raise-without-condition.md)
+- [A delayed checkpoint raise without a condition replaced a later save](delayed-raise-without-condition.md)
 - [A queued checkpoint got another call's failure](queued-checkpoint-failure.md)
 - [A checkpoint named ledger-relay was ignored](relay-checkpoint-ignored.md)
 - [Retention deleted records within its limit](retention-interpolation.md)
@@ -319,4 +319,4 @@ Each entry says how a bug was found, what caused it, and which test shows the fi
 ## Tests
 
 - [Two checkers excused exceeded time limits](lenient-time-limits.md)
-- [Open: two of 100,000 seeds fail](two-failing-seeds.md)
+- [Partly open: an upgraded replica discarded the last copy of a key, and a learner stayed empty](two-failing-seeds.md)

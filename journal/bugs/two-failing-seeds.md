@@ -1,7 +1,38 @@
-# Open: two of 100,000 seeds fail
+# Partly open: an upgraded replica discarded the last copy of a key, and a learner stayed empty
 
-A model ran the default seeds 1 to 100,000 on d9ae68b5. All pass but two, which repeat with `TRACE=info simulator/run SEED`. Neither cause is established, no fix was tried, and neither has been shown on real processes.
+A model ran the default seeds 1 to 100,000 on d9ae68b5, and two failed. Both repeat on b744f0d5 with `TRACE=info simulator/run SEED`. Later commits shift the seeds, so each has a directed test.
 
-- **80925** violates `unlink-keeps-a-copy`: node 3 removes a WAL file that holds the only fsynced copy of an acknowledged idempotency key. Within the two seconds before, two of the shard's three replicas had installed snapshots,
-  node 3 had saved two undecided entries to a file, and nodes had been killed. The check stops the run there, so it does not show whether the key is then lost.
-- **63523** violates `replicas-converge`: a shard with one replica moves from node 3 to node 2, whose learner is still empty after 60 s. The leader keeps serving.
+## Seed 80925: a lost key
+
+1. Under replicated format 2, which is release 0.4.0, two of three replicas fsync a key. One crashes before it learns of the commit.
+2. The third installs a snapshot, and has a gap at the key's ordinal. The shard elects a leader in a later term, and trims the record.
+3. The crashed replica returns, and needs a snapshot. One of format 2 does not say which terms committed, and no peer has the entry's digest. So `TailResolver` saved the tail to a file and discarded it. It considered gaps in the records, but not in the keys.
+4. The only node that had applied the key loses its disk. Every absent key of the shard then gets `UNAVAILABLE`, and once an operator accepts the loss, a retry pays again.
+
+Now `TailKeyReceiver` first fetches the ordinals that the tail may have added, and fsyncs them. It asks only for those, so this takes a few round trips, where the replica's whole gap can take hours.
+While a member that may have them is down, the replica keeps its tail and installs nothing, as it already did for records.
+A donor answers although it has no leader, because the election may need this replica. So nothing compares its history with the snapshot's, which matters only if the shard has also forked.
+
+### What no rule can decide
+
+If step 4 precedes step 3, no peer has the ordinal, and the tail is the only trace of the key. The options were:
+
+| Option | Result |
+| --- | --- |
+| Commit the tail if all other members lack the ordinal | A trial did this. It is wrong if the tail was replaced, and 0.4.0 lost the real key on every holder: the replaced request then counts as committed |
+| Commit it only if its IDs lead to the snapshot's hash of all IDs | Still wrong if the next leader gave that ordinal to the same key. That is the usual case, because the caller of an unanswered request resolves or retries it first |
+| Count records, or compare offsets with those of later keys | A session's record can take the offset of a fenced key, and its own offset is trimmed |
+| **With that proof of the IDs, store those keys as lost** | They get `HISTORY_LOST`, and never commit again. All other keys work, without an operator |
+
+The disks of the two histories differ only in hashes over trimmed records, so any rule that returns the verdict in one returns a wrong verdict in the other.
+The proof reads the ID of every later key through the snapshot, 262,144 at a time. It fails if one of them has expired or is lost too. The ordinals then stay a gap, and the operator [abandons](../../docs/idempotency-keys.md#missing-keys) them.
+A `lost-history` file lists the requests in both cases. Snapshots from format 3 on decide every tail, so none of this can happen to a cluster that 1e01aa45 or a later release founded.
+
+`TrimmedTailScenarioTest` has both histories. On processes: `tools/reproductions/run upgrade-with-trimmed-tail-loses-key`, which fails with `--require-verdict`.
+
+## Seed 63523: a learner that stayed empty
+
+A node's last heartbeat to a leader reported a full disk. It then shared no shard with that leader, and sent no more. Later it became the leader's learner. An empty learner has no membership,
+and the leader was being drained, so it was not in the placement either. The learner sent it no heartbeat, and the leader paused it for good.
+
+A node now also sends heartbeats to the leader of each of its replicas. `FormerlyFullLearnerScenarioTest` fails without that.

@@ -11,7 +11,7 @@ public sealed interface ChunkRequest extends BackupRequest.OfGeneration {
     /** Requests whole pages of a snapshot file. Position 0 leases a snapshot at {@code minIndex} or later, which may have to be written. */
     record FetchSnapshot(long generation, long minIndex, long leaseId, long position) implements ChunkRequest {}
 
-    /** Requests checksummed entries of the key index. */
+    /** Requests checksummed entries of the key index. With {@link Generation#UNSPECIFIED}, the receiver checks the term of each chunk. */
     record FetchKeys(long generation, KeyCursor cursor) implements ChunkRequest {}
 
     /**

@@ -20,6 +20,7 @@ public final class DigestSurvey {
 
     private final ReplicaContext context;
     private final RaftLog log;
+    private final SortedSet<Integer> peerIds = new TreeSet<>();
     private final List<PendingDigest> unanswered = new ArrayList<>();
     private final List<DigestReply> replies = new ArrayList<>();
     private final long startMillis;
@@ -36,15 +37,26 @@ public final class DigestSurvey {
         startMillis = context.getNowMillis();
         replies.add(donorReply);
         ClusterMetadata metadata = context.host().getMetadata();
-        SortedSet<Integer> peerIds = new TreeSet<>(membership.getMembers());
+        peerIds.addAll(membership.getMembers());
         peerIds.addAll(metadata.getPlacement(replica.getShard()));
+        peerIds.removeIf(peerId ->
+                peerId == context.raft().nodeId() || metadata.findNode(peerId).isEmpty());
+        peerIds.add(donorFetch.peerId);
         for (int peerId : peerIds) {
-            if (peerId != donorFetch.peerId
-                    && peerId != context.raft().nodeId()
-                    && metadata.findNode(peerId).isPresent()) {
+            if (peerId != donorFetch.peerId) {
                 unanswered.add(new PendingDigest(replica, context, peerId, index, false));
             }
         }
+    }
+
+    /** Returns the nodes that this survey asks, the donor included. */
+    public SortedSet<Integer> getPeerIds() {
+        return peerIds;
+    }
+
+    /** Returns whether every member has answered. */
+    public boolean hasAllAnswers() {
+        return unanswered.isEmpty();
     }
 
     public void sendIfDue() {

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Finds the idempotency keys that a log entry settles. */
 public final class LoggedKeys {
@@ -48,10 +49,19 @@ public final class LoggedKeys {
 
     /** Passes on the ID of each key that {@code entry} may have settled. That of a record is the one that its retry has today. */
     public static void visitIds(LogEntry entry, Consumer<KeyId> visitor) {
+        visitIds(entry, batch -> KeyedBatch.decodeKey(batch).getId(), visitor);
+    }
+
+    /** Like {@link #visitIds}, with the ID under which applying {@code entry} stores each record. */
+    public static void visitStoredIds(LogEntry entry, Consumer<KeyId> visitor) {
+        visitIds(entry, KeyId::of, visitor);
+    }
+
+    private static void visitIds(LogEntry entry, Function<RecordBatch, KeyId> idFunction, Consumer<KeyId> visitor) {
         RecordBatch batch = new RecordBatch();
         for (CommandCursor commands = new CommandCursor(entry); commands.next(); ) {
             if (wrapKeyedBatch(commands, batch) && batch.next()) {
-                visitor.accept(KeyedBatch.decodeKey(batch).getId());
+                visitor.accept(idFunction.apply(batch));
             } else {
                 visitControlVerdict(commands, (id, verdict) -> visitor.accept(id));
             }

@@ -276,6 +276,11 @@ public final class ChunkDonor {
                 && isCurrent
                 && fetch.generation() == getKeyGeneration(read)) {
             readKeys(fetch, read);
+        } else if (read.request instanceof FetchKeys fetch
+                && fetch.generation() == Generation.UNSPECIFIED
+                && read.receiverId != BACKUP_RECEIVER_ID
+                && !replica.isAwaitingGeneration()) {
+            readTailKeys(fetch, read);
         } else if (read.request instanceof FetchKeys fetch && read.receiverId != BACKUP_RECEIVER_ID) {
             readSharedKeys(fetch, read);
         } else if (read.request instanceof ChunkRequest.FetchTerms && read.receiverId != BACKUP_RECEIVER_ID) {
@@ -320,10 +325,23 @@ public final class ChunkDonor {
         }
     }
 
+    /** Answers a {@link TailKeyReceiver}. A replica that has applied its committed entries also denies having any later key. */
+    private void readTailKeys(FetchKeys fetch, Read read) {
+        List<KeyCursor> missingRanges = new ArrayList<>(store.getKeyIndex().getGaps());
+        if (replica.getAppliedIndex() == replica.getRaft().getLog().getCommitIndex()) {
+            missingRanges.add(new KeyCursor(store.getKeyIndex().findEndOrdinal(), Long.MAX_VALUE, KeyId.MIN));
+        }
+        readKeys(fetch, read, missingRanges);
+    }
+
     private void readKeys(FetchKeys fetch, Read read) {
+        readKeys(fetch, read, store.getKeyIndex().getGaps());
+    }
+
+    private void readKeys(FetchKeys fetch, Read read, List<KeyCursor> missingRanges) {
         long appliedIndex = replica.getAppliedIndex();
         // An empty chunk denies having the keys, but an export is also empty while they are in memory or not applied.
-        boolean lacksKeys = fetch.cursor().isCoveredBy(store.getKeyIndex().getGaps());
+        boolean lacksKeys = fetch.cursor().isCoveredBy(missingRanges);
         store.getKeyIndex()
                 .getTransfer()
                 .exportChunk(

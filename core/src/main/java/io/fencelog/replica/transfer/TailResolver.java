@@ -5,6 +5,7 @@ import io.fencelog.protocol.CommandCursor;
 import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.EntryDigest;
 import io.fencelog.protocol.Generation;
+import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.Membership;
 import io.fencelog.raft.RaftLog;
@@ -13,8 +14,11 @@ import io.fencelog.replica.core.ReplicaCore;
 import io.fencelog.replica.fork.DigestSurvey;
 import io.fencelog.replica.fork.PendingDigest;
 import io.fencelog.replica.fork.TailSaver;
+import io.fencelog.replica.history.LoggedKeys;
 import io.fencelog.replica.state.CommittedTerms;
 import io.fencelog.replica.state.ShardState;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The snapshot's {@link CommittedTerms} decide. Entries that precede that table are compared with the donor's, or
  * else with those of any other member. If all members lack a retained entry, this replica is the rest of the majority that
- * stored it, and commits its entries if they pass a {@link GapCheck}. Entries that remain undecided are saved to a file.
+ * stored it, and commits its entries if they pass a {@link GapCheck}. Entries that remain undecided are saved to a file,
+ * and a {@link TailKeyReceiver} first stores the keys that they may have added.
  */
 final class TailResolver {
     /** An incomplete survey is then repeated, because its answers may have changed. */
@@ -46,9 +51,17 @@ final class TailResolver {
     private @Nullable PendingDigest pending;
     private @Nullable DigestSurvey survey;
     private @Nullable GapCheck gapCheck;
+    private @Nullable TailKeyReceiver keyReceiver;
+
+    /** The last survey that has ended without a digest. It holds while the log has {@link #surveyedRange}. */
+    private @Nullable DigestSurvey finishedSurvey;
+
+    private @Nullable TailRange surveyedRange;
 
     /** Set from the end of a survey that decided nothing until the entries are saved. */
     private boolean saveDue;
+
+    private record TailRange(long commitIndex, EntryDigest lastDigest, long lastIndex) {}
 
     TailResolver(
             ReplicaCore replica,
@@ -83,6 +96,10 @@ final class TailResolver {
         }
         gapCheck = null;
         commitThrough(findLastIndex(terms::isCommitted));
+        if (finishedSurvey != null && !getTailRange().equals(surveyedRange)) {
+            // Applying an entry deletes the keys that were stored for this tail.
+            restartSearch();
+        }
         long commitIndex = log.getCommitIndex();
         if (hasReusedTermAfter(commitIndex)) {
             return saver.trySaveForkedEntries(commitIndex + 1);
@@ -91,6 +108,9 @@ final class TailResolver {
         if (undecidedIndex <= commitIndex) {
             return findLastIndex(this::precedesGeneration) == commitIndex
                     || saver.trySaveForkedEntries(commitIndex + 1);
+        }
+        if (saveDue && finishedSurvey != null && !tryStoreKeys(finishedSurvey, undecidedIndex)) {
+            return false;
         }
         if (saveDue) {
             saveDue = !saver.trySaveEntries(commitIndex + 1, undecidedIndex, "no peer can tell whether they committed");
@@ -135,6 +155,9 @@ final class TailResolver {
     void onHistoryReply(CatchUpMessage.ChunkReply reply) {
         if (gapCheck != null) {
             gapCheck.onReply(reply);
+        }
+        if (keyReceiver != null) {
+            keyReceiver.onReply(reply);
         }
     }
 
@@ -184,6 +207,9 @@ final class TailResolver {
             // A machine need not support two open snapshots.
             return false;
         }
+        finishedSurvey = current;
+        surveyedRange = getTailRange();
+        keyReceiver = null;
         saveDue = gap == null;
         if (gap != null) {
             gapCheck = new GapCheck(
@@ -196,6 +222,38 @@ final class TailResolver {
                     Math.min(gap.gapToIndex(), findLastUndecidedIndex()));
         }
         return true;
+    }
+
+    /** A replica that awaits a generation may hold a lost history, whose ordinals are those of other keys. */
+    private boolean tryStoreKeys(DigestSurvey finished, long undecidedIndex) {
+        if (replica.isAwaitingGeneration()) {
+            return true;
+        }
+        if (keyReceiver == null) {
+            if (replica.getAppliedIndex() < log.getCommitIndex()) {
+                return false;
+            }
+            List<KeyId> ids = new ArrayList<>();
+            log.getEntries(log.getCommitIndex(), undecidedIndex, Long.MAX_VALUE)
+                    .forEach(entry -> LoggedKeys.visitStoredIds(entry, ids::add));
+            keyReceiver = new TailKeyReceiver(replica, catchUp, context, finished, snapshotState.getKeys(), ids);
+        }
+        TailKeyReceiver.Outcome outcome = keyReceiver.advanceFetch();
+        if (outcome == TailKeyReceiver.Outcome.INCONCLUSIVE) {
+            restartSearch();
+        }
+        return outcome == TailKeyReceiver.Outcome.FINISHED;
+    }
+
+    private void restartSearch() {
+        finishedSurvey = null;
+        keyReceiver = null;
+        firstDiscardable = null;
+        saveDue = false;
+    }
+
+    private TailRange getTailRange() {
+        return new TailRange(log.getCommitIndex(), log.getDigest(log.getLastIndex()), log.getLastIndex());
     }
 
     private boolean tryFinishGapCheck(GapCheck check) {

@@ -35,6 +35,9 @@ public final class KeyIndex {
     private long snapshotKeyCount;
     private long horizonMillis;
 
+    /** Not 0 while a run or a job of {@link #storeKeysAhead} may exist. */
+    private long aheadEndOrdinal;
+
     /** Valid while {@link #gapsVersion} is that of the runs. */
     private List<KeyCursor> gaps = List.of();
 
@@ -72,6 +75,7 @@ public final class KeyIndex {
 
     /** Adds the key with the next ordinal. Every later lookup finds it. */
     public void addKey(KeyId id, KeyLookup.Settled verdict) {
+        deleteKeysAhead();
         if (!tables.addEntry(keyCount++, id, verdict)) {
             return;
         }
@@ -88,9 +92,37 @@ public final class KeyIndex {
 
     /** Continues from a peer's snapshot with {@code newKeyCount} keys. Those that this index lacks become a gap. */
     public void skipTo(long newKeyCount) {
+        if (aheadEndOrdinal > newKeyCount) {
+            deleteKeysAhead();
+        }
+        aheadEndOrdinal = 0;
         tables.startFlush();
         keyCount = newKeyCount;
         gapsVersion = -1;
+    }
+
+    /**
+     * Stores committed keys that start at the key count, for a following {@link #skipTo}. {@link #addKey} and a restart delete them,
+     * since the log then supplies those ordinals. {@code callback} receives whether they are durable.
+     */
+    public void storeKeysAhead(KeyChunk chunk, Consumer<Boolean> callback) {
+        aheadEndOrdinal = Math.max(aheadEndOrdinal, chunk.start().endOrdinal());
+        runs.startJob(keyCount, chunk.start().endOrdinal(), 0)
+                .runStep(
+                        writer -> KeyTransfer.writeChunk(chunk, writer),
+                        progress -> callback.accept(progress == RunJob.Progress.PUBLISHED));
+    }
+
+    /** Returns the key count, or the end of the keys that are stored ahead of it. */
+    public long findEndOrdinal() {
+        return runs.findUncoveredOrdinal(keyCount);
+    }
+
+    private void deleteKeysAhead() {
+        if (aheadEndOrdinal != 0) {
+            aheadEndOrdinal = 0;
+            runs.deleteRunsFrom(keyCount);
+        }
     }
 
     /** Takes an applied horizon, below which keys may be dropped. */

@@ -193,7 +193,7 @@ public final class KeyTransfer {
                                 gap.fromOrdinal() <= range.fromOrdinal() && range.endOrdinal() <= gap.endOrdinal());
     }
 
-    private static boolean writeChunk(KeyChunk chunk, RunWriter writer) throws IOException {
+    static boolean writeChunk(KeyChunk chunk, RunWriter writer) throws IOException {
         writer.raiseHorizon(chunk.horizonMillis());
         if (chunk.hasAbandonedKeys()) {
             writer.markAbandonedKeys();

@@ -12,9 +12,10 @@ import org.slf4j.LoggerFactory;
 final class RunJob {
     private static final Logger LOGGER = LoggerFactory.getLogger(RunJob.class);
 
+    final long fromOrdinal;
+
     private final KeyIndexes node;
     private final RunSet runs;
-    private final long fromOrdinal;
     private final long endOrdinal;
     private final long retainableFilterBytes;
     private boolean isCancelled;

@@ -96,6 +96,18 @@ final class RunSet {
         }
     }
 
+    /** Deletes the runs, and cancels the jobs, that start at or after {@code ordinal}. */
+    void deleteRunsFrom(long ordinal) {
+        List.copyOf(jobs).stream().filter(job -> job.fromOrdinal >= ordinal).forEach(RunJob::cancel);
+        for (KeyRun run : List.copyOf(runs)) {
+            if (run.fromOrdinal >= ordinal) {
+                runs.remove(run);
+                searcher.closeFile(run, () -> context.deleter.deleteLater(run.name));
+            }
+        }
+        version++;
+    }
+
     List<KeyRun> getRuns() {
         return runs;
     }
