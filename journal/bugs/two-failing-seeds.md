@@ -9,13 +9,19 @@ A model ran the default seeds 1 to 100,000 on d9ae68b5, and two failed. Both rep
 3. The crashed replica returns, and needs a snapshot. One of format 2 does not say which terms committed, and no peer has the entry's digest. So `TailResolver` saved the tail to a file and discarded it. It considered gaps in the records, but not in the keys.
 4. The only node that had applied the key loses its disk. Every absent key of the shard then gets `UNAVAILABLE`, and once an operator accepts the loss, a retry pays again.
 
-Now `TailKeyReceiver` first fetches the ordinals that the tail may have added, and fsyncs them. It asks only for those, so this takes a few round trips, where the replica's whole gap can take hours.
+Two changes fix that.
+
+**A peer's terms decide the tail.** Each replica knows the last committed index of every term since the snapshot that it loaded, although format 2 does not store that table. A digest's reply now names the term, and a match commits the tail with its true verdicts.
+This alone makes the seed pass, on the commit that only split the packages of b744f0d5. It helps only while some peer has loaded a snapshot from the tail's term or earlier.
+
+**Otherwise `TailKeyReceiver` first fetches the ordinals that the tail may have added**, and fsyncs them. It asks only for those, so this takes a few round trips, where the replica's whole gap can take hours.
 While a member that may have them is down, the replica keeps its tail and installs nothing, as it already did for records.
 A donor answers although it has no leader, because the election may need this replica. So nothing compares its history with the snapshot's, which matters only if the shard has also forked.
+This was built first, and did not pass the seed, which drops every chunk of keys until the disk is lost. A wrong guess was that the bulk connection was cut; another connection changed nothing.
 
 ### What no rule can decide
 
-If step 4 precedes step 3, no peer has the ordinal, and the tail is the only trace of the key. The options were:
+If step 4 precedes that fetch, and every peer has loaded a later snapshot, the tail is the only trace of the key. The options were:
 
 | Option | Result |
 | --- | --- |

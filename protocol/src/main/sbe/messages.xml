@@ -442,5 +442,6 @@
     <field name="gapEndOffset" id="23" type="int64"/>
     <field name="hasAllKeys" id="20" type="flag"/>
     <field name="hasAbandonedData" id="25" type="flag"/>
+    <field name="committedTerm" id="26" type="int64"/>
   </sbe:message>
 </sbe:messageSchema>

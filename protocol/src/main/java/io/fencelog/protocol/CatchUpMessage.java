@@ -40,6 +40,7 @@ public sealed interface CatchUpMessage extends PeerMessage {
      *
      * @param gapToIndex the last index of the sender's gap that contains the fetched index, or 0 without such a gap
      * @param gapEndOffset the offset after that gap
+     * @param committedTerm the lowest term in which the sender knows of a committed entry at or after the fetched index, or 0
      */
-    record LogExtent(long lastIndex, long commitIndex, long gapToIndex, long gapEndOffset) {}
+    record LogExtent(long lastIndex, long commitIndex, long gapToIndex, long gapEndOffset, long committedTerm) {}
 }

@@ -85,7 +85,7 @@ class UpgradedTailScenarioTest extends KeyScenario {
         events.runFor(100);
         long staleIndex = getLog(1).getDurableIndex();
         assertThat(staleIndex).isGreaterThan(getLog(2).getLastIndex());
-        LogExtent gap = new LogExtent(Long.MAX_VALUE, Long.MAX_VALUE, staleIndex, getEndOffset() + 1);
+        LogExtent gap = new LogExtent(Long.MAX_VALUE, Long.MAX_VALUE, staleIndex, getEndOffset() + 1, 0);
         crashNodes(List.of(1));
         loss.heal();
         commitPayments(OVERFLOW_PAYMENT_COUNT);

@@ -102,7 +102,7 @@ final class StartupDonor {
                         false,
                         true,
                         digest,
-                        new CatchUpMessage.LogExtent(log.getLastIndex(), log.syncedIndex(), 0, 0)));
+                        new CatchUpMessage.LogExtent(log.getLastIndex(), log.syncedIndex(), 0, 0, 0)));
     }
 
     /** Manifests before format 5 have no digest. No term begins with commands, so such an entry has the term of its predecessor. */

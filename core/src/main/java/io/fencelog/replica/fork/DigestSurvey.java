@@ -89,6 +89,11 @@ public final class DigestSurvey {
                 .filter(extent -> extent.gapToIndex() > 0);
     }
 
+    /** Returns whether a member knows that an entry of {@code term} committed at or after the index (Raft section 5.3). */
+    public boolean hasCommittedTerm(long term) {
+        return replies.stream().anyMatch(reply -> reply.extent().committedTerm() == term);
+    }
+
     /** Returns whether a member has an uncommitted entry at the index, in a log that is more up to date than this replica's. */
     public boolean hasLaterTail() {
         return replies.stream()

@@ -69,7 +69,11 @@ public final class EntryDigests {
                 .findFirst()
                 .orElse(new HistoryGap(0, 0, 0, 0));
         return new CatchUpMessage.LogExtent(
-                replica.getRaft().getLog().getLastIndex(), commitIndex, gap.toIndex(), gap.endOffset());
+                replica.getRaft().getLog().getLastIndex(),
+                commitIndex,
+                gap.toIndex(),
+                gap.endOffset(),
+                replica.getState().getTerms().findFirstTermFrom(index));
     }
 
     /** Does not call {@code callback} if too many reads are pending. */

@@ -94,6 +94,13 @@ public final class CommittedTerms {
         return lastIndexes.getLong(row >= 0 ? row : Math.max(0, -row - 2));
     }
 
+    /** Returns the lowest term of this table with an entry at or after {@code index}, or 0. */
+    public long findFirstTermFrom(long index) {
+        int match = Collections.binarySearch(lastIndexes, index);
+        int row = match >= 0 ? match : -match - 1;
+        return row < terms.size() ? terms.getLong(row) : 0;
+    }
+
     /** Returns whether an entry of {@code term} committed after {@code index}. */
     public boolean hasTermAfter(long index, long term) {
         int row = Collections.binarySearch(terms, term);

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * majority that acknowledged them, and the snapshot holds neither their records nor their keys.
  *
  * <p>The snapshot's {@link CommittedTerms} decide. Entries that precede that table are compared with the donor's, or
- * else with those of any other member. If all members lack a retained entry, this replica is the rest of the majority that
+ * else with those of any other member, or with a member's longer table. If all members lack a retained entry, this replica is the rest of the majority that
  * stored it, and commits its entries if they pass a {@link GapCheck}. Entries that remain undecided are saved to a file,
  * and a {@link TailKeyReceiver} first stores the keys that they may have added.
  */
@@ -199,6 +199,11 @@ final class TailResolver {
             return current.getAgeMillis() >= SURVEY_EXPIRY_MILLIS;
         }
         CatchUpMessage.LogExtent gap = current.findCommonGap().orElse(null);
+        if (gap == null && current.hasCommittedTerm(log.getEntry(current.index).term())) {
+            // That member's table of terms begins before the snapshot's.
+            commitThrough(current.index);
+            return true;
+        }
         if (gap != null && current.hasLaterTail()) {
             // That member decides first, and can then answer with a digest.
             return current.getAgeMillis() >= PendingDigest.RESEND_MILLIS;

@@ -67,7 +67,8 @@ final class CatchUpCodec {
                     .lastIndex(digestReply.extent().lastIndex())
                     .commitIndex(digestReply.extent().commitIndex())
                     .gapToIndex(digestReply.extent().gapToIndex())
-                    .gapEndOffset(digestReply.extent().gapEndOffset());
+                    .gapEndOffset(digestReply.extent().gapEndOffset())
+                    .committedTerm(digestReply.extent().committedTerm());
         } else {
             throw new IllegalArgumentException("no wire format for " + message.getClass());
         }
@@ -112,7 +113,11 @@ final class CatchUpCodec {
                         fields.hasAbandonedData() != 0,
                         new EntryDigest(fields.entryTerm(), fields.entryChecksum()),
                         new CatchUpMessage.LogExtent(
-                                fields.lastIndex(), fields.commitIndex(), fields.gapToIndex(), fields.gapEndOffset()));
+                                fields.lastIndex(),
+                                fields.commitIndex(),
+                                fields.gapToIndex(),
+                                fields.gapEndOffset(),
+                                fields.committedTerm()));
             }
             default -> throw input.createUnknownTemplateError("CatchUpMessage");
         };
