@@ -64,12 +64,12 @@ class UpgradeCheck:
 
     def start_java(self, library: Path, log_name: str, *arguments: object) -> subprocess.Popen[str]:
         command = [JAVA, "-Xmx256m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Dfencelog.log.level=info"]
-        command += ["-cp", f"{library}/*"]
+        return self.start_process(log_name, *command, "-cp", f"{library}/*", *arguments)
+
+    def start_process(self, log_name: str, *command: object) -> subprocess.Popen[str]:
         with open(self.directory / f"{log_name}.log", "a") as log_file:
             output = subprocess.PIPE if log_name.startswith(("engine", "command")) else log_file
-            process = subprocess.Popen(
-                [*command, *map(str, arguments)], stdin=subprocess.PIPE, stdout=output, stderr=log_file, text=True
-            )
+            process = subprocess.Popen(list(map(str, command)), stdin=subprocess.PIPE, stdout=output, stderr=log_file, text=True)
         self.resources.callback(process.wait)
         self.resources.callback(process.kill)
         return process
@@ -157,6 +157,9 @@ class UpgradeCheck:
         if keeps_clients:
             source_file = Path(__file__).with_name("KeyedEngine.java")
             self.engines.append(self.start_java(previous, "engine-keyed", source_file, self.servers, "engine-keyed", 9000))
+            http_ports = [ports["httpPort"] for ports in self.ports.values()]
+            http_engine = Path(__file__).with_name("http_engine.py")
+            self.engines.append(self.start_process("engine-http", sys.executable, http_engine, 9500, *http_ports))
         self.wait_for_payments()
         self.stop_nodes(NODE_IDS)
         if not keeps_clients:
