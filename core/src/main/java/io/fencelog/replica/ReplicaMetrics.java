@@ -2,6 +2,7 @@ package io.fencelog.replica;
 
 import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.Request;
 
 /** Receives the events that a node counts. Called on the event loop, so no method may block. */
 public interface ReplicaMetrics {
@@ -20,6 +21,11 @@ public interface ReplicaMetrics {
 
     /** Records the time from a leader's proposal of one entry to its application. */
     void recordCommitLatency(long nanos);
+
+    /** Starts a timer if {@code request}, which may be invalid, is one of the sampled appends. */
+    default StageTimer startTimer(Request request) {
+        return StageTimer.NONE;
+    }
 
     /** What is counted. */
     enum Event {

@@ -138,6 +138,7 @@ public final class FencelogServer implements AutoCloseable {
                 auditLog,
                 BackgroundThreads.awaitResult(loop),
                 ApplyPool.create(threads, Runtime.getRuntime().availableProcessors()));
+        metrics.setLoopTimes(loop.join().getTimes());
         CompletableFuture<HttpListener> http =
                 threads.startStep("start-http", () -> HttpListener.start(runtime, metrics));
         resources.push(() -> closeIfStarted(http));

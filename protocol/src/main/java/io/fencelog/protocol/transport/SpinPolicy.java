@@ -1,5 +1,6 @@
 package io.fencelog.protocol.transport;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -22,12 +23,18 @@ public final class SpinPolicy {
     private final boolean isForced = Boolean.getBoolean("fencelog.busyPoll");
 
     private volatile BooleanSupplier hasOwnProcessor = () -> false;
+    private final AtomicLong spinNanos = new AtomicLong();
     private long iterationStartNanos;
     private long averagePeriodNanos = MAX_SPIN_NANOS;
 
     /** Allows polling while {@code condition} holds. Called from any thread. */
     public void allowPollingWhile(BooleanSupplier condition) {
         hasOwnProcessor = condition;
+    }
+
+    /** Returns the total duration of the polls that found no work. Called from any thread. */
+    public long getSpinNanos() {
+        return spinNanos.get();
     }
 
     /** Calls {@code poller} until it finds work. Returns false if the loop should sleep instead. */
@@ -39,8 +46,11 @@ public final class SpinPolicy {
         if (averagePeriodNanos >= BUSY_PERIOD_NANOS || !(isForced || hasOwnProcessor.getAsBoolean())) {
             return false;
         }
+        long initialSpinNanos = spinNanos.getPlain();
         while (!poller.getAsBoolean()) {
-            if (System.nanoTime() - startNanos >= MAX_SPIN_NANOS) {
+            long elapsedNanos = System.nanoTime() - startNanos;
+            spinNanos.setOpaque(initialSpinNanos + elapsedNanos);
+            if (elapsedNanos >= MAX_SPIN_NANOS) {
                 return false;
             }
             yieldProcessor();

@@ -2,6 +2,7 @@ package io.fencelog.server.metrics;
 
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -12,7 +13,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
  */
 final class LatencyHistogram {
     private static final double NANOS_PER_SECOND = 1e9;
-    private static final double[] UPPER_BOUNDS_SECONDS = {
+    private static final double[] DEFAULT_BOUNDS_SECONDS = {
         0.0001,
         0.00025,
         0.0005,
@@ -31,29 +32,49 @@ final class LatencyHistogram {
         Double.POSITIVE_INFINITY
     };
 
-    private final AtomicLongArray bucketCounts = new AtomicLongArray(UPPER_BOUNDS_SECONDS.length);
+    private final double[] upperBoundsSeconds;
+    private final AtomicLongArray bucketCounts;
     private final AtomicLong totalNanos = new AtomicLong();
 
+    LatencyHistogram() {
+        this(DEFAULT_BOUNDS_SECONDS);
+    }
+
+    /** The last bound must be infinite. */
+    LatencyHistogram(double[] upperBoundsSeconds) {
+        this.upperBoundsSeconds = upperBoundsSeconds;
+        bucketCounts = new AtomicLongArray(upperBoundsSeconds.length);
+    }
+
     void record(long nanos) {
+        record(nanos, 1);
+    }
+
+    void record(long nanos, int count) {
         double seconds = nanos / NANOS_PER_SECOND;
         int bucket = 0;
-        while (seconds > UPPER_BOUNDS_SECONDS[bucket]) {
+        while (seconds > upperBoundsSeconds[bucket]) {
             bucket++;
         }
-        bucketCounts.incrementAndGet(bucket);
-        totalNanos.addAndGet(nanos);
+        bucketCounts.addAndGet(bucket, count);
+        totalNanos.addAndGet(nanos * count);
     }
 
     HistogramSnapshot createSnapshot(String name, String help) {
-        long[] counts = new long[bucketCounts.length()];
-        Arrays.setAll(counts, bucketCounts::get);
         return HistogramSnapshot.builder()
                 .name(name)
                 .help(help)
-                .dataPoint(HistogramSnapshot.HistogramDataPointSnapshot.builder()
-                        .classicHistogramBuckets(ClassicHistogramBuckets.of(UPPER_BOUNDS_SECONDS, counts))
-                        .sum(totalNanos.get() / NANOS_PER_SECOND)
-                        .build())
+                .dataPoint(createDataPoint(Labels.EMPTY))
+                .build();
+    }
+
+    HistogramSnapshot.HistogramDataPointSnapshot createDataPoint(Labels labels) {
+        long[] counts = new long[bucketCounts.length()];
+        Arrays.setAll(counts, bucketCounts::get);
+        return HistogramSnapshot.HistogramDataPointSnapshot.builder()
+                .labels(labels)
+                .classicHistogramBuckets(ClassicHistogramBuckets.of(upperBoundsSeconds, counts))
+                .sum(totalNanos.get() / NANOS_PER_SECOND)
                 .build();
     }
 }

@@ -59,6 +59,7 @@ public final class MetricsExporter {
                 DISK_SAMPLE_INTERVAL_SECONDS,
                 TimeUnit.SECONDS);
         registry.register(new NodeCollector(service, metrics, diskSpace));
+        registry.register(metrics.getTimeBreakdown());
         // JvmThreadsMetrics is left out: its deadlock detection stops every thread at a safepoint.
         JvmMemoryMetrics.builder().register(registry);
         JvmBufferPoolMetrics.builder().register(registry);

@@ -1,16 +1,20 @@
 package io.fencelog.server.metrics;
 
+import io.fencelog.protocol.Request;
 import io.fencelog.replica.ReplicaMetrics;
+import io.fencelog.replica.StageTimer;
+import io.fencelog.server.net.LoopTimes;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLongArray;
 
-/** The counters and histograms of one node. Thread-safe; recording takes no lock and allocates nothing. */
+/** The counters and histograms of one node. Thread-safe; recording takes no lock, and allocates only the timers of sampled appends. */
 @SuppressWarnings("EnumOrdinal") // Ordinals index an array in memory only.
 public final class NodeMetrics implements ReplicaMetrics {
     private final AtomicLongArray eventCounts = new AtomicLongArray(Event.values().length);
     private final LatencyHistogram commitLatency = new LatencyHistogram();
     private final LatencyHistogram syncLatency = new LatencyHistogram();
+    private final TimeBreakdownCollector timeBreakdown = new TimeBreakdownCollector();
 
     @Override
     public void count(Event event, long amount) {
@@ -20,6 +24,15 @@ public final class NodeMetrics implements ReplicaMetrics {
     @Override
     public void recordCommitLatency(long nanos) {
         commitLatency.record(nanos);
+    }
+
+    @Override
+    public StageTimer startTimer(Request request) {
+        return timeBreakdown.startTimer(request);
+    }
+
+    public void setLoopTimes(LoopTimes loopTimes) {
+        timeBreakdown.setLoopTimes(loopTimes);
     }
 
     /** Records the duration of one durable write to the write-ahead log. */
@@ -34,6 +47,10 @@ public final class NodeMetrics implements ReplicaMetrics {
             counts.put(event, eventCounts.get(event.ordinal()));
         }
         return counts;
+    }
+
+    TimeBreakdownCollector getTimeBreakdown() {
+        return timeBreakdown;
     }
 
     LatencyHistogram getCommitLatency() {

@@ -26,6 +26,7 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
     private Runnable nodeFlush = () -> {};
     private Runnable deferredWork = () -> {};
     private final SpinPolicy spinPolicy = new SpinPolicy();
+    private final LoopTimes times = new LoopTimes(spinPolicy);
     private boolean polling;
     private volatile boolean halted;
 
@@ -89,6 +90,10 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
         fatalErrorHandler.accept(cause);
     }
 
+    public LoopTimes getTimes() {
+        return times;
+    }
+
     public boolean isHalted() {
         return halted;
     }
@@ -101,6 +106,12 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
 
     void scheduleFlush(Connection connection) {
         connectionsToFlush.add(connection);
+    }
+
+    @Override
+    protected void run() {
+        times.attachThread();
+        super.run();
     }
 
     @Override
@@ -123,12 +134,18 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
 
     private void flushIteration() {
         nodeFlush.run();
-        while (!connectionsToFlush.isEmpty()) {
-            connectionsToFlush.remove().flush();
+        if (!connectionsToFlush.isEmpty()) {
+            times.runFlush(this::flushConnections);
         }
         deferredWork.run();
         if (!connectionsToFlush.isEmpty()) {
             executeGuarded(() -> {});
+        }
+    }
+
+    private void flushConnections() {
+        while (!connectionsToFlush.isEmpty()) {
+            connectionsToFlush.remove().flush();
         }
     }
 
