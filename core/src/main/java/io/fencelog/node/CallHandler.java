@@ -15,6 +15,7 @@ import io.fencelog.protocol.TrafficClass;
 import io.fencelog.replica.PeerNetwork;
 import io.fencelog.replica.Replica;
 import io.fencelog.replica.ReplicaMetrics;
+import io.fencelog.replica.StageTimer;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -143,6 +144,11 @@ final class CallHandler {
         @Override
         public void sendReply(Message.Call call, Reply reply) {
             connection.send(finishCall(call, reply));
+        }
+
+        @Override
+        public StageTimer startTimer(Request request) {
+            return metrics.startTimer(request);
         }
 
         @Override

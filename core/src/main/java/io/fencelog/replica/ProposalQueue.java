@@ -73,7 +73,12 @@ final class ProposalQueue {
 
     /** {@code bytes} is the heap that the command is expected to need: for its body or, if they are larger, its results. */
     private record Proposal(
-            EncodedCommand command, int recordCount, int bytes, long arrivalNanos, Completion completion) {}
+            EncodedCommand command,
+            int recordCount,
+            int bytes,
+            long arrivalNanos,
+            StageTimer timer,
+            Completion completion) {}
 
     /** The size of the message commands in the entry at {@code index}. */
     private record MessageShare(long index, int bytes) {}
@@ -125,8 +130,13 @@ final class ProposalQueue {
                 : 0;
         int bytes = Math.max(
                 encoded.body().length, recordCount == 0 ? MIN_CONTROL_BYTES : recordCount * resultBytesPerRecord);
-        Proposal proposal =
-                new Proposal(encoded, recordCount, bytes, context.time().getMonotonicNanos(), completion);
+        Proposal proposal = new Proposal(
+                encoded,
+                recordCount,
+                bytes,
+                context.time().getMonotonicNanos(),
+                context.metrics().startTimer(command),
+                completion);
         context.admission().addUncommittedBytes(proposal.bytes());
         queued.add(proposal);
         queuedBytes += proposal.bytes();
@@ -211,6 +221,7 @@ final class ProposalQueue {
             recordCount += proposal.recordCount();
             bytes += proposal.bytes();
             commands.add(proposal.command());
+            proposal.timer().endStage(StageTimer.Stage.PROPOSAL);
             proposed.add(proposal);
         }
         int messageBytes = messages.remaining();
@@ -249,6 +260,7 @@ final class ProposalQueue {
         int resultIndex = 0;
         for (Reply reply : replies) {
             Proposal proposal = proposed.remove();
+            proposal.timer().endStage(StageTimer.Stage.REPLICATION);
             resultIndex = reply instanceof Reply.Applied applied
                     ? resultIndex + applied.results().length
                     : reportAppliedRecords(proposal, entry.results(), resultIndex);

@@ -343,11 +343,13 @@ public final class Replica {
                                     + " have different states, and no majority decides; restart the wrong ones on empty directories"));
             return;
         }
+        StageTimer timer = context.metrics().startTimer(request);
         Objects.requireNonNull(service).serve(request, reply -> {
             if (request instanceof Request.Query query && UnconfirmedQueries.isOutcome(reply)) {
                 unconfirmedQueries.addQuery(false, query.query(), reply, callback);
             } else {
-                unconfirmedReplies.addReply(reply, callback);
+                timer.endStage(StageTimer.Stage.COMMIT);
+                unconfirmedReplies.addReply(reply, timer.endStageAtReply(StageTimer.Stage.CONFIRMATION, callback));
             }
         });
         requestFlush();

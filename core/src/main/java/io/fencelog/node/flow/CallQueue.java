@@ -6,6 +6,7 @@ import io.fencelog.protocol.Command;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
+import io.fencelog.replica.StageTimer;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
@@ -45,6 +46,7 @@ final class CallQueue {
     }
 
     void addCall(QueuedCall call) {
+        call.timer = source.endpoint.startTimer(call.message.request());
         unansweredBytes += call.costBytes;
         classScheduler.onCallQueued(call);
         Queue<QueuedCall> calls = callsBySlot.computeIfAbsent(call.slot, unused -> new ArrayDeque<>(2));
@@ -75,6 +77,7 @@ final class CallQueue {
                 turns.add(calls);
             }
             call.startMillis = nowMillis;
+            call.timer.endStage(StageTimer.Stage.QUEUE);
             classScheduler.onCallDequeued(call);
             if (isExpired) {
                 finishCall(call, EXPIRY);
@@ -88,6 +91,7 @@ final class CallQueue {
     }
 
     void finishCall(QueuedCall call, Reply reply) {
+        call.timer.endStage(StageTimer.Stage.EXECUTION);
         classScheduler.onCallFinished(call);
         if (!(reply instanceof Reply.Failure)) {
             classScheduler.budget.recordAnswer(call.costBytes, scheduler.clockMillis.getAsLong() - call.startMillis);

@@ -2,6 +2,7 @@ package io.fencelog.node.flow;
 
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.Reply;
+import io.fencelog.replica.StageTimer;
 import java.util.function.Consumer;
 
 /** A call from its arrival to its reply, which passes through it. */
@@ -16,6 +17,7 @@ final class QueuedCall implements Consumer<Reply> {
     final int payloadBytes;
     final long arrivalIndex;
     final long arrivalMillis;
+    StageTimer timer = StageTimer.NONE;
     boolean usesBudget;
 
     /** When this call left its queue. */
