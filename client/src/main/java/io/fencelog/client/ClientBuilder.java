@@ -1,6 +1,7 @@
 package io.fencelog.client;
 
 import io.fencelog.api.Limits;
+import io.fencelog.api.RequestId;
 import io.fencelog.api.Routing;
 import io.fencelog.api.TimeoutPolicy;
 import io.fencelog.client.core.ClientEpoch;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Configures a {@link FencelogClient} or a {@link FencelogTransport}. Invalid values throw {@link IllegalArgumentException}. */
@@ -35,6 +37,7 @@ public final class ClientBuilder {
     private Routing routing = ClientOptions.DEFAULT.routing();
     private @Nullable TlsFiles tlsFiles;
     private @Nullable Executor callbackExecutor;
+    private @Nullable Consumer<RequestId> sampledSendListener;
     private HostResolver resolver = HostResolver.SYSTEM;
     private long maxBufferedBytes =
             Math.min(DEFAULT_MAX_BUFFERED_BYTES, Runtime.getRuntime().maxMemory() / 4);
@@ -121,6 +124,15 @@ public final class ClientBuilder {
     }
 
     /**
+     * For measuring how long appends wait in the client: {@code listener} runs whenever a record of one append in 16 is transmitted. It
+     * runs on the I/O thread, and must neither block nor throw.
+     */
+    public ClientBuilder sampledSendListener(Consumer<RequestId> listener) {
+        sampledSendListener = listener;
+        return this;
+    }
+
+    /**
      * Limits the memory of a transport's unsettled appends, each counted as its key, its payload and 256 bytes, and about 550
      * more with an idempotency key. The
      * default is 256 MiB, or a quarter of the heap if that is less.
@@ -173,7 +185,15 @@ public final class ClientBuilder {
         try {
             TlsContexts tls = tlsFiles == null ? null : TlsContexts.load(tlsFiles);
             return IoLoop.start(new TransportConfig(
-                    servers, clusterId, instanceId, options, tls, callbackExecutor, maxBufferedBytes, resolver));
+                    servers,
+                    clusterId,
+                    instanceId,
+                    options,
+                    tls,
+                    callbackExecutor,
+                    sampledSendListener,
+                    maxBufferedBytes,
+                    resolver));
         } catch (IOException e) {
             throw new IllegalArgumentException(e.getMessage(), e);
         }

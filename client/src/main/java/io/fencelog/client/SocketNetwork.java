@@ -1,12 +1,15 @@
 package io.fencelog.client;
 
+import io.fencelog.api.RequestId;
 import io.fencelog.client.core.ClientCore;
 import io.fencelog.client.core.ClientNetwork;
+import io.fencelog.protocol.AppendSampling;
 import io.fencelog.protocol.ClientMessage;
 import io.fencelog.protocol.ClusterIdentity;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.NodeInfo;
+import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.TimeSource;
 import io.fencelog.protocol.transport.MessageChannel;
@@ -21,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +88,10 @@ final class SocketNetwork implements ClientNetwork {
     @Override
     public void send(int nodeId, ClientMessage message) {
         Connection connection = Objects.requireNonNull(connections.get(nodeId));
+        Consumer<RequestId> listener = config.sampledSendListener();
+        if (listener != null && message instanceof Message.Call call) {
+            reportSampledRecords(call, listener);
+        }
         connection.channel.send(message);
         if (!connection.unflushed) {
             connection.unflushed = true;
@@ -151,6 +159,14 @@ final class SocketNetwork implements ClientNetwork {
             connection.channel.close("closed by the client");
         }
         dialer.close();
+    }
+
+    private static void reportSampledRecords(Message.Call call, Consumer<RequestId> listener) {
+        RecordBatch batch = AppendSampling.findSampledBatch(call.request());
+        while (batch != null && batch.next()) {
+            listener.accept(new RequestId(
+                    batch.decodeSession().clientId(), call.shard(), batch.getEpoch(), batch.getSequence()));
+        }
     }
 
     private void dialServers() {
