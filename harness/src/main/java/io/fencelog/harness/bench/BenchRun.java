@@ -20,6 +20,7 @@ import io.fencelog.harness.bench.load.GeneratorHeap;
 import io.fencelog.harness.bench.load.LoadGenerator;
 import io.fencelog.harness.bench.load.Subscribers;
 import io.fencelog.harness.bench.report.BenchResult;
+import io.fencelog.harness.bench.report.NodeTimeSampler;
 import io.fencelog.harness.bench.report.TimelineSampler;
 import io.fencelog.harness.bench.workload.Fault;
 import io.fencelog.harness.bench.workload.JsonSection;
@@ -54,6 +55,7 @@ public final class BenchRun implements AutoCloseable {
     private final LoadGenerator load;
     private final Subscribers subscribers;
     private final TimelineSampler timeline;
+    private final NodeTimeSampler nodeTimes;
     private final TransferFactory extraTransfers;
     private final ThreadAffinity affinity;
     private final List<CompletableFuture<?>> threads = new CopyOnWriteArrayList<>();
@@ -101,6 +103,7 @@ public final class BenchRun implements AutoCloseable {
         load = new LoadGenerator(context);
         subscribers = new Subscribers(context, load.getClientIds(), shards);
         timeline = new TimelineSampler(context, load::getPendingTransferCount);
+        nodeTimes = new NodeTimeSampler(context);
         extraTransfers = new TransferFactory(
                 workload, TransferFactory.MAX_FACTORIES - 1, new SplittableRandom(~workload.seed()));
         affinity = GeneratorAffinity.start(context);
@@ -158,6 +161,7 @@ public final class BenchRun implements AutoCloseable {
         threads.add(RunContext.startThread("status", status::pollNodes));
         threads.add(RunContext.startThread("credits", new CreditMonitor(context)::sampleUncredited));
         threads.add(RunContext.startThread("timeline", timeline::sampleSeconds));
+        threads.add(RunContext.startThread("timeline", nodeTimes::sampleNodes));
         threads.forEach(thread -> thread.whenComplete((unused, failure) -> {
             if (failure != null) {
                 context.clock.stopLoad(); // finish() throws the failure.
@@ -254,7 +258,8 @@ public final class BenchRun implements AutoCloseable {
                     status.getElectionCount(),
                     HistoryChecker.checkFile(historyFile),
                     spans,
-                    seconds);
+                    seconds,
+                    nodeTimes);
         } catch (IOException e) {
             throw Recorder.createHistoryError(e);
         }

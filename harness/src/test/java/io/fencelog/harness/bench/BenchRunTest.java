@@ -16,6 +16,7 @@ import io.fencelog.harness.bench.fault.OutageTracker;
 import io.fencelog.harness.bench.load.BurstResult;
 import io.fencelog.harness.bench.report.BenchResult;
 import io.fencelog.harness.bench.report.HtmlReport;
+import io.fencelog.harness.bench.report.TimeBreakdown;
 import io.fencelog.harness.bench.workload.Fault;
 import io.fencelog.harness.bench.workload.FaultTarget;
 import io.fencelog.harness.bench.workload.Transfer;
@@ -121,6 +122,47 @@ class BenchRunTest {
         assertThat(progress)
                 .anyMatch(line -> line.startsWith("funded 1,000 accounts"))
                 .anyMatch(line -> line.startsWith("funded 200 accounts"));
+    }
+
+    @Test
+    void attributesDiskDelayToReplication() throws IOException {
+        for (int nodeId = 1; nodeId <= NODE_COUNT; nodeId++) {
+            cluster.setDiskDelay(nodeId, 20);
+        }
+        Workload workload = Workload.parse("""
+                {"name": "stages", "warmupSeconds": 0, "rate": [{"writesPerSecond": 400}], "accounts": 100, "clients": 2,
+                 "idempotencyKeys": "random"}
+                """);
+        try (BenchRun run = BenchRun.prepare(workload, BenchTarget.of(cluster), BenchOptions.of(progress::add))) {
+            run.start();
+            Polling.waitUntil(TIMEOUT, () -> "1,500 commits", () -> run.getCommittedCount() >= 1500);
+            TimeBreakdown breakdown = run.finish().timeBreakdown();
+
+            assertThat(breakdown.stages())
+                    .extracting(TimeBreakdown.Stage::name)
+                    .containsExactly(
+                            "generator",
+                            "client",
+                            "roundTrip",
+                            "network",
+                            "queue",
+                            "execution",
+                            "forwarding",
+                            "commit",
+                            "lookup",
+                            "proposal",
+                            "replication",
+                            "confirmation");
+            assertThat(breakdown.stages())
+                    .filteredOn(stage -> List.of("roundTrip", "execution", "commit", "replication")
+                            .contains(stage.name()))
+                    .allSatisfy(stage -> assertThat(stage.p50Ms()).isGreaterThanOrEqualTo(20));
+            assertThat(breakdown.nodes()).isNotEmpty().allSatisfy(node -> {
+                assertThat(node.computing()).isPositive().isLessThan(node.cores());
+                assertThat(node.sending()).isPositive();
+                assertThat(node.onDisk()).isPositive();
+            });
+        }
     }
 
     @Test

@@ -1,8 +1,11 @@
 package io.fencelog.harness.bench.context;
 
+import io.fencelog.api.RequestId;
 import io.fencelog.api.internal.Futures;
 import io.fencelog.harness.bench.workload.Transfer;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
@@ -26,6 +29,8 @@ public final class Measurements {
     public final LatencyRecorder resolveLatency = new LatencyRecorder();
     public final LatencyRecorder subscriberLag = new LatencyRecorder();
     public final LatencyRecorder sendLag = new LatencyRecorder();
+    public final LatencyRecorder clientWait = new LatencyRecorder();
+    public final LatencyRecorder roundTrip = new LatencyRecorder();
     public final LongAdder slowCommitCount = new LongAdder();
     public final List<ShardWaits> shardWaits;
 
@@ -50,6 +55,7 @@ public final class Measurements {
     public final AtomicLong maxNodeIterationMillis = new AtomicLong();
 
     private final RunClock clock;
+    private final Map<RequestId, Long> sampledSendMicros = new ConcurrentHashMap<>();
     private final AtomicReference<@Nullable String> firstError = new AtomicReference<>();
 
     Measurements(RunClock clock, int shardCount) {
@@ -73,6 +79,22 @@ public final class Measurements {
             if (nowMicros - intendedMicros > SLOW_COMMIT_MICROS) {
                 slowCommitCount.increment();
             }
+        }
+    }
+
+    void recordSampledSend(RequestId id) {
+        sampledSendMicros.put(id, clock.getMicros());
+    }
+
+    /** Splits the wait of an append that has just ended at its last transmission, if it was sampled. */
+    public void recordStages(RequestId id, Transfer transfer, long invokeMicros) {
+        Long sendMicros = sampledSendMicros.remove(id);
+        // A repetition through another transport has the same ID, and may have been sent earlier.
+        if (sendMicros != null
+                && sendMicros >= invokeMicros
+                && clock.isMeasured(Transfer.readIntendedMicros(transfer.payload()))) {
+            clientWait.recordMicros(sendMicros - invokeMicros);
+            roundTrip.recordMicros(clock.getMicros() - sendMicros);
         }
     }
 

@@ -78,6 +78,7 @@ public final class RunContext implements AutoCloseable {
                 .onTimeout(clients.onTimeout())
                 .routing(clients.routing())
                 .callbackExecutor(Runnable::run)
+                .sampledSendListener(measurements::recordSampledSend)
                 .connectTransport();
         transports.add(transport);
         return transport;

@@ -69,6 +69,7 @@ final class KeyedSender {
             }
             Outcome outcome =
                     failure == null ? answer : new Unknown(engine.getRequestId(transfer.key(), keyed.idempotencyKey));
+            context.measurements.recordStages(outcome.requestId(), transfer, invokeMicros);
             context.recorder.recordWrite(transfer, outcome.requestId(), invokeMicros, outcome);
             if (outcome instanceof Verdict verdict) {
                 listener.accept(verdict);

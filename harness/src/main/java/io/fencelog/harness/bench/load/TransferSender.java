@@ -92,6 +92,7 @@ final class TransferSender {
                 return;
             }
             request.send().whenComplete((outcome, failure) -> {
+                context.measurements.recordStages(request.id(), transfer, invokeMicros);
                 if (failure != null) {
                     context.measurements.recordError(failure);
                 }

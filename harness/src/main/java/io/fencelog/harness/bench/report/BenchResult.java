@@ -8,6 +8,7 @@ import io.fencelog.harness.bench.context.Measurements;
 import io.fencelog.harness.bench.context.RunContext;
 import io.fencelog.harness.bench.workload.Workload;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToDoubleFunction;
 import org.HdrHistogram.Histogram;
@@ -45,6 +46,7 @@ public record BenchResult(
         Latencies resolves,
         Latencies subscriberLag,
         Latencies sendLag,
+        TimeBreakdown timeBreakdown,
         double callsPerCommit,
         double maxClientIterationMs,
         long maxNodeIterationMs,
@@ -104,7 +106,8 @@ public record BenchResult(
             long electionCount,
             CheckReport check,
             List<FaultSpan> faults,
-            List<Second> timeline) {
+            List<Second> timeline,
+            NodeTimeSampler nodeTimes) {
         Workload workload = context.workload;
         Measurements measurements = context.measurements;
         double endSecond = context.clock.toSecond(context.clock.getStopMicros());
@@ -117,6 +120,11 @@ public record BenchResult(
                 .toList();
         boolean local = context.target.localCluster() != null;
         Latencies reads = Latencies.of(measurements.readLatency, seconds, measurements.failedReadCount.sum());
+        Histogram sendLag = measurements.sendLag.takeHistogram();
+        Map<String, TimeBreakdown.Durations> stages = nodeTimes.getStages();
+        stages.put("generator", TimeBreakdown.Durations.of(sendLag));
+        stages.put("client", TimeBreakdown.Durations.of(measurements.clientWait.takeHistogram()));
+        stages.put("roundTrip", TimeBreakdown.Durations.of(measurements.roundTrip.takeHistogram()));
         return new BenchResult(
                 workload.name(),
                 workload.seed(),
@@ -144,7 +152,8 @@ public record BenchResult(
                 reads,
                 Latencies.of(measurements.resolveLatency, seconds, measurements.failedResolveCount.sum()),
                 Latencies.of(measurements.subscriberLag, seconds, measurements.trimmedSubscriptionCount.sum()),
-                Latencies.of(measurements.sendLag, seconds, 0),
+                Latencies.of(sendLag, seconds, 0),
+                TimeBreakdown.of(stages, nodeTimes.getNodeTimes()),
                 roundToHundredths((double) context.getSentRecordCount() / Math.max(1, measurements.commitCount.sum())),
                 roundToHundredths(measurements.maxClientIterationNanos.get() / 1e6),
                 measurements.maxNodeIterationMillis.get(),

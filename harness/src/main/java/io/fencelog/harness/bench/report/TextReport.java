@@ -3,8 +3,11 @@ package io.fencelog.harness.bench.report;
 import io.fencelog.harness.bench.report.BenchResult.FaultSpan;
 import io.fencelog.harness.bench.report.BenchResult.Latencies;
 import io.fencelog.harness.bench.workload.JsonSection;
+import java.util.Comparator;
 import java.util.Formatter;
+import java.util.HashMap;
 import java.util.Locale;
+import java.util.Map;
 
 /** Renders the result of a run for a terminal. */
 final class TextReport {
@@ -20,6 +23,7 @@ final class TextReport {
                 result.warmupSeconds(),
                 result.offeredRate());
         appendLatencies(text, result);
+        appendBreakdown(text, result.timeBreakdown());
         appendTail(text, result);
         appendTotals(text, result);
         for (int index = 0; index < result.faults().size(); index++) {
@@ -60,6 +64,29 @@ final class TextReport {
                     "%-15s %,10d %9.2f %9.2f %9.2f %9.2f %,10d%n",
                     label, row.rate(), row.p50Ms(), row.p99Ms(), row.p999Ms(), row.maxMs(), row.failed());
         }
+    }
+
+    private static void appendBreakdown(Formatter text, TimeBreakdown breakdown) {
+        text.format("%-15s %10s %9s %9s%n", "stage", "mean ms", "p50 ms", "p99 ms");
+        Map<String, String> indents = new HashMap<>();
+        for (TimeBreakdown.Stage stage : breakdown.stages()) {
+            String indent = stage.within() == null ? "" : indents.getOrDefault(stage.within(), "") + " ";
+            indents.put(stage.name(), indent);
+            text.format("%-15s %10.2f", indent + stage.name(), stage.meanMs());
+            if (stage.p50Ms() != null) {
+                text.format(" %9.2f %9.2f", stage.p50Ms(), stage.p99Ms());
+            }
+            text.format("%n");
+        }
+        breakdown.nodes().stream()
+                .min(Comparator.comparingDouble(TimeBreakdown.NodeTime::waitingForInput))
+                .ifPresent(node -> text.format(
+                        "busiest node: %d, whose loop computed %.0f%%, sent %.0f%% and waited for a processor %.0f%% of the time; on disk %.0f%%%n",
+                        node.node(),
+                        100 * node.computing(),
+                        100 * node.sending(),
+                        100 * node.waitingForProcessor(),
+                        100 * node.onDisk()));
     }
 
     private static void appendTail(Formatter text, BenchResult result) {

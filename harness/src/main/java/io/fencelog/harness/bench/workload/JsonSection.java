@@ -38,7 +38,7 @@ public final class JsonSection {
     }
 
     /** Returns the name of a constant in lower camel case, as JSON spells it. */
-    static String formatConstant(Enum<?> constant) {
+    public static String formatConstant(Enum<?> constant) {
         return WORD_START
                 .matcher(constant.name().toLowerCase(Locale.ROOT))
                 .replaceAll(match -> match.group(1).toUpperCase(Locale.ROOT));
