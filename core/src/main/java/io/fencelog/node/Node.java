@@ -2,11 +2,45 @@ package io.fencelog.node;
 
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.StateMachine;
+import io.fencelog.node.call.CallHandler;
+import io.fencelog.node.call.CallRouter;
+import io.fencelog.node.call.ClientConnection;
+import io.fencelog.node.call.Forwarder;
+import io.fencelog.node.call.GrowthChecks;
+import io.fencelog.node.call.LeaderDirectory;
+import io.fencelog.node.call.ShardCalls;
+import io.fencelog.node.core.Interval;
+import io.fencelog.node.core.LoopClock;
+import io.fencelog.node.core.MetadataReads;
+import io.fencelog.node.core.MetadataStore;
+import io.fencelog.node.core.NodeContext;
+import io.fencelog.node.core.ReplicaSet;
 import io.fencelog.node.delivery.MessageDelivery;
+import io.fencelog.node.divergence.DivergenceDetector;
+import io.fencelog.node.enrollment.Enrollment;
+import io.fencelog.node.enrollment.MetadataSync;
 import io.fencelog.node.flow.CallLimits;
 import io.fencelog.node.flow.CallScheduler;
 import io.fencelog.node.flow.TimeSlice;
+import io.fencelog.node.generation.GenerationStarter;
+import io.fencelog.node.health.HealthMonitor;
+import io.fencelog.node.health.HeartbeatSender;
+import io.fencelog.node.health.LeaderPolicy;
+import io.fencelog.node.health.LoopMeter;
+import io.fencelog.node.health.SlownessDetector;
+import io.fencelog.node.maintenance.ShardMaintenance;
+import io.fencelog.node.maintenance.SnapshotScheduler;
+import io.fencelog.node.membership.MembershipReconciler;
 import io.fencelog.node.metadata.MetadataMachine;
+import io.fencelog.node.peer.ClusterClock;
+import io.fencelog.node.peer.DiskLimit;
+import io.fencelog.node.peer.DiskPositions;
+import io.fencelog.node.peer.PeerTable;
+import io.fencelog.node.peer.StateLimit;
+import io.fencelog.node.startup.CommitMarks;
+import io.fencelog.node.startup.NodeEnvironment;
+import io.fencelog.node.startup.ReplicaLoader;
+import io.fencelog.node.startup.StartupMonitor;
 import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.ChunkRequest;
 import io.fencelog.protocol.ClientMessage;
@@ -27,15 +61,17 @@ import io.fencelog.protocol.Setting;
 import io.fencelog.protocol.ShardLeader;
 import io.fencelog.protocol.admin.MetadataChange;
 import io.fencelog.raft.RaftContext;
-import io.fencelog.replica.Admission;
-import io.fencelog.replica.LostKeyDonor;
 import io.fencelog.replica.Replica;
-import io.fencelog.replica.ReplicaContext;
-import io.fencelog.replica.ReplicaHost;
-import io.fencelog.replica.StateGrowth;
-import io.fencelog.replica.StateVerifier;
-import io.fencelog.replica.TimestampSource;
-import io.fencelog.replica.Tuning;
+import io.fencelog.replica.ReplicaOwner;
+import io.fencelog.replica.core.Admission;
+import io.fencelog.replica.core.ReplicaContext;
+import io.fencelog.replica.core.ReplicaCore;
+import io.fencelog.replica.core.ReplicaHost;
+import io.fencelog.replica.core.StateGrowth;
+import io.fencelog.replica.core.StateVerifier;
+import io.fencelog.replica.core.TimestampSource;
+import io.fencelog.replica.core.Tuning;
+import io.fencelog.replica.transfer.LostKeyDonor;
 import io.fencelog.storage.LostHistory;
 import io.fencelog.storage.Storage;
 import java.util.LinkedHashSet;
@@ -54,7 +90,7 @@ import org.jspecify.annotations.Nullable;
  * iteration. Only the constructor blocks.
  */
 public final class Node {
-    public static final int TICK_MILLIS = 5;
+    public static final int TICK_MILLIS = LoopClock.TICK_MILLIS;
 
     /** About one transfer. */
     private static final int APPLIED_BYTES_PER_MICRO = 100;
@@ -92,7 +128,8 @@ public final class Node {
     private final MembershipReconciler reconciler;
     private final HeartbeatSender heartbeats;
     private final MetadataSync metadataSync;
-    private final MetadataReads metadataReads = new MetadataReads(new Host());
+    private final Host host = new Host();
+    private final MetadataReads metadataReads = new MetadataReads(host);
     private final RaftDispatcher raftDispatcher;
     private final ShardMaintenance maintenance;
     private final SnapshotScheduler snapshots;
@@ -121,6 +158,18 @@ public final class Node {
         this.environment = environment;
         followers = new FollowerApplyQueue(environment.applyWorkers(), environment.time());
         clock = new LoopClock(environment.time());
+        metadataStore = new MetadataStore(environment.storage(), seedMetadata);
+        NodeContext context = new NodeContext(
+                nodeId,
+                tuning,
+                metadataStore,
+                replicas,
+                clock,
+                environment.time(),
+                environment.random(),
+                environment.storage(),
+                environment.network(),
+                environment.metrics());
         positions = new DiskPositions(environment.storage(), environment.time());
         peers = new PeerTable(tuning, environment.network(), clock, positions);
         applySlice = new TimeSlice(environment.time(), TimeSlice.MAX_NANOS);
@@ -129,47 +178,18 @@ public final class Node {
         diskLimit = new DiskLimit(nodeId, environment.storage(), peers);
         ticker = new ReplicaTicker(replicas, peers);
         clusterClock = new ClusterClock(nodeId, environment.time(), clock);
-        divergence = new DivergenceDetector(nodeId, replicas, environment.network(), environment.storage());
+        divergence = new DivergenceDetector(context);
         stateLimit = new StateLimit(nodeId, tuning.maxStateBytes(), replicas, peers);
-        metadataStore = new MetadataStore(environment.storage(), seedMetadata);
-        health = new HealthMonitor(
-                nodeId,
-                tuning,
-                metadataStore,
-                replicas,
-                clock,
-                peers,
-                loop,
-                slowness,
-                divergence,
-                environment.storage(),
-                environment.admission());
-        enrollment = new Enrollment(
-                nodeId,
-                metadataStore,
-                replicas,
-                clock,
-                environment.storage(),
-                environment.network(),
-                environment.admission(),
-                environment.random());
+        health = new HealthMonitor(context, peers, loop, slowness, divergence, environment.admission());
+        enrollment = new Enrollment(context, environment.admission());
         heartbeatInterval = new Interval(tuning.heartbeatMillis());
-        directory = new LeaderDirectory(nodeId, metadataStore, replicas, environment.random());
-        forwarder = new Forwarder(
-                tuning, clock, peers, environment.network(), environment.random(), environment.metrics(), directory);
-        leaderPolicy = new LeaderPolicy(nodeId, tuning, metadataStore, replicas, clock, peers, health);
-        router = new CallRouter(nodeId, metadataStore, replicas, clock, directory, forwarder, health);
-        shardCalls = new ShardCalls(nodeId, metadataStore, replicas, clock, router, forwarder);
+        directory = new LeaderDirectory(context);
+        forwarder = new Forwarder(context, peers, directory);
+        leaderPolicy = new LeaderPolicy(context, peers, health);
+        router = new CallRouter(context, directory, forwarder, health);
+        shardCalls = new ShardCalls(context, router, forwarder);
         generations = new GenerationStarter(
-                nodeId,
-                metadataStore,
-                replicas,
-                clock,
-                peers,
-                clusterClock,
-                environment.time(),
-                shardCalls,
-                environment.storage().getLostHistory());
+                context, peers, clusterClock, shardCalls, environment.storage().getLostHistory());
         Admission admission = new Admission(environment.storage(), tuning, diskLimit::findRefusal);
         CallLimits callLimits = new CallLimits(
                 tuning.maxUncommittedBytes(),
@@ -183,69 +203,19 @@ public final class Node {
                 seedMetadata.shardCount(),
                 admission::getMemoryUsage,
                 environment.storage()::getWalBacklogBytes);
-        callHandler = new CallHandler(
-                callScheduler,
-                metadataStore,
-                replicas,
-                environment.network(),
-                environment.metrics(),
-                router,
-                shardCalls,
-                generations);
+        callHandler = new CallHandler(context, callScheduler, router, shardCalls, generations::forceRecovery);
         growthChecks = new GrowthChecks(replicas, stateLimit, shardCalls);
-        delivery = new MessageDelivery(new NodeDeliveryHost(
-                nodeId,
-                metadataStore,
-                replicas,
-                clock,
-                peers,
-                stateLimit,
-                environment.network(),
-                environment.time(),
-                directory));
-        reconciler =
-                new MembershipReconciler(nodeId, metadataStore, replicas, peers, environment.storage(), leaderPolicy);
+        delivery = new MessageDelivery(new NodeDeliveryHost(context, peers, stateLimit, directory));
+        reconciler = new MembershipReconciler(context, peers, leaderPolicy);
         int machineVersion = environment.stateMachines().get().getSupportedVersion();
-        heartbeats = new HeartbeatSender(
-                nodeId,
-                metadataStore,
-                replicas,
-                peers,
-                positions,
-                slowness,
-                stateLimit,
-                diskLimit,
-                environment.network(),
-                environment.time(),
-                machineVersion);
-        metadataSync =
-                new MetadataSync(nodeId, metadataStore, replicas, clock, environment.network(), seedMetadata.nodes());
+        heartbeats = new HeartbeatSender(context, peers, positions, slowness, stateLimit, diskLimit, machineVersion);
+        metadataSync = new MetadataSync(context, seedMetadata.nodes());
         raftDispatcher = new RaftDispatcher(
                 replicas, peers, positions, enrollment, directory, forwarder, reconciler, metadataSync);
-        maintenance = new ShardMaintenance(
-                nodeId,
-                metadataStore,
-                metadataReads,
-                replicas,
-                peers,
-                divergence,
-                environment.storage(),
-                machineVersion);
-        snapshots = new SnapshotScheduler(
-                metadataStore, replicas, clock, environment.random(), environment.loaderThreadCount());
+        maintenance = new ShardMaintenance(context, metadataReads, peers, divergence, machineVersion);
+        snapshots = new SnapshotScheduler(context, environment.loaderThreadCount());
         statusCollector = new StatusCollector(
-                nodeId,
-                tuning,
-                metadataStore,
-                replicas,
-                peers,
-                stateLimit,
-                clusterClock,
-                divergence,
-                enrollment,
-                health,
-                environment.storage(),
-                environment.admission());
+                context, peers, stateLimit, clusterClock, divergence, enrollment, health, environment.admission());
         RaftContext raftContext = new RaftContext(
                 nodeId,
                 clock,
@@ -257,7 +227,7 @@ public final class Node {
                 tuning.chunkBytes(),
                 tuning.logCacheBytes());
         replicaContext = new ReplicaContext(
-                new Host(),
+                host,
                 raftContext,
                 tuning,
                 environment.network(),
@@ -266,7 +236,7 @@ public final class Node {
                 admission,
                 environment.storage().getScheduler(),
                 environment.formatVersion());
-        ReplicaLoader.loadAll(replicaContext, environment.storage(), recoveryExecutor)
+        ReplicaLoader.loadAll(host, replicaContext, environment.storage(), recoveryExecutor)
                 .forEach(replicas::add);
         divergence.onReplicasLoaded();
         commitMarks = new CommitMarks(environment.storage(), replicas);
@@ -302,11 +272,11 @@ public final class Node {
     /** Takes over from the {@code monitor} that ran during the construction. Precedes every other input. */
     public void finishStartup(StartupMonitor monitor) {
         clock.skipElapsedTime();
-        monitor.passProbesTo(raftDispatcher);
+        monitor.forEachProbes(raftDispatcher::adoptProbes);
     }
 
     public void onPeerMessage(int senderId, PeerMessage message) {
-        if (StartupMonitor.STARTUP_POLL.equals(message)) {
+        if (MetadataSync.STARTUP_POLL.equals(message)) {
             // The peer is not alive yet: until it has loaded its replicas, it discards what it receives.
             replicas.getAll().forEach(replica -> replica.onPeerLoading(senderId));
         } else if (StartupMonitor.isFromRunningNode(message)) {
@@ -555,6 +525,7 @@ public final class Node {
                 replicas.add(new Replica(
                         shard,
                         environment.random().nextLong(),
+                        host,
                         replicaContext,
                         environment.storage().createShard(shard),
                         false));
@@ -569,7 +540,7 @@ public final class Node {
         }
     }
 
-    private final class Host implements ReplicaHost {
+    private final class Host implements ReplicaHost, ReplicaOwner {
         @Override
         public ClusterMetadata getMetadata() {
             return metadataStore.getMetadata();
@@ -596,7 +567,7 @@ public final class Node {
         }
 
         @Override
-        public @Nullable String findStateRefusal(Replica replica, StateGrowth growth) {
+        public @Nullable String findStateRefusal(ReplicaCore replica, StateGrowth growth) {
             return stateLimit.findRefusal(replica, growth);
         }
 

@@ -4,7 +4,7 @@ import io.fencelog.protocol.CallClass;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
-import io.fencelog.replica.StageTimer;
+import io.fencelog.replica.core.StageTimer;
 import java.util.function.Consumer;
 
 /** Executes the calls of one {@link CallSource}, and carries what the node sends back to it. */

@@ -6,7 +6,7 @@ import io.fencelog.protocol.Command;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
-import io.fencelog.replica.StageTimer;
+import io.fencelog.replica.core.StageTimer;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;

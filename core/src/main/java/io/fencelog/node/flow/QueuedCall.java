@@ -2,7 +2,7 @@ package io.fencelog.node.flow;
 
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.Reply;
-import io.fencelog.replica.StageTimer;
+import io.fencelog.replica.core.StageTimer;
 import java.util.function.Consumer;
 
 /** A call from its arrival to its reply, which passes through it. */

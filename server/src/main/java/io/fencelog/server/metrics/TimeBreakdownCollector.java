@@ -3,7 +3,7 @@ package io.fencelog.server.metrics;
 import io.fencelog.protocol.AppendSampling;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Request;
-import io.fencelog.replica.StageTimer;
+import io.fencelog.replica.core.StageTimer;
 import io.fencelog.server.net.LoopTimes;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
