@@ -1,6 +1,5 @@
 package io.fencelog.replica;
 
-import io.fencelog.replica.core.StageTimer;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.ClusterMetadata;
@@ -26,6 +25,7 @@ import io.fencelog.replica.core.IndexRange;
 import io.fencelog.replica.core.ReplicaContext;
 import io.fencelog.replica.core.ReplicaCore;
 import io.fencelog.replica.core.ReplicaMetrics;
+import io.fencelog.replica.core.StageTimer;
 import io.fencelog.replica.dataloss.OrphanStatus;
 import io.fencelog.replica.messages.MessageCommands;
 import io.fencelog.replica.state.EntryBuilder;

@@ -1,6 +1,5 @@
 package io.fencelog.replica.serve;
 
-import io.fencelog.replica.core.StageTimer;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.Limits;
 import io.fencelog.protocol.AppliedEntry;
@@ -19,6 +18,7 @@ import io.fencelog.raft.RaftLog;
 import io.fencelog.replica.core.ApplyListener;
 import io.fencelog.replica.core.ReplicaContext;
 import io.fencelog.replica.core.ReplicaMetrics;
+import io.fencelog.replica.core.StageTimer;
 import io.fencelog.replica.core.TimestampSource;
 import io.fencelog.replica.messages.MessageCommands;
 import io.fencelog.replica.state.EntryBuilder;

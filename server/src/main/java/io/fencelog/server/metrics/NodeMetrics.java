@@ -1,9 +1,9 @@
 package io.fencelog.server.metrics;
 
 import io.fencelog.protocol.Request;
+import io.fencelog.replica.core.ReplicaMetrics;
 import io.fencelog.replica.core.StageTimer;
 import io.fencelog.server.net.LoopTimes;
-import io.fencelog.replica.core.ReplicaMetrics;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLongArray;
