@@ -318,5 +318,6 @@ Each entry says how a bug was found, what caused it, and which test shows the fi
 
 ## Tests
 
+- [Bench reported credits as lost while they were in transit](bench-reads-growing-logs.md)
 - [Two checkers excused exceeded time limits](lenient-time-limits.md)
 - [Open: two of 100,000 seeds fail](two-failing-seeds.md)
