@@ -141,6 +141,7 @@ public final class FencelogServer implements AutoCloseable {
                         threads,
                         Runtime.getRuntime().availableProcessors(),
                         BackgroundThreads.awaitResult(loop)::wakeUp));
+        metrics.setLoopTimes(loop.join().getTimes());
         CompletableFuture<HttpListener> http =
                 threads.startStep("start-http", () -> HttpListener.start(runtime, metrics));
         resources.push(() -> closeIfStarted(http));

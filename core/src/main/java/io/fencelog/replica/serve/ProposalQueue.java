@@ -18,6 +18,7 @@ import io.fencelog.raft.RaftLog;
 import io.fencelog.replica.core.ApplyListener;
 import io.fencelog.replica.core.ReplicaContext;
 import io.fencelog.replica.core.ReplicaMetrics;
+import io.fencelog.replica.core.StageTimer;
 import io.fencelog.replica.core.TimestampSource;
 import io.fencelog.replica.messages.MessageCommands;
 import io.fencelog.replica.state.EntryBuilder;
@@ -77,7 +78,12 @@ public final class ProposalQueue implements ApplyListener {
 
     /** {@code bytes} is the heap that the command is expected to need: for its body or, if they are larger, its results. */
     private record Proposal(
-            EncodedCommand command, int recordCount, int bytes, long arrivalNanos, Completion completion) {}
+            EncodedCommand command,
+            int recordCount,
+            int bytes,
+            long arrivalNanos,
+            StageTimer timer,
+            Completion completion) {}
 
     /** The size of the message commands in the entry at {@code index}. */
     private record MessageShare(long index, int bytes) {}
@@ -129,8 +135,13 @@ public final class ProposalQueue implements ApplyListener {
                 : 0;
         int bytes = Math.max(
                 encoded.body().length, recordCount == 0 ? MIN_CONTROL_BYTES : recordCount * resultBytesPerRecord);
-        Proposal proposal =
-                new Proposal(encoded, recordCount, bytes, context.time().getMonotonicNanos(), completion);
+        Proposal proposal = new Proposal(
+                encoded,
+                recordCount,
+                bytes,
+                context.time().getMonotonicNanos(),
+                context.metrics().startTimer(command),
+                completion);
         context.admission().addUncommittedBytes(proposal.bytes());
         queued.add(proposal);
         queuedBytes += proposal.bytes();
@@ -215,6 +226,7 @@ public final class ProposalQueue implements ApplyListener {
             recordCount += proposal.recordCount();
             bytes += proposal.bytes();
             commands.add(proposal.command());
+            proposal.timer().endStage(StageTimer.Stage.PROPOSAL);
             proposed.add(proposal);
         }
         int messageBytes = messages.remaining();
@@ -253,6 +265,7 @@ public final class ProposalQueue implements ApplyListener {
         int resultIndex = 0;
         for (Reply reply : replies) {
             Proposal proposal = proposed.remove();
+            proposal.timer().endStage(StageTimer.Stage.REPLICATION);
             resultIndex = reply instanceof Reply.Applied applied
                     ? resultIndex + applied.results().length
                     : reportAppliedRecords(proposal, entry.results(), resultIndex);
