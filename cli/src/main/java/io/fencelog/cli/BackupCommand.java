@@ -1,12 +1,17 @@
 package io.fencelog.cli;
 
+import io.fencelog.api.internal.Futures;
 import io.fencelog.backup.Backup;
 import io.fencelog.backup.BackupCheckpoints;
 import io.fencelog.backup.BackupDirectory;
+import io.fencelog.backup.BackupFollower;
 import io.fencelog.backup.BackupInventory;
+import io.fencelog.backup.BackupManifest;
 import io.fencelog.backup.BackupOptions;
 import io.fencelog.backup.BackupProgress;
+import io.fencelog.backup.BackupPruner;
 import io.fencelog.backup.BackupVerifier;
+import io.fencelog.backup.FollowOptions;
 import io.fencelog.client.FencelogTransport;
 import io.fencelog.ledger.LedgerStateMachine;
 import io.fencelog.protocol.Generation;
@@ -14,12 +19,14 @@ import io.fencelog.protocol.transport.TlsContexts;
 import io.fencelog.protocol.transport.TlsFiles;
 import io.fencelog.server.StateMachines;
 import io.fencelog.server.http.JsonIntegers;
+import io.fencelog.server.recovery.BackupSession;
 import io.fencelog.server.recovery.OnlineBackup;
 import io.fencelog.server.security.Caller;
 import io.fencelog.server.security.CallerRole;
-import io.fencelog.storage.disk.LocalDisk;
+import io.fencelog.storage.objects.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,13 +39,13 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.node.ObjectNode;
 
 @Command(
         name = "backup",
-        description = "Takes, lists, verifies and reads backups. `restore` starts a cluster from one.",
+        description = "Takes, lists, verifies, reads and prunes backups. `restore` starts a cluster from one.",
         footer = "Example: fencelog backup create --to /mnt/backups/payments")
 final class BackupCommand {
-    private static final String DIRECTORY_LABEL = "BACKUP_DIRECTORY";
     private static final String ROW = "%6s  %-24s %10s %14s %14s";
     private static final int BYTES_PER_MEGABYTE = 1_000_000;
 
@@ -51,10 +58,22 @@ final class BackupCommand {
             @Mixin Output output,
             @Option(
                             names = "--to",
-                            paramLabel = DIRECTORY_LABEL,
+                            paramLabel = StoreOptions.LABEL,
                             required = true,
-                            description = "Empty, missing, or with earlier backups of this cluster.")
-                    Path directory,
+                            description = StoreOptions.DESCRIPTION
+                                    + " Empty, missing, or with earlier backups of this cluster.")
+                    String location,
+            @Mixin StoreOptions stores,
+            @Option(
+                            names = "--follow",
+                            description = "Keeps adding backups until it is stopped, and keeps its checkpoint.")
+                    boolean follows,
+            @Option(
+                            names = "--interval",
+                            paramLabel = "DURATION",
+                            description = "The time between the backups of --follow; by default, 2s.")
+                    @Nullable
+                    Duration interval,
             @Option(
                             names = "--keep-checkpoint",
                             description =
@@ -67,41 +86,77 @@ final class BackupCommand {
                     @Nullable
                     Long generation)
             throws IOException {
+        if (interval != null && !follows) {
+            throw new UsageException("--interval requires --follow");
+        }
         BackupOptions options = new BackupOptions(
                 keepCheckpoint,
                 Objects.requireNonNullElse(generation, Generation.UNSPECIFIED),
                 BackupOptions.DEFAULT.fileBytes(),
                 findOwner(cluster.getTls()));
-        try (FencelogTransport transport = cluster.connectTransport();
-                OnlineBackup backup = new OnlineBackup(transport.getMetadata(), transport::call, directory, options)) {
+        try (ObjectStore store = stores.openStore(location);
+                FencelogTransport transport = cluster.connectTransport()) {
+            if (!follows) {
+                return createSingleBackup(cluster, transport, store, options, output);
+            }
+            try (BackupSession session = new BackupSession(transport.getMetadata(), transport::call, store)) {
+                Futures.await(new BackupFollower(
+                                session.getSource(),
+                                store,
+                                options,
+                                interval == null
+                                        ? FollowOptions.DEFAULT
+                                        : FollowOptions.DEFAULT.withInterval(interval.toMillis()),
+                                session::createDelayedExecutor,
+                                new FollowPrinter(output))
+                        .start());
+                return ExitCodes.SUCCESS;
+            }
+        }
+    }
+
+    private static int createSingleBackup(
+            ClusterOptions cluster,
+            FencelogTransport transport,
+            ObjectStore store,
+            BackupOptions options,
+            Output output)
+            throws IOException {
+        try (OnlineBackup backup = new OnlineBackup(transport.getMetadata(), transport::call, store, options)) {
             Runtime.getRuntime().addShutdownHook(new Thread(() -> backup.cancel(cluster.timeout)));
             BackupProgress progress = backup.getProgress();
-            BackupSummary summary = BackupSummary.of(
-                    ProgressPrinter.runWithProgress(() -> describeProgress(progress), backup::awaitManifest));
-            tools.jackson.databind.node.ObjectNode fields = JsonIntegers.MAPPER.valueToTree(summary);
-            BackupInventory inventory = new BackupInventory(BackupDirectory.open(new LocalDisk(directory)));
+            BackupManifest manifest =
+                    ProgressPrinter.runWithProgress(() -> describeProgress(progress), backup::awaitManifest);
+            BackupDirectory directory = BackupDirectory.open(store);
+            BackupSummary summary = BackupSummary.of(directory.readBackup(manifest.number()));
+            BackupInventory inventory = new BackupInventory(directory);
             List<String> problems = addMissedRecords(inventory.getProblems(), inventory);
-            fields.putPOJO("problems", problems).putPOJO("notes", inventory.getNotes());
             output.printResult(
-                    fields.put("copiedRecordCount", progress.getCopiedRecordCount())
-                            .put("copiedBytes", progress.getCopiedBytes()),
-                    joinLines(
-                            List.of("Created " + summary + "; " + describeProgress(progress) + "."),
-                            inventory.getNotes(),
-                            problems));
+                    describeCopy(summary, progress)
+                            .putPOJO("problems", problems)
+                            .putPOJO("notes", inventory.getNotes()),
+                    joinLines(List.of(formatCopy(summary, progress)), inventory.getNotes(), problems));
             return ExitCodes.of(problems.isEmpty());
         }
     }
 
     @Command(name = "list", description = "Lists the complete backups of a directory.")
-    void listBackups(@Parameters(paramLabel = DIRECTORY_LABEL) Path path, @Mixin Output output) throws IOException {
-        BackupDirectory directory = BackupDirectory.open(new LocalDisk(path));
+    void listBackups(
+            @Parameters(paramLabel = StoreOptions.LABEL, description = StoreOptions.DESCRIPTION) String location,
+            @Mixin StoreOptions stores,
+            @Mixin Output output)
+            throws IOException {
+        try (ObjectStore store = stores.openStore(location)) {
+            printBackups(BackupDirectory.open(store), output);
+        }
+    }
+
+    private static void printBackups(BackupDirectory directory, Output output) throws IOException {
         List<BackupSummary> summaries = new ArrayList<>();
         List<String> lines =
                 new ArrayList<>(List.of(ROW.formatted("BACKUP", "TIME", "GENERATION", "RECORDS", "ARCHIVED")));
         for (long number : directory.getBackupNumbers()) {
-            BackupSummary summary =
-                    BackupSummary.of(directory.readBackup(number).getManifest());
+            BackupSummary summary = BackupSummary.of(directory.readBackup(number));
             summaries.add(summary);
             lines.add(ROW.formatted(
                     number,
@@ -126,7 +181,8 @@ final class BackupCommand {
             name = "verify",
             description = "Checks every byte of a directory, reports what it lacks, and replays each backup in memory.")
     int verifyBackups(
-            @Parameters(paramLabel = DIRECTORY_LABEL) Path path,
+            @Parameters(paramLabel = StoreOptions.LABEL, description = StoreOptions.DESCRIPTION) String location,
+            @Mixin StoreOptions stores,
             @Mixin Output output,
             @Option(
                             names = "--state-machine-jar",
@@ -135,7 +191,13 @@ final class BackupCommand {
                     @Nullable
                     Path stateMachineJar)
             throws IOException {
-        BackupDirectory directory = BackupDirectory.open(new LocalDisk(path));
+        try (ObjectStore store = stores.openStore(location)) {
+            return verifyDirectory(BackupDirectory.open(store), stateMachineJar, output);
+        }
+    }
+
+    private static int verifyDirectory(BackupDirectory directory, @Nullable Path stateMachineJar, Output output)
+            throws IOException {
         BackupInventory inventory = new BackupInventory(directory);
         long totalBytes = directory.getTotalBytes();
         AtomicLong verifiedBytes = new AtomicLong();
@@ -180,7 +242,8 @@ final class BackupCommand {
             name = "read",
             description = "Prints the archived records of one shard as JSON Lines, trimmed ones included.")
     void readRecords(
-            @Parameters(paramLabel = DIRECTORY_LABEL) Path path,
+            @Parameters(paramLabel = StoreOptions.LABEL, description = StoreOptions.DESCRIPTION) String location,
+            @Mixin StoreOptions stores,
             @Mixin BackupNumberOption selection,
             @Mixin Output output,
             @Option(names = "--shard", paramLabel = "S", required = true, description = "The shard to read.") int shard,
@@ -190,12 +253,23 @@ final class BackupCommand {
                     @Nullable
                     Long limit)
             throws IOException {
-        Backup backup = selection.readBackup(path);
+        try (ObjectStore store = stores.openStore(location)) {
+            printRecords(
+                    selection.readBackup(store),
+                    shard,
+                    fromOffset,
+                    Objects.requireNonNullElse(limit, Long.MAX_VALUE),
+                    output);
+        }
+    }
+
+    private static void printRecords(Backup backup, int shard, long fromOffset, long maxRecords, Output output)
+            throws IOException {
         RecordFormat format =
                 new RecordFormat(backup.getManifest().metadata().stateMachine().equals(LedgerStateMachine.NAME));
         output.json = true;
         AtomicLong nextOffset = new AtomicLong(fromOffset);
-        backup.readRecords(shard, fromOffset, Objects.requireNonNullElse(limit, Long.MAX_VALUE), records -> {
+        backup.readRecords(shard, fromOffset, maxRecords, records -> {
             if (records.isEmpty()) {
                 return;
             }
@@ -208,6 +282,51 @@ final class BackupCommand {
             }
             format.printRecords(output, records);
         });
+    }
+
+    @Command(
+            name = "prune",
+            description =
+                    "Deletes old backups with their snapshots. It may run beside `create`, and keeps the latest backup.")
+    void pruneBackups(
+            @Parameters(paramLabel = StoreOptions.LABEL, description = StoreOptions.DESCRIPTION) String location,
+            @Mixin StoreOptions stores,
+            @Mixin Output output,
+            @Option(
+                            names = "--keep",
+                            paramLabel = "DURATION",
+                            required = true,
+                            description = "Nothing younger is deleted; for example 12h or 1826d.")
+                    Duration keep,
+            @Option(
+                            names = "--records",
+                            description =
+                                    "Also deletes the older records that the cluster has trimmed, of which this may be the only copy.")
+                    boolean deletesRecords)
+            throws IOException {
+        try (ObjectStore store = stores.openStore(location)) {
+            BackupPruner.Result result =
+                    BackupPruner.prune(store, System.currentTimeMillis() - keep.toMillis(), deletesRecords);
+            output.printResult(
+                    result,
+                    "Pruned %,d backups and %,d records: %,d files of %,.1f MB. The first backup is now %d."
+                            .formatted(
+                                    result.backupCount(),
+                                    result.recordCount(),
+                                    result.fileCount(),
+                                    (double) result.bytes() / BYTES_PER_MEGABYTE,
+                                    result.firstBackup()));
+        }
+    }
+
+    static ObjectNode describeCopy(BackupSummary summary, BackupProgress progress) {
+        ObjectNode fields = JsonIntegers.MAPPER.valueToTree(summary);
+        return fields.put("copiedRecordCount", progress.getCopiedRecordCount())
+                .put("copiedBytes", progress.getCopiedBytes());
+    }
+
+    static String formatCopy(BackupSummary summary, BackupProgress progress) {
+        return "Created " + summary + "; " + describeProgress(progress) + ".";
     }
 
     private static String findOwner(@Nullable TlsFiles tls) throws IOException {

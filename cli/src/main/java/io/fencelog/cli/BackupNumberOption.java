@@ -2,9 +2,8 @@ package io.fencelog.cli;
 
 import io.fencelog.backup.Backup;
 import io.fencelog.backup.BackupDirectory;
-import io.fencelog.storage.disk.LocalDisk;
+import io.fencelog.storage.objects.ObjectStore;
 import java.io.IOException;
-import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -17,8 +16,8 @@ final class BackupNumberOption {
     @Nullable
     Long number;
 
-    Backup readBackup(Path directory) throws IOException {
-        BackupDirectory backups = BackupDirectory.open(new LocalDisk(directory));
+    Backup readBackup(ObjectStore store) throws IOException {
+        BackupDirectory backups = BackupDirectory.open(store);
         return number == null ? backups.readLatestBackup() : backups.readBackup(number);
     }
 }

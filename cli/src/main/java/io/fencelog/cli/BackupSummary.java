@@ -1,5 +1,6 @@
 package io.fencelog.cli;
 
+import io.fencelog.backup.Backup;
 import io.fencelog.backup.BackupManifest;
 import io.fencelog.protocol.ClusterIdentity;
 import java.time.Instant;
@@ -21,7 +22,20 @@ record BackupSummary(
         long recordCount,
         long archivedRecordCount,
         List<Long> endOffsets) {
+    static BackupSummary of(Backup backup) {
+        return of(backup.getManifest(), backup.countArchivedRecords());
+    }
+
+    /** Counts the pruned records as archived, because a manifest does not know them. */
     static BackupSummary of(BackupManifest manifest) {
+        return of(
+                manifest,
+                manifest.cuts().stream()
+                        .mapToLong(BackupManifest.ShardCut::archivedRecordCount)
+                        .sum());
+    }
+
+    private static BackupSummary of(BackupManifest manifest, long archivedRecordCount) {
         List<BackupManifest.ShardCut> cuts = manifest.cuts();
         return new BackupSummary(
                 manifest.number(),
@@ -35,9 +49,7 @@ record BackupSummary(
                 cuts.stream()
                         .mapToLong(cut -> cut.endOffset() - cut.trimOffset())
                         .sum(),
-                cuts.stream()
-                        .mapToLong(BackupManifest.ShardCut::archivedRecordCount)
-                        .sum(),
+                archivedRecordCount,
                 cuts.stream().map(BackupManifest.ShardCut::endOffset).toList());
     }
 

@@ -7,6 +7,7 @@ import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.server.ClusterRestorer;
 import io.fencelog.server.config.ClusterConfig;
 import io.fencelog.server.config.Endpoints;
+import io.fencelog.storage.objects.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -79,10 +80,13 @@ final class ClusterUpCommand implements Callable<Integer> {
 
     @Option(
             names = "--restore-from",
-            paramLabel = "BACKUP_DIRECTORY",
+            paramLabel = StoreOptions.LABEL,
             description = "Creates the cluster from a backup, whose shards and state machine it takes.")
     @Nullable
-    Path backupDirectory;
+    String backupDirectory;
+
+    @Mixin
+    StoreOptions stores = new StoreOptions();
 
     @Mixin
     BackupNumberOption selection = new BackupNumberOption();
@@ -135,18 +139,22 @@ final class ClusterUpCommand implements Callable<Integer> {
     }
 
     private LocalCluster createCluster() throws IOException {
-        ClusterRestorer restorer =
-                backupDirectory == null ? null : new ClusterRestorer(selection.readBackup(backupDirectory));
         try {
-            if (restorer == null) {
-                return LocalCluster.create(directory.directory, createSpec(DEFAULT_SHARDS, LedgerStateMachine.NAME));
-            }
+            return backupDirectory == null
+                    ? LocalCluster.create(directory.directory, createSpec(DEFAULT_SHARDS, LedgerStateMachine.NAME))
+                    : restoreCluster(backupDirectory);
+        } catch (IllegalArgumentException e) {
+            throw new UsageException(e.getMessage());
+        }
+    }
+
+    private LocalCluster restoreCluster(String location) throws IOException {
+        try (ObjectStore store = stores.openStore(location)) {
+            ClusterRestorer restorer = new ClusterRestorer(selection.readBackup(store));
             ClusterMetadata original = restorer.getManifest().metadata();
             ClusterSpec spec = createSpec(original.shardCount(), original.stateMachine());
             return ProgressPrinter.runWithProgress(
                     restorer::describeProgress, () -> LocalCluster.create(directory.directory, spec, restorer));
-        } catch (IllegalArgumentException e) {
-            throw new UsageException(e.getMessage());
         }
     }
 

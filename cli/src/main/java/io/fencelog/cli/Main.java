@@ -132,14 +132,17 @@ public final class Main {
     }
 
     private static Duration parseDuration(String text) {
-        Matcher matcher = Pattern.compile("([1-9]\\d{0,8})(ms|s|m)").matcher(text);
+        Matcher matcher = Pattern.compile("([1-9]\\d{0,8})(ms|s|m|h|d)").matcher(text);
         if (!matcher.matches()) {
-            throw new CommandLine.TypeConversionException("'" + text + "' is not a duration such as 500ms, 2s or 1m");
+            throw new CommandLine.TypeConversionException(
+                    "'" + text + "' is not a duration such as 500ms, 2s, 1m, 12h or 30d");
         }
         long unitMillis = switch (matcher.group(2)) {
             case "ms" -> 1;
             case "s" -> 1000;
-            default -> 60_000;
+            case "m" -> 60_000;
+            case "h" -> 3_600_000;
+            default -> 86_400_000;
         };
         return Duration.ofMillis(Long.parseLong(matcher.group(1)) * unitMillis);
     }

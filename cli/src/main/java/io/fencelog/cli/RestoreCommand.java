@@ -1,9 +1,10 @@
 package io.fencelog.cli;
 
+import io.fencelog.backup.Backup;
 import io.fencelog.server.ClusterRestorer;
 import io.fencelog.server.config.ClusterConfig;
+import io.fencelog.storage.objects.ObjectStore;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -17,21 +18,28 @@ import picocli.CommandLine.Option;
 final class RestoreCommand extends FoundingCommand {
     @Option(
             names = "--from",
-            paramLabel = "BACKUP_DIRECTORY",
+            paramLabel = StoreOptions.LABEL,
             required = true,
-            description = "Written by `backup create`; it is only read.")
-    Path backupDirectory;
+            description = StoreOptions.DESCRIPTION + " It is only read.")
+    String backupDirectory;
+
+    @Mixin
+    StoreOptions stores = new StoreOptions();
 
     @Mixin
     BackupNumberOption selection = new BackupNumberOption();
 
     @Override
     void formatNodes(ClusterConfig config, List<Integer> nodeIds) throws IOException {
-        ClusterRestorer restorer = new ClusterRestorer(selection.readBackup(backupDirectory));
-        BackupSummary summary = ProgressPrinter.runWithProgress(restorer::describeProgress, () -> {
-            restorer.restoreNodes(config, nodeIds);
-            return BackupSummary.of(restorer.getManifest());
-        });
+        BackupSummary summary;
+        try (ObjectStore store = stores.openStore(backupDirectory)) {
+            Backup backup = selection.readBackup(store);
+            ClusterRestorer restorer = new ClusterRestorer(backup);
+            summary = ProgressPrinter.runWithProgress(restorer::describeProgress, () -> {
+                restorer.restoreNodes(config, nodeIds);
+                return BackupSummary.of(backup);
+            });
+        }
         output.printResult(
                 Map.of("nodes", nodeIds, "restored", summary),
                 "Restored " + summary + ", on nodes " + nodeIds + ". Start each with `fencelog server`.\n"

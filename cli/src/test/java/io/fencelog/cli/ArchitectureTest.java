@@ -22,6 +22,7 @@ class ArchitectureTest {
     /** A layer depends only on layers after it. */
     private static final List<String> LAYERS = List.of(
             "cli",
+            "s3",
             "harness",
             "checker",
             "testkit",

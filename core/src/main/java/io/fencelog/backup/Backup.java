@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** One complete backup of a directory. */
 public final class Backup {
@@ -19,9 +20,12 @@ public final class Backup {
     /** The checksum of the manifest, which tells this backup from every other. */
     final long checksum;
 
+    final BackupLineage lineage;
+
     private final BackupManifest manifest;
 
-    Backup(BackupDirectory directory, BackupManifest manifest, long checksum) {
+    Backup(BackupDirectory directory, BackupManifest manifest, BackupLineage lineage, long checksum) {
+        this.lineage = lineage;
         this.directory = directory;
         this.manifest = manifest;
         this.checksum = checksum;
@@ -33,6 +37,10 @@ public final class Backup {
 
     /** Throws {@link BackupException} if a file that a restore reads is missing. */
     public void checkComplete() {
+        if (manifest.number() < directory.pruning.firstNumber()) {
+            throw directory.createFailure("has pruned backup=%d; its records can be read, but it does not restore"
+                    .formatted(manifest.number()));
+        }
         for (int shard = 0; shard < manifest.cuts().size(); shard++) {
             checkComplete(shard);
         }
@@ -43,6 +51,16 @@ public final class Backup {
         if (defect != null) {
             throw createIncompleteFailure(shard, defect);
         }
+    }
+
+    /** Returns the number of records that {@link #readRecords} finds in the generations of the cuts. */
+    public long countArchivedRecords() {
+        return IntStream.range(0, manifest.cuts().size())
+                .mapToLong(shard -> Math.max(
+                        0,
+                        getCut(shard).archivedRecordCount()
+                                - getShardFiles(shard).floor.recordCount()))
+                .sum();
     }
 
     /** Returns the size of the files that restore {@code shard}. */
@@ -61,29 +79,57 @@ public final class Backup {
         Limits.checkRange("shard", shard, 0, manifest.cuts().size() - 1L);
         Limits.checkRange("fromOffset", fromOffset, 0, Long.MAX_VALUE);
         Limits.checkRange("maxRecords", maxRecords, 1, Long.MAX_VALUE);
-        long nextOffset = fromOffset;
-        long remainingCount = maxRecords;
+        RecordCursor cursor = new RecordCursor(shard, fromOffset, maxRecords, consumer);
         for (ArchivedFile archived : findArchivedFiles(shard)) {
-            long firstOffset = Math.max(nextOffset, archived.file().getExtent().firstOffset());
-            long count = Math.min(remainingCount, archived.endOffset() - firstOffset);
-            if (count > 0) {
-                nextOffset = firstOffset + count;
-                remainingCount -= count;
-                readEntries(
-                        archived.file(),
-                        entries -> consumer.accept(entries.stream()
-                                .filter(entry ->
-                                        entry.getEndOffset() > firstOffset && entry.firstOffset() < firstOffset + count)
-                                .flatMap(entry -> RecordPages.decodeRecords(shard, entry).stream())
-                                .filter(record ->
-                                        record.offset() >= firstOffset && record.offset() < firstOffset + count)
-                                .toList()));
+            if (cursor.needsFile(archived)) {
+                directory.openRecordFile(archived.file(), reader -> cursor.readFile(reader, archived));
             }
         }
     }
 
-    /** A file whose records below {@code endOffset} belong to this backup's history. */
-    private record ArchivedFile(BackupFile file, long endOffset) {}
+    /** A file whose records from {@code fromOffset} up to {@code endOffset} are not pruned, and belong to this backup's history. */
+    private record ArchivedFile(BackupFile file, long fromOffset, long endOffset) {}
+
+    /** Passes each offset once, although files may overlap. */
+    private final class RecordCursor {
+        private final int shard;
+        private final Consumer<List<LogRecord>> consumer;
+        private long nextOffset;
+        private long remainingCount;
+
+        RecordCursor(int shard, long fromOffset, long maxRecords, Consumer<List<LogRecord>> consumer) {
+            this.shard = shard;
+            this.consumer = consumer;
+            nextOffset = fromOffset;
+            remainingCount = maxRecords;
+        }
+
+        boolean needsFile(ArchivedFile archived) {
+            return selectOffsets(archived.file(), archived).getLength() > 0;
+        }
+
+        /** The file of {@code reader} is that of {@code archived}, or the merged file that has replaced it. */
+        void readFile(BackupFileReader reader, ArchivedFile archived) throws IOException {
+            RangeSet.Range offsets = selectOffsets(reader.getFile(), archived);
+            nextOffset = offsets.end();
+            remainingCount -= offsets.getLength();
+            BackupDirectory.visitFrames(
+                    reader,
+                    frame -> consumer.accept(decodeEntries(shard, frame).stream()
+                            .filter(entry ->
+                                    entry.getEndOffset() > offsets.start() && entry.firstOffset() < offsets.end())
+                            .flatMap(entry -> RecordPages.decodeRecords(shard, entry).stream())
+                            .filter(record -> record.offset() >= offsets.start() && record.offset() < offsets.end())
+                            .toList()));
+        }
+
+        private RangeSet.Range selectOffsets(BackupFile file, ArchivedFile archived) {
+            RangeSet.Range offsets = new RangeSet.Range(
+                            file.getExtent().firstOffset(), file.getExtent().endOffset())
+                    .intersect(Math.max(nextOffset, archived.fromOffset()), archived.endOffset());
+            return new RangeSet.Range(offsets.start(), offsets.start() + Math.min(remainingCount, offsets.getLength()));
+        }
+    }
 
     /** Returns the files of this and earlier generations by their first offset. Those of different generations may overlap. */
     private List<ArchivedFile> findArchivedFiles(int shard) throws IOException {
@@ -98,8 +144,11 @@ public final class Backup {
         long endOffset = maxEndOffset;
         addArchivedFiles(shard, endOffset, files);
         Backup backup = this;
-        while (backup.getCut(shard).generation() != 0 && directory.hasManifest(backup.manifest.number() - 1)) {
-            Backup previous = directory.readBackup(backup.manifest.number() - 1);
+        while (backup.getCut(shard).generation() != 0) {
+            Backup previous = directory.readPredecessor(backup);
+            if (previous == null) {
+                break;
+            }
             if (previous.getCut(shard).generation() != backup.getCut(shard).generation()) {
                 BackupManifest.RegainedRecords regained = backup.manifest.findRegainedRecords(shard);
                 if (regained != null && directory.hasManifest(regained.backupNumber())) {
@@ -120,9 +169,9 @@ public final class Backup {
 
     private void addArchivedFiles(int shard, long endOffset, List<ArchivedFile> files) {
         checkArchive(shard);
-        for (BackupFile file : getShardFiles(shard).records.values()) {
-            files.add(
-                    new ArchivedFile(file, Math.min(endOffset, file.getExtent().endOffset())));
+        ShardFiles shardFiles = getShardFiles(shard);
+        for (BackupFile file : shardFiles.records.values()) {
+            files.add(new ArchivedFile(file, shardFiles.floor.endOffset(), endOffset));
         }
     }
 
@@ -130,15 +179,14 @@ public final class Backup {
     void checkArchive(int shard) {
         BackupManifest.ShardCut cut = getCut(shard);
         long recordCount = getShardFiles(shard).countRecords(cut.endOffset());
-        if (recordCount != cut.archivedRecordCount()) {
+        if (recordCount < cut.archivedRecordCount()) {
             throw createIncompleteFailure(
                     shard, "the files hold %d records, expected %d".formatted(recordCount, cut.archivedRecordCount()));
         }
     }
 
-    void readEntries(BackupFile file, BackupDirectory.Visitor<List<AppliedEntry>> visitor) throws IOException {
-        FileHeader header = FileHeader.of(manifest.metadata().clusterId());
-        directory.readFrames(file, frame -> visitor.visit(HistoryChunk.decode(header, (int) file.getShard(), frame)));
+    List<AppliedEntry> decodeEntries(int shard, byte[] frame) throws IOException {
+        return HistoryChunk.decode(FileHeader.of(manifest.metadata().clusterId()), shard, frame);
     }
 
     BackupManifest.ShardCut getCut(int shard) {

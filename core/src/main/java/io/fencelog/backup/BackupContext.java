@@ -1,22 +1,38 @@
 package io.fencelog.backup;
 
+import io.fencelog.api.internal.Futures;
 import io.fencelog.protocol.Chunk;
 import io.fencelog.protocol.ChunkRequest;
 import io.fencelog.storage.file.FileHeader;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** What the parts of one {@link BackupJob} share. {@code failure} holds the first failure, which ends all of them. */
+/** What the parts of one task on a {@link BackupTarget} share. {@code failure} holds the first failure, which ends all of them. */
 record BackupContext(
         BackupSource source,
-        BackupDirectory directory,
+        BackupTarget target,
         BackupOptions options,
         BackupProgress progress,
         FetchWindow fetchWindow,
+        PartialFiles partialFiles,
         AtomicReference<@Nullable Throwable> failure) {
+    BackupContext(BackupSource source, BackupTarget target, BackupOptions options, FetchWindow fetchWindow) {
+        this(
+                source,
+                target,
+                options,
+                new BackupProgress(),
+                fetchWindow,
+                new PartialFiles(target.directory),
+                new AtomicReference<>());
+    }
+
     /** Verifies bytes from a leader. */
     @FunctionalInterface
     interface Decoder<T> {
@@ -31,6 +47,10 @@ record BackupContext(
         }
     }
 
+    BackupDirectory getDirectory() {
+        return target.directory;
+    }
+
     FileHeader getHeader() {
         return FileHeader.of(source.metadata().clusterId());
     }
@@ -43,6 +63,19 @@ record BackupContext(
     /** Like {@link BackupSource#repeatStep}, but ends early when any step of the backup has failed. */
     CompletableFuture<Void> repeatStep(Supplier<CompletableFuture<Boolean>> step) {
         return recordFailure(source.repeatStep(() -> runUnlessFailed(step)));
+    }
+
+    /** Runs {@code step} for every shard, {@code workerCount} at a time. */
+    CompletableFuture<List<Void>> runOnShardsInTurn(int workerCount, IntFunction<CompletableFuture<Void>> step) {
+        AtomicInteger nextShard = new AtomicInteger();
+        return Futures.collectShards(
+                workerCount,
+                worker -> repeatStep(() -> {
+                    int shard = nextShard.getAndIncrement();
+                    return shard < source.metadata().shardCount()
+                            ? step.apply(shard).thenApply(unused -> true)
+                            : CompletableFuture.completedFuture(false);
+                }));
     }
 
     /** Waits for a slot of {@code fetchWindow}, and sends nothing if the backup has failed by then. */

@@ -1,31 +1,38 @@
 package io.fencelog.backup;
 
-import io.fencelog.protocol.ClusterMetadata;
+import io.fencelog.backup.BackupFile.Kind;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.file.DamagedFileException;
+import io.fencelog.storage.objects.DirectoryStore;
+import io.fencelog.storage.objects.ObjectStore;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The backups of one cluster instance, as they were when the directory was opened. Reading needs no lock, because complete files never change. */
 public final class BackupDirectory {
-    private final Disk disk;
-    private final BackupFile instanceFile;
-    private final List<BackupFile> files;
-    private final NavigableMap<Long, BackupFile> manifests = new TreeMap<>();
-    private final Map<List<Long>, ShardFiles> filesByShardAndGeneration = new ConcurrentHashMap<>();
-    private final Map<String, BackupFileWriter> writersByKindAndShard = new ConcurrentHashMap<>();
+    final ObjectStore store;
+    final Pruning pruning;
 
-    private String owner = BackupCheckpoints.NO_OWNER;
+    /** The sequence number of {@link #pruning}; 0 if the directory was never pruned. */
+    final long pruningNumber;
 
     /** The highest number of a backup that was completed, whether or not its manifest is present; 0 if none. */
-    private long latestNumber;
+    final long latestNumber;
+
+    private final BackupFile instanceFile;
+    private final List<BackupFile> files = new ArrayList<>();
+    private final NavigableMap<Long, BackupFile> manifests = new TreeMap<>();
+    private final Map<ShardGeneration, ShardFiles> filesByShard = new ConcurrentHashMap<>();
+    private String owner = BackupCheckpoints.NO_OWNER;
 
     /** Receives the parts of a file in order. A {@link DamagedFileException} is reported as damage to that file. */
     @FunctionalInterface
@@ -33,79 +40,121 @@ public final class BackupDirectory {
         void visit(T part) throws IOException;
     }
 
-    private BackupDirectory(Disk disk, List<BackupFile> files) {
-        this.disk = disk;
-        this.files = files;
-        List<BackupFile> instanceFiles = new ArrayList<>();
+    /**
+     * A listing is not atomic, so each one follows those of the files that depend on it: a completion needs its manifest, a
+     * manifest needs its data, a deleted tail file its merged file, and any other deletion its pruning.
+     */
+    private BackupDirectory(ObjectStore store, boolean listsAllManifests) throws IOException {
+        this.store = store;
+        files.addAll(listFiles(store, Kind.INSTANCE, Kind.COMPLETION));
+        instanceFile = findInstanceFile();
+        readFrames(instanceFile, frame -> owner = new String(frame, StandardCharsets.US_ASCII));
+        List<BackupFile> latestManifests =
+                listsAllManifests ? List.of() : listManifestsFrom(findMaxNumber(files, Kind.COMPLETION));
+        files.addAll(latestManifests.isEmpty() ? listFiles(store, Kind.MANIFEST) : latestManifests);
+        latestNumber = Math.max(findMaxNumber(files, Kind.COMPLETION), findMaxNumber(files, Kind.MANIFEST));
+        files.addAll(listFiles(store, Kind.TAIL));
+        files.addAll(listFiles(store, Kind.RECORDS, Kind.STATE, Kind.KEYS));
+        files.addAll(listFiles(store, Kind.PRUNING));
+        pruningNumber = findMaxNumber(files, Kind.PRUNING);
+        pruning = pruningNumber == 0 ? Pruning.NONE : readPruning(pruningNumber);
         for (BackupFile file : files) {
-            if (file.kind() == BackupFile.Kind.INSTANCE) {
-                instanceFiles.add(file);
-            } else if (file.kind() == BackupFile.Kind.MANIFEST) {
-                manifests.put(file.fields().get(0), file);
-                latestNumber = Math.max(latestNumber, file.fields().get(0));
-            } else if (file.kind() == BackupFile.Kind.COMPLETION) {
-                latestNumber = Math.max(latestNumber, file.fields().get(0));
-            } else {
-                getShardFiles((int) file.getShard(), file.getGeneration()).addFile(file);
+            if (file.kind().belongsToShard()) {
+                getShardFiles(ShardGeneration.of(file)).addFile(file);
+            } else if (file.kind() == Kind.MANIFEST && pruning.keepsManifest(file.getNumber())) {
+                manifests.put(file.getNumber(), file);
             }
         }
+    }
+
+    public static BackupDirectory open(ObjectStore store) throws IOException {
+        return open(store, true);
+    }
+
+    public static BackupDirectory open(Disk disk) throws IOException {
+        return open(new DirectoryStore(disk));
+    }
+
+    /** Without {@code listsAllManifests}, the result may know only the latest backup, and its cost does not depend on the others. */
+    static BackupDirectory open(ObjectStore store, boolean listsAllManifests) throws IOException {
+        BackupDirectory directory = new BackupDirectory(store, listsAllManifests);
+        // A prune has passed all listed manifests.
+        boolean isOutdated = directory.pruningNumber > 0 && directory.latestNumber < directory.pruning.firstNumber();
+        return isOutdated ? new BackupDirectory(store, listsAllManifests) : directory;
+    }
+
+    static List<BackupFile> listFiles(ObjectStore store, Kind... kinds) throws IOException {
+        return listByPrefix(store, Arrays.stream(kinds).map(Kind::getPrefix).toList());
+    }
+
+    private static List<BackupFile> listByPrefix(ObjectStore store, List<String> prefixes) throws IOException {
+        return store.listNames(prefixes).stream()
+                .flatMap(name -> BackupFile.parseName(name).stream())
+                .toList();
+    }
+
+    static long findMaxNumber(List<BackupFile> files, Kind kind) {
+        return files.stream()
+                .filter(file -> file.kind() == kind)
+                .mapToLong(BackupFile::getNumber)
+                .max()
+                .orElse(0);
+    }
+
+    private BackupFile findInstanceFile() {
+        List<BackupFile> instanceFiles =
+                files.stream().filter(file -> file.kind() == Kind.INSTANCE).toList();
         if (instanceFiles.size() != 1) {
             throw createFailure(
                     instanceFiles.isEmpty()
                             ? "holds no backup: it has no file named instance_*"
                             : "mixes the files of several backup directories: " + instanceFiles);
         }
-        instanceFile = instanceFiles.get(0);
+        return instanceFiles.get(0);
     }
 
-    public static BackupDirectory open(Disk disk) throws IOException {
-        BackupDirectory directory = new BackupDirectory(
-                disk,
-                disk.listFiles().stream()
-                        .flatMap(name -> BackupFile.parseName(name).stream())
-                        .toList());
-        directory.readFrames(
-                directory.instanceFile, frame -> directory.owner = new String(frame, StandardCharsets.US_ASCII));
-        return directory;
+    private List<BackupFile> listManifestsFrom(long firstNumber) throws IOException {
+        List<BackupFile> found = new ArrayList<>();
+        long number = firstNumber;
+        while (found.addAll(listByPrefix(store, List.of(Kind.MANIFEST.getPrefix() + number + "_")))) {
+            number++;
+        }
+        return found;
     }
 
-    /** Opens a locked directory for a backup of {@code instanceId}. An empty one gets {@code newDirectoryId} and {@code newOwner}. */
-    static BackupDirectory prepare(Disk disk, long instanceId, long newDirectoryId, String newOwner)
-            throws IOException {
-        Map<Boolean, List<String>> namesByPartial = disk.listFiles().stream()
-                .collect(Collectors.partitioningBy(
-                        name -> name.matches(BackupFileWriter.PARTIAL_PREFIX + "[a-z]+_\\d+")));
-        List<String> names = namesByPartial.getOrDefault(false, List.of());
-        if (names.isEmpty()) {
-            disk.restrictAccess(List.of());
-            BackupFileWriter writer = new BackupFileWriter(disk, instanceId, BackupFile.Kind.INSTANCE, 0);
-            if (!newOwner.equals(BackupCheckpoints.NO_OWNER)) {
-                writer.appendFrame(newOwner.getBytes(StandardCharsets.US_ASCII));
-            }
-            writer.finishFile(instanceId, newDirectoryId);
-        } else if (names.stream().allMatch(name -> BackupFile.parseName(name).isEmpty())) {
-            throw new BackupException(
-                    "backupDirectory=" + disk + " holds other files and no backup; use an empty directory");
-        }
-        BackupDirectory directory = open(disk);
-        if (directory.getInstanceId() != instanceId) {
-            throw directory.createFailure(
-                    "belongs to another cluster: it has instanceId=%016x, and the cluster has %016x; use another directory"
-                            .formatted(directory.getInstanceId(), instanceId));
-        }
-        for (String name : namesByPartial.getOrDefault(true, List.of())) {
-            disk.delete(name);
-        }
-        return directory;
-    }
-
-    /** Returns the numbers of the complete backups in ascending order. */
+    /** Returns the numbers of the complete backups that are not pruned, in ascending order. */
     public List<Long> getBackupNumbers() {
-        return List.copyOf(manifests.keySet());
+        return List.copyOf(manifests.tailMap(pruning.firstNumber()).keySet());
     }
 
     boolean hasManifest(long number) {
         return manifests.containsKey(number);
+    }
+
+    /**
+     * Returns an earlier backup such that all backups after it, up to {@code backup}, have the same generations. Returns null
+     * if there is none, or if its manifest is missing.
+     */
+    @Nullable
+    Backup readPredecessor(Backup backup) throws IOException {
+        long number = Math.min(
+                backup.lineage.sameGenerationsSince(), backup.getManifest().number() - 1);
+        Long found = number >= pruning.firstNumber() ? Long.valueOf(number) : manifests.floorKey(number);
+        return found != null && hasManifest(found) ? readBackup(found) : null;
+    }
+
+    /** Returns each backup up to {@code last} with which a generation ends or starts, in ascending order. */
+    List<Backup> readGenerationBoundaries(Backup last) throws IOException {
+        NavigableMap<Long, Backup> boundaries = new TreeMap<>();
+        Backup later = last;
+        for (Backup earlier = readPredecessor(later); earlier != null; earlier = readPredecessor(later)) {
+            if (!earlier.getManifest().hasSameGenerations(later.getManifest())) {
+                boundaries.put(earlier.getManifest().number(), earlier);
+                boundaries.put(later.getManifest().number(), later);
+            }
+            later = earlier;
+        }
+        return List.copyOf(boundaries.values());
     }
 
     public Backup readLatestBackup() throws IOException {
@@ -124,14 +173,31 @@ public final class BackupDirectory {
     public Backup readBackup(long number) throws IOException {
         BackupFile file = manifests.get(number);
         if (file == null) {
-            throw createFailure("has no manifest of backup=" + number);
+            throw createFailure("has no manifest of backup=" + number
+                    + (pruning.keepsManifest(number) || number < 1
+                            ? ""
+                            : "; the backups before " + pruning.firstNumber() + " were pruned"));
         }
-        List<BackupManifest> decoded = new ArrayList<>();
-        readFrames(file, frame -> decoded.add(BackupManifest.decode(frame)));
-        if (decoded.size() != 1) {
-            throw createFailure("is damaged: file=%s holds %d manifests".formatted(file, decoded.size()));
-        }
-        return new Backup(this, decoded.get(0), file.checksum());
+        List<Backup> decoded = new ArrayList<>();
+        openFile(file, reader -> {
+            BackupManifest manifest = BackupManifest.decode(reader.readFrame());
+            BackupLineage lineage = file.hasFixedName()
+                    ? BackupLineage.decode(reader.readFrame(), number)
+                    : new BackupLineage(number, 0);
+            if (reader.hasFrame()) {
+                throw new DamagedFileException("it has a frame after the manifest");
+            }
+            decoded.add(new Backup(this, manifest, lineage, reader.getChecksum()));
+        });
+        return decoded.get(0);
+    }
+
+    Pruning readPruning(long number) throws IOException {
+        List<Pruning> decoded = new ArrayList<>();
+        openFile(
+                BackupFile.withFixedName(Kind.PRUNING, number),
+                reader -> decoded.add(Pruning.decode(reader.readFrame())));
+        return decoded.get(0);
     }
 
     /** Returns the name of the checkpoint that keeps the records which this directory lacks. */
@@ -139,6 +205,7 @@ public final class BackupDirectory {
         return BackupCheckpoints.formatName(owner, instanceFile.fields().get(1));
     }
 
+    /** Omits the files with fixed names, which are small. */
     public long getTotalBytes() {
         return files.stream().mapToLong(BackupFile::fileBytes).sum();
     }
@@ -147,63 +214,83 @@ public final class BackupDirectory {
         return files;
     }
 
-    /** Each result may be used by another thread. */
     ShardFiles getShardFiles(int shard, long generation) {
-        return filesByShardAndGeneration.computeIfAbsent(
-                List.of((long) shard, generation), unused -> new ShardFiles(shard, generation));
+        return getShardFiles(new ShardGeneration(shard, generation));
     }
 
-    /** Discards the shard's previous file of this {@code kind} if that is unfinished. */
-    BackupFileWriter startFile(BackupFile.Kind kind, int shard) {
-        String key = kind.getPrefix() + shard;
-        BackupFileWriter previous = writersByKindAndShard.remove(key);
-        if (previous != null) {
-            previous.discardPartialFile();
-        }
-        BackupFileWriter writer = new BackupFileWriter(disk, getInstanceId(), kind, shard);
-        writersByKindAndShard.put(key, writer);
-        return writer;
+    ShardFiles getShardFiles(ShardGeneration key) {
+        return filesByShard.computeIfAbsent(
+                key, unused -> new ShardFiles(key.shard(), key.generation(), pruning.getFloor(key)));
     }
 
-    /** Requires that nothing writes any more. */
-    void discardPartialFiles() {
-        writersByKindAndShard.values().forEach(BackupFileWriter::discardPartialFile);
+    BackupFileWriter startFile(Kind kind) {
+        return new BackupFileWriter(store, getInstanceId(), kind);
     }
 
-    BackupManifest writeManifest(
-            long timeMillis,
-            ClusterMetadata metadata,
-            List<BackupManifest.ShardCut> cuts,
-            boolean keepsCheckpoint,
-            List<Long> survivingOffsets,
-            List<BackupManifest.RegainedRecords> regainedRecords) {
-        BackupManifest manifest = new BackupManifest(
-                latestNumber + 1, timeMillis, metadata, cuts, keepsCheckpoint, survivingOffsets, regainedRecords);
-        BackupFileWriter writer = startFile(BackupFile.Kind.MANIFEST, 0);
-        writer.appendFrame(manifest.encode());
-        manifests.put(manifest.number(), writer.finishFile(manifest.number()));
-        latestNumber = manifest.number();
-        startFile(BackupFile.Kind.COMPLETION, 0).finishFile(latestNumber);
-        return manifest;
+    void deleteFiles(List<BackupFile> obsolete) throws IOException {
+        store.deleteObjects(obsolete.stream().map(BackupFile::toString).toList());
+    }
+
+    boolean hasFile(BackupFile file) throws IOException {
+        return store.readRange(file.toString(), 0, 1) != null;
     }
 
     void readFrames(BackupFile file, Visitor<byte[]> visitor) throws IOException {
-        openFile(file, reader -> {
-            while (reader.hasFrame()) {
-                visitor.visit(reader.readFrame());
-            }
-        });
+        openFile(file, reader -> visitFrames(reader, visitor));
+    }
+
+    static void visitFrames(BackupFileReader reader, Visitor<byte[]> visitor) throws IOException {
+        while (reader.hasFrame()) {
+            visitor.visit(reader.readFrame());
+        }
+    }
+
+    /** Checks that {@code file} is present with its size and header. */
+    void checkFile(BackupFile file) throws IOException {
+        if (!tryOpenFile(file, BackupFile.HEADER_BYTES, reader -> {}) && file.kind() != Kind.TAIL) {
+            throw createDeletionFailure(file);
+        }
     }
 
     /** Checks the size and the header of {@code file}, and passes its reader to {@code visitor}. */
     void openFile(BackupFile file, Visitor<BackupFileReader> visitor) throws IOException {
-        try (BackupFileReader reader = new BackupFileReader(disk, file)) {
-            reader.checkHeader(getInstanceId());
-            visitor.visit(reader);
-        } catch (DamagedFileException e) {
-            throw new BackupException(
-                    "backupDirectory=%s is damaged: file=%s: %s".formatted(disk, file, e.getMessage()), e);
+        if (!tryOpenFile(file, BackupFileReader.RANGE_BYTES, visitor)) {
+            throw createDeletionFailure(file);
         }
+    }
+
+    /** As {@link #openFile}, but if a follower has merged {@code file} since the listing, it opens and returns the merged file. */
+    BackupFile openRecordFile(BackupFile file, Visitor<BackupFileReader> visitor) throws IOException {
+        if (tryOpenFile(file, BackupFileReader.RANGE_BYTES, visitor)) {
+            return file;
+        }
+        String prefix = Kind.RECORDS.getPrefix() + file.getShard() + "_" + file.getGeneration() + "_";
+        BackupFile merged = listByPrefix(store, List.of(prefix)).stream()
+                .filter(candidate -> candidate.contains(file))
+                .max(Comparator.comparingLong(candidate -> candidate.getExtent().lastIndex()))
+                .orElseThrow(() -> createDeletionFailure(file));
+        openFile(merged, visitor);
+        return merged;
+    }
+
+    /** Returns false if {@code file} is missing. */
+    boolean tryOpenFile(BackupFile file, int prefetchBytes, Visitor<BackupFileReader> visitor) throws IOException {
+        try {
+            BackupFileReader reader = BackupFileReader.open(store, file, prefetchBytes);
+            if (reader != null) {
+                reader.checkHeader(getInstanceId());
+                visitor.visit(reader);
+            }
+            return reader != null;
+        } catch (DamagedFileException e) {
+            throw new BackupException(formatFinding("is damaged: file=%s: %s".formatted(file, e.getMessage())), e);
+        }
+    }
+
+    private BackupException createDeletionFailure(BackupFile file) {
+        return new DeletedFileException(formatFinding(
+                "no longer has file=%s; if `backup prune` has deleted it meanwhile, run this command again"
+                        .formatted(file)));
     }
 
     BackupException createFailure(String predicate) {
@@ -211,10 +298,10 @@ public final class BackupDirectory {
     }
 
     String formatFinding(String predicate) {
-        return "backupDirectory=" + disk + " " + predicate;
+        return "backupDirectory=" + store + " " + predicate;
     }
 
-    private long getInstanceId() {
+    long getInstanceId() {
         return instanceFile.fields().get(0);
     }
 }

@@ -1,7 +1,7 @@
 package io.fencelog.backup;
 
 /** A backup directory is damaged, incomplete or foreign, or cannot be written. The message names the cause. */
-public final class BackupException extends RuntimeException {
+public class BackupException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     BackupException(String message) {

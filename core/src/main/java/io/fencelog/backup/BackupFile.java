@@ -12,7 +12,8 @@ import java.util.zip.CRC32C;
 
 /**
  * A complete, immutable file of a backup directory. Its name is {@code KIND_FIELD..._BYTES_CHECKSUM}, where the checksum is the
- * CRC32C of the contents followed by the fields.
+ * CRC32C of the contents followed by the fields. A file that only one writer may create has a fixed name, with 0 for both
+ * numbers, and ends with its checksum as an int32.
  *
  * <pre>
  * int32 magic FLBK, int32 format version, int64 instance ID, then frames: int32 length, bytes     (little-endian)
@@ -27,7 +28,13 @@ record BackupFile(Kind kind, List<Long> fields, long fileBytes, long checksum) {
     enum Kind {
         /** Instance ID and directory ID; no frame. */
         INSTANCE(2),
-        /** Backup number; one frame with a {@link BackupManifest}. */
+        /** Fixed name; one frame with the directory ID and the owner for the instance file. Only in a store without locks. */
+        CLAIM(0),
+        /** Fixed name; no frame. A follower has started on the directory, so no backup deletes its checkpoint. */
+        FOLLOWED(0),
+        /** Fixed name with a sequence number; one frame with a {@link Pruning}. */
+        PRUNING(1),
+        /** Backup number; one frame with a {@link BackupManifest}. From format version 4 on: fixed name, and a {@link BackupLineage}. */
         MANIFEST(1),
         /** Backup number; no frame. Follows the manifest, and tells its loss from an unfinished backup. */
         COMPLETION(1),
@@ -36,7 +43,9 @@ record BackupFile(Kind kind, List<Long> fields, long fileBytes, long checksum) {
         /** Shard, generation, first and end ordinal; each frame is a chunk of the index of idempotency keys. */
         KEYS(4),
         /** Shard, generation, the fields of an {@link Extent} and a digest of its last entry; each frame is a history chunk. */
-        RECORDS(7);
+        RECORDS(7),
+        /** As {@link #RECORDS}, but small. A follower merges such files into one of that kind, and then deletes them. */
+        TAIL(7);
 
         private final int fieldCount;
 
@@ -44,9 +53,25 @@ record BackupFile(Kind kind, List<Long> fields, long fileBytes, long checksum) {
             this.fieldCount = fieldCount;
         }
 
-        String getPrefix() {
-            return name().toLowerCase(Locale.ROOT) + "_";
+        String getLabel() {
+            return name().toLowerCase(Locale.ROOT);
         }
+
+        String getPrefix() {
+            return getLabel() + "_";
+        }
+
+        boolean belongsToShard() {
+            return this == STATE || this == KEYS || holdsRecords();
+        }
+
+        boolean holdsRecords() {
+            return this == RECORDS || this == TAIL;
+        }
+    }
+
+    static BackupFile withFixedName(Kind kind, Long... fields) {
+        return new BackupFile(kind, List.of(fields), 0, 0);
     }
 
     /** Reverses {@link #toString}, or returns nothing. */
@@ -75,6 +100,21 @@ record BackupFile(Kind kind, List<Long> fields, long fileBytes, long checksum) {
         fields.forEach(field -> checksum.update(
                 LittleEndian.wrap(new byte[Long.BYTES]).putLong(field).flip()));
         return checksum.getValue();
+    }
+
+    boolean hasFixedName() {
+        return fileBytes == 0;
+    }
+
+    /** Returns the number of a manifest, a completion or a pruning. */
+    long getNumber() {
+        return fields.get(0);
+    }
+
+    /** Returns whether this file of records has every entry of {@code other}, which is from the same shard and generation. */
+    boolean contains(BackupFile other) {
+        return getStart() <= other.getStart()
+                && getExtent().lastIndex() >= other.getExtent().lastIndex();
     }
 
     long getShard() {

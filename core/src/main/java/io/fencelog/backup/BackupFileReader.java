@@ -1,34 +1,56 @@
 package io.fencelog.backup;
 
 import io.fencelog.protocol.LittleEndian;
-import io.fencelog.storage.disk.Disk;
-import io.fencelog.storage.disk.DiskFile;
 import io.fencelog.storage.file.DamagedFileException;
-import io.fencelog.storage.file.FileBytes;
-import java.io.Closeable;
+import io.fencelog.storage.objects.ObjectStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the frames of a {@link BackupFile}, one at a time. */
-final class BackupFileReader implements Closeable {
-    private final BackupFile expected;
-    private final DiskFile file;
-    private final CRC32C checksum = new CRC32C();
-    private long position;
+final class BackupFileReader {
+    /** The bytes of one request. A tail file fits, so its deletion cannot interrupt a read. */
+    static final int RANGE_BYTES = 8 << 20;
 
-    BackupFileReader(Disk disk, BackupFile expected) throws IOException {
-        this.expected = expected;
-        file = disk.openForReading(expected.toString());
+    private final ObjectStore store;
+    private final BackupFile file;
+    private final long objectBytes;
+    private final long contentBytes;
+    private final CRC32C checksum = new CRC32C();
+    private ByteBuffer buffer;
+    private long position;
+    private long verifiedChecksum;
+
+    private BackupFileReader(ObjectStore store, BackupFile file, ObjectStore.Range firstRange) {
+        this.store = store;
+        this.file = file;
+        objectBytes = firstRange.objectBytes();
+        contentBytes = objectBytes - (file.hasFixedName() ? Integer.BYTES : 0);
+        buffer = ByteBuffer.wrap(firstRange.bytes());
+    }
+
+    /** Reads up to {@code prefetchBytes}. Returns null if the file is missing. */
+    static @Nullable BackupFileReader open(ObjectStore store, BackupFile file, int prefetchBytes) throws IOException {
+        ObjectStore.Range firstRange = store.readRange(file.toString(), 0, prefetchBytes);
+        return firstRange == null ? null : new BackupFileReader(store, file, firstRange);
+    }
+
+    BackupFile getFile() {
+        return file;
+    }
+
+    /** Requires that the last frame was read. */
+    long getChecksum() {
+        return verifiedChecksum;
     }
 
     /** Checks the size and the header. Precedes {@link #readFrame}. */
     void checkHeader(long expectedInstanceId) throws IOException {
-        if (file.getSize() != expected.fileBytes()) {
-            throw new DamagedFileException(
-                    "it has %d bytes, expected %d".formatted(file.getSize(), expected.fileBytes()));
+        if (!file.hasFixedName() && objectBytes != file.fileBytes()) {
+            throw new DamagedFileException("it has %d bytes, expected %d".formatted(objectBytes, file.fileBytes()));
         }
-        ByteBuffer header = LittleEndian.wrap(readBytes(BackupFile.HEADER_BYTES));
+        ByteBuffer header = LittleEndian.wrap(readContent(BackupFile.HEADER_BYTES));
         if (header.getInt() != BackupFile.MAGIC) {
             throw new DamagedFileException("it lacks the header of a backup file");
         }
@@ -46,37 +68,63 @@ final class BackupFileReader implements Closeable {
     }
 
     boolean hasFrame() {
-        return position < expected.fileBytes();
+        return position < contentBytes;
     }
 
     /** Returns the last frame only if the checksum of the whole file matches. */
     byte[] readFrame() throws IOException {
-        int length = LittleEndian.getInt(readBytes(Integer.BYTES), 0);
-        if (length <= 0 || length > Math.min(BackupFile.MAX_FRAME_BYTES, expected.fileBytes() - position)) {
+        int length = LittleEndian.getInt(readContent(Integer.BYTES), 0);
+        if (length <= 0 || length > Math.min(BackupFile.MAX_FRAME_BYTES, contentBytes - position)) {
             throw new DamagedFileException(
                     "the frame at position=%d has the invalid length=%d".formatted(position, length));
         }
-        byte[] frame = readBytes(length);
+        byte[] frame = readContent(length);
         checkChecksumAtEnd();
         return frame;
     }
 
-    @Override
-    public void close() throws IOException {
-        file.close();
-    }
-
-    private void checkChecksumAtEnd() throws DamagedFileException {
-        if (!hasFrame() && BackupFile.finishChecksum(checksum, expected.fields()) != expected.checksum()) {
-            throw new DamagedFileException("its checksum does not match its name");
+    private void checkChecksumAtEnd() throws IOException {
+        if (hasFrame()) {
+            return;
+        }
+        verifiedChecksum = BackupFile.finishChecksum(checksum, file.fields());
+        long expectedChecksum = file.hasFixedName()
+                ? Integer.toUnsignedLong(LittleEndian.getInt(readBytes(Integer.BYTES), 0))
+                : file.checksum();
+        if (verifiedChecksum != expectedChecksum) {
+            throw new DamagedFileException(
+                    "its checksum does not match its " + (file.hasFixedName() ? "last bytes" : "name"));
         }
     }
 
-    @SuppressWarnings("ByteBufferBackingArray") // The buffer wraps a whole array.
-    private byte[] readBytes(int length) throws IOException {
-        byte[] bytes = FileBytes.readExactly(file, position, length).array();
-        position += length;
+    private byte[] readContent(int length) throws IOException {
+        byte[] bytes = readBytes(length);
         checksum.update(bytes);
         return bytes;
+    }
+
+    private byte[] readBytes(int length) throws IOException {
+        if (position + length > objectBytes) {
+            throw new DamagedFileException("it ends at position=" + objectBytes);
+        }
+        byte[] bytes = new byte[length];
+        for (int filledBytes = 0; filledBytes < length; ) {
+            if (!buffer.hasRemaining()) {
+                buffer = ByteBuffer.wrap(readNextRange());
+            }
+            int copiedBytes = Math.min(length - filledBytes, buffer.remaining());
+            buffer.get(bytes, filledBytes, copiedBytes);
+            filledBytes += copiedBytes;
+            position += copiedBytes;
+        }
+        return bytes;
+    }
+
+    private byte[] readNextRange() throws IOException {
+        ObjectStore.Range range = store.readRange(file.toString(), position, RANGE_BYTES);
+        if (range == null || range.bytes().length == 0) {
+            throw new DamagedFileException("it was deleted or truncated during the read at position=" + position);
+        }
+        return range.bytes();
     }
 }

@@ -2,43 +2,59 @@ package io.fencelog.backup;
 
 import io.fencelog.api.Limits;
 import io.fencelog.protocol.LittleEndian;
-import io.fencelog.storage.disk.Disk;
-import io.fencelog.storage.disk.DiskFile;
+import io.fencelog.storage.objects.ObjectStore;
+import io.fencelog.storage.objects.ObjectWriter;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
 
-/**
- * Writes a {@link BackupFile} under a temporary name, sequentially, through one descriptor and with one fsync. A mounted bucket
- * cannot reopen an object for appending, and uploads all of it at each fsync.
- */
+/** Writes a {@link BackupFile}. A failure discards it. */
 final class BackupFileWriter {
-    static final String PARTIAL_PREFIX = "partial_";
-
-    private final Disk disk;
+    private final ObjectStore store;
     private final BackupFile.Kind kind;
-    private final String partialName;
-    private final DiskFile file;
+    private final ObjectWriter object;
     private final CRC32C checksum = new CRC32C();
     private long fileBytes;
-    private boolean isFinished;
 
-    /** Requires that no partial file of this {@code kind} and {@code shard} exists. */
-    BackupFileWriter(Disk disk, long instanceId, BackupFile.Kind kind, int shard) {
-        this.disk = disk;
+    BackupFileWriter(ObjectStore store, long instanceId, BackupFile.Kind kind) {
+        this.store = store;
         this.kind = kind;
-        partialName = PARTIAL_PREFIX + kind.getPrefix() + shard;
         try {
-            file = disk.open(partialName, Disk.Mode.WRITE);
+            object = store.startObject(kind.getLabel());
         } catch (IOException e) {
-            throw createFailure(e);
+            throw createFailure(store, kind, e);
         }
-        appendBytes(LittleEndian.wrap(new byte[BackupFile.HEADER_BYTES])
-                .putInt(BackupFile.MAGIC)
-                .putInt(BackupFile.FORMAT_VERSION)
-                .putLong(instanceId)
-                .flip());
+        appendBytes(encodeHeader(instanceId));
+    }
+
+    /**
+     * Writes a small file with a fixed name, unless that name exists. Returns whether the file now has {@code frames}, which
+     * is also the case if the store has lost the reply to this write.
+     */
+    static boolean writeIfAbsent(ObjectStore store, long instanceId, BackupFile file, List<byte[]> frames) {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        output.writeBytes(encodeHeader(instanceId));
+        for (byte[] frame : frames) {
+            output.writeBytes(encodeLength(frame));
+            output.writeBytes(frame);
+        }
+        CRC32C checksum = new CRC32C();
+        checksum.update(output.toByteArray());
+        output.writeBytes(encodeInt((int) BackupFile.finishChecksum(checksum, file.fields())));
+        byte[] bytes = output.toByteArray();
+        try (ObjectWriter object = store.startObject(file.kind().getLabel())) {
+            object.appendBytes(ByteBuffer.wrap(bytes));
+            if (object.publishIfAbsent(file.toString())) {
+                return true;
+            }
+            ObjectStore.Range existing = store.readRange(file.toString(), 0, bytes.length + 1);
+            return existing != null && Arrays.equals(existing.bytes(), bytes);
+        } catch (IOException e) {
+            throw createFailure(store, file.kind(), e);
+        }
     }
 
     long getFileBytes() {
@@ -46,61 +62,73 @@ final class BackupFileWriter {
     }
 
     void appendFrame(byte[] frame) {
-        Limits.checkRange("frame length", frame.length, 1, BackupFile.MAX_FRAME_BYTES);
-        appendBytes(LittleEndian.wrap(new byte[Integer.BYTES]).putInt(0, frame.length), ByteBuffer.wrap(frame));
+        appendBytes(encodeLength(frame));
+        appendBytes(frame);
     }
 
-    /** The fsync precedes the rename, and the rename is durable before any later one, so a crash leaves a prefix of the files. */
     BackupFile finishFile(Long... fields) {
-        BackupFile finished =
-                new BackupFile(kind, List.of(fields), fileBytes, BackupFile.finishChecksum(checksum, List.of(fields)));
-        try {
-            file.sync();
-            file.close();
-            disk.rename(partialName, finished.toString());
-            disk.syncDirectory();
+        return finishFileAs(kind, fields);
+    }
+
+    /** The name covers the contents, so a write that replaces a file changes nothing. */
+    BackupFile finishFileAs(BackupFile.Kind finalKind, Long... fields) {
+        BackupFile finished = new BackupFile(
+                finalKind, List.of(fields), fileBytes, BackupFile.finishChecksum(checksum, List.of(fields)));
+        try (object) {
+            object.publish(finished.toString());
         } catch (IOException e) {
-            throw closeAfterFailure(e);
+            throw createFailure(store, kind, e);
         }
-        isFinished = true;
         return finished;
     }
 
-    /** Closes and deletes the file, unless it is finished. */
+    /** Has no effect on a finished file. */
     void discardPartialFile() {
-        if (!isFinished) {
+        try {
+            object.close();
+        } catch (IOException e) {
+            throw createFailure(store, kind, e);
+        }
+    }
+
+    private void appendBytes(byte[] bytes) {
+        try {
+            object.appendBytes(ByteBuffer.wrap(bytes));
+        } catch (IOException e) {
             try {
-                file.close();
-                disk.delete(partialName);
-            } catch (IOException e) {
-                throw createFailure(e);
+                object.close();
+            } catch (IOException closeFailure) {
+                e.addSuppressed(closeFailure);
             }
+            throw createFailure(store, kind, e);
         }
+        fileBytes += bytes.length;
+        checksum.update(bytes);
     }
 
-    private void appendBytes(ByteBuffer... buffers) {
-        try {
-            for (ByteBuffer buffer : buffers) {
-                file.write(buffer.duplicate(), fileBytes);
-                fileBytes += buffer.remaining();
-                checksum.update(buffer);
-            }
-        } catch (IOException e) {
-            throw closeAfterFailure(e);
-        }
+    private static byte[] encodeHeader(long instanceId) {
+        byte[] header = new byte[BackupFile.HEADER_BYTES];
+        LittleEndian.wrap(header)
+                .putInt(BackupFile.MAGIC)
+                .putInt(BackupFile.FORMAT_VERSION)
+                .putLong(instanceId);
+        return header;
     }
 
-    private BackupException closeAfterFailure(IOException cause) {
-        try {
-            file.close();
-        } catch (IOException e) {
-            cause.addSuppressed(e);
-        }
-        return createFailure(cause);
+    private static byte[] encodeLength(byte[] frame) {
+        Limits.checkRange("frame length", frame.length, 1, BackupFile.MAX_FRAME_BYTES);
+        return encodeInt(frame.length);
     }
 
-    private BackupException createFailure(IOException cause) {
+    private static byte[] encodeInt(int value) {
+        byte[] bytes = new byte[Integer.BYTES];
+        LittleEndian.putInt(bytes, 0, value);
+        return bytes;
+    }
+
+    private static BackupException createFailure(ObjectStore store, BackupFile.Kind kind, IOException cause) {
         return new BackupException(
-                "cannot write file=%s in backupDirectory=%s: %s".formatted(partialName, disk, cause), cause);
+                "cannot write a file of kind=%s in backupDirectory=%s: %s".formatted(kind.getLabel(), store, cause),
+                cause);
     }
 }

@@ -78,7 +78,7 @@ public final class BackupInventory {
 
     private void readManifests() throws IOException {
         collectProblem(directory::readLatestBackup);
-        long expectedNumber = 1;
+        long expectedNumber = directory.pruning.firstNumber();
         for (long number : directory.getBackupNumbers()) {
             if (number > expectedNumber) {
                 problems.add(directory.formatFinding(
@@ -88,12 +88,18 @@ public final class BackupInventory {
             expectedNumber = number + 1;
             collectProblem(() -> backups.add(directory.readBackup(number)));
         }
+        for (long number : directory.pruning.boundaryNumbers()) {
+            collectProblem(() -> {
+                Backup pruned = directory.readBackup(number);
+                IntStream.range(0, pruned.getManifest().cuts().size()).forEach(pruned::checkArchive);
+            });
+        }
     }
 
     /** Each backup accounts for the offsets from the previous cut to its own. */
     private void checkShard(int shard) throws IOException {
-        Map<Cause, List<ShardFiles.OffsetRange>> gapsByCause = new EnumMap<>(Cause.class);
-        List<ShardFiles.OffsetRange> gaps = List.of();
+        Map<Cause, List<RangeSet.Range>> gapsByCause = new EnumMap<>(Cause.class);
+        List<RangeSet.Range> gaps = List.of();
         Cause trimCause = Cause.TRIMMED;
         AbandonedRecords abandoned = AbandonedRecords.NONE;
         long generation = Generation.UNSPECIFIED;
@@ -132,10 +138,9 @@ public final class BackupInventory {
                 // A backup may have copied records that were trimmed before its cut.
                 collectProblem(() -> backup.checkArchive(shard));
             }
-            // A full check takes time in proportion to all files, so only suspect backups get one. The newest backup
-            // may
-            // have copied the missing last files of its predecessor again, under other names.
-            boolean isSuspect = !files.hasEntries(Math.max(previousIndex, cut.snapshotIndex()), cut.index())
+            // A full check takes time in proportion to all files, so only suspect backups get one.
+            // The newest backup may have copied the missing last files of its predecessor again, under other names.
+            boolean isSuspect = !files.hasEntries(Math.max(previousIndex, cut.snapshotIndex()), cut)
                     || backup.getManifest().number() == newestNumber - 1;
             if (!files.snapshots.containsKey(cut.snapshotIndex())
                     || (isSuspect && !gapsByCause.containsKey(Cause.FILE_MISSING))) {
@@ -165,31 +170,28 @@ public final class BackupInventory {
     }
 
     private static void addGaps(
-            Map<Cause, List<ShardFiles.OffsetRange>> gapsByCause,
+            Map<Cause, List<RangeSet.Range>> gapsByCause,
             Cause cause,
-            List<ShardFiles.OffsetRange> gaps,
+            List<RangeSet.Range> gaps,
             long fromOffset,
             long endOffset) {
-        for (ShardFiles.OffsetRange gap : gaps) {
-            ShardFiles.OffsetRange overlap = new ShardFiles.OffsetRange(
-                    Math.max(fromOffset, gap.fromOffset()), Math.min(endOffset, gap.endOffset()));
-            if (overlap.countRecords() > 0) {
+        for (RangeSet.Range gap : gaps) {
+            RangeSet.Range overlap = gap.intersect(fromOffset, endOffset);
+            if (overlap.getLength() > 0) {
                 gapsByCause.computeIfAbsent(cause, unused -> new ArrayList<>()).add(overlap);
             }
         }
     }
 
-    private String describeGaps(int shard, Cause cause, List<ShardFiles.OffsetRange> ranges) {
+    private String describeGaps(int shard, Cause cause, List<RangeSet.Range> ranges) {
         int omittedCount = Math.max(0, ranges.size() - MAX_LISTED_RANGES);
         return directory.formatFinding("lacks %d records of shard=%d, at offsets %s%s: %s"
                 .formatted(
-                        ranges.stream()
-                                .mapToLong(ShardFiles.OffsetRange::countRecords)
-                                .sum(),
+                        ranges.stream().mapToLong(RangeSet.Range::getLength).sum(),
                         shard,
                         ranges.stream()
                                 .skip(omittedCount)
-                                .map(range -> range.fromOffset() + " through " + (range.endOffset() - 1))
+                                .map(range -> range.start() + " through " + (range.end() - 1))
                                 .collect(Collectors.joining(", ")),
                         omittedCount == 0 ? "" : " and in " + omittedCount + " earlier ranges",
                         cause.explanation));

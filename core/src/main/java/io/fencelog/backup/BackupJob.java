@@ -5,25 +5,22 @@ import io.fencelog.api.FencelogException;
 import io.fencelog.api.HistoryLostException;
 import io.fencelog.api.OffsetTrimmedException;
 import io.fencelog.api.internal.Futures;
-import io.fencelog.protocol.ClusterIdentity;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
-import io.fencelog.storage.disk.Disk;
+import io.fencelog.storage.objects.ObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -49,33 +46,24 @@ public final class BackupJob {
 
     private volatile List<ShardBackup> shards = List.of();
     private List<Reply.ShardInfo> cut = List.of();
-    private @Nullable List<Backup> intactBackups;
+    private @Nullable List<Backup> boundaryBackups;
     private long cutMillis;
     private int cutCount;
 
-    /** The caller holds the lock of {@code disk} until the job has ended. */
-    public BackupJob(BackupSource source, Disk disk, BackupOptions options) throws IOException {
+    /** The caller holds the writer's lock of {@code store} until the job has ended. */
+    public BackupJob(BackupSource source, ObjectStore store, BackupOptions options) throws IOException {
+        this(source, BackupTarget.open(source, store, options.owner(), false), options, new FetchWindow(source.time()));
+    }
+
+    BackupJob(BackupSource source, BackupTarget target, BackupOptions options, FetchWindow fetchWindow) {
         this.source = source;
         shardCount = source.metadata().shardCount();
-        long instanceId = ClusterIdentity.of(source.metadata()).instanceId();
-        if (instanceId == 0) {
-            throw new FencelogException(
-                    ErrorCode.UNAVAILABLE,
-                    "the cluster has no instanceId yet; a backup needs release 0.4.0 or later on every node");
-        }
-        BackupDirectory directory =
-                BackupDirectory.prepare(disk, instanceId, source.random().nextLong(Long.MAX_VALUE), options.owner());
-        List<Long> numbers = directory.getBackupNumbers();
-        previous = numbers.isEmpty()
-                ? null
-                : directory.readBackup(Collections.max(numbers)).getManifest();
+        previous = target.getPrevious();
         context = new BackupContext(
                 source,
-                directory,
-                options,
-                new BackupProgress(),
-                new FetchWindow(source.time()),
-                new AtomicReference<>());
+                target,
+                target.isFollowing || target.isFollowed() ? options.withKeptCheckpoint() : options,
+                fetchWindow);
     }
 
     public BackupProgress getProgress() {
@@ -93,7 +81,7 @@ public final class BackupJob {
                         : runOnAllShards(ShardBackup::checkRecordsRetained))
                 .thenCompose(unused -> source.readMetadata())
                 .thenApply(this::writeManifest)
-                .whenComplete((manifest, failure) -> context.directory().discardPartialFiles());
+                .whenComplete((manifest, failure) -> context.partialFiles().discardFiles());
         return keepCheckpoint
                 ? written.thenCompose(manifest -> runOnAllShards(ShardBackup::saveLastCheckpoint))
                         .thenCompose(unused -> written)
@@ -176,7 +164,7 @@ public final class BackupJob {
 
     /** As {@link #findCommonOffset}, but only for the records that {@code manifest} shares with the preceding generation. */
     private CompletableFuture<Long> findInheritedOffset(int shard, long generation, BackupManifest manifest) {
-        List<Backup> backups = readIntactBackups();
+        List<Backup> backups = readGenerationBoundaries();
         for (int index = backups.size() - 1; index > 0; index--) {
             BackupManifest later = backups.get(index).getManifest();
             BackupManifest earlier = backups.get(index - 1).getManifest();
@@ -194,15 +182,17 @@ public final class BackupJob {
         return CompletableFuture.completedFuture(0L);
     }
 
-    private List<Backup> readIntactBackups() {
-        if (intactBackups == null) {
+    private synchronized List<Backup> readGenerationBoundaries() {
+        if (boundaryBackups == null) {
             try {
-                intactBackups = new BackupInventory(context.directory()).getBackups();
+                BackupDirectory directory = BackupDirectory.open(context.getDirectory().store);
+                boundaryBackups = directory.readGenerationBoundaries(
+                        directory.readBackup(Objects.requireNonNull(previous).number()));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
         }
-        return intactBackups;
+        return boundaryBackups;
     }
 
     private CompletableFuture<Long> querySurvivingOffset(
@@ -239,46 +229,39 @@ public final class BackupJob {
             throw new FencelogException(
                     ErrorCode.UNAVAILABLE, "the leaders compacted entries that each of " + MAX_CUTS + " cuts needed");
         }
-        return runOnShardsInTurn(shard -> shards.get(shard).copyBase())
+        return context.runOnShardsInTurn(
+                        CONCURRENT_SHARDS,
+                        shard -> shards.get(shard)
+                                .copyBase(!cut.isEmpty() && !shards.get(shard).canReplayThrough(cut.get(shard))))
                 .thenCompose(unused -> {
                     cutMillis = source.time().getWallMillis();
                     return new CutTaker(context).takeCut();
                 })
                 .thenAccept(taken -> cut = taken)
-                .thenCompose(
-                        unused -> runOnShardsInTurn(shard -> shards.get(shard).copyThroughCut(cut.get(shard))))
+                .thenCompose(unused -> context.runOnShardsInTurn(
+                        CONCURRENT_SHARDS, shard -> shards.get(shard).copyThroughCut(cut.get(shard))))
                 .thenApply(unused -> !IntStream.range(0, shardCount)
                         .allMatch(shard -> shards.get(shard).canReplayThrough(cut.get(shard))));
     }
 
     private BackupManifest writeManifest(ClusterMetadata metadata) {
-        return context.directory()
-                .writeManifest(
-                        cutMillis,
-                        metadata,
-                        IntStream.range(0, shardCount)
-                                .mapToObj(shard -> shards.get(shard).createCut(cut.get(shard)))
-                                .toList(),
-                        context.options().keepCheckpoint(),
-                        shards.stream().map(shard -> shard.survivingOffset).toList(),
-                        sharedRecordsByShard.values().stream()
-                                .filter(shared -> shared.endOffset() > shards.get(shared.shard()).survivingOffset)
-                                .toList());
+        BackupManifest manifest = new BackupManifest(
+                context.target().getNextNumber(),
+                cutMillis,
+                metadata,
+                IntStream.range(0, shardCount)
+                        .mapToObj(shard -> shards.get(shard).createCut(cut.get(shard)))
+                        .toList(),
+                context.options().keepCheckpoint(),
+                shards.stream().map(shard -> shard.survivingOffset).toList(),
+                sharedRecordsByShard.values().stream()
+                        .filter(shared -> shared.endOffset() > shards.get(shared.shard()).survivingOffset)
+                        .toList());
+        context.target().writeManifest(manifest);
+        return manifest;
     }
 
     private CompletableFuture<List<Void>> runOnAllShards(Function<ShardBackup, CompletableFuture<Void>> step) {
         return Futures.collectResults(shards.stream().map(step).toList());
-    }
-
-    private CompletableFuture<List<Void>> runOnShardsInTurn(IntFunction<CompletableFuture<Void>> step) {
-        AtomicInteger nextShard = new AtomicInteger();
-        return Futures.collectShards(
-                CONCURRENT_SHARDS,
-                worker -> context.repeatStep(() -> {
-                    int shard = nextShard.getAndIncrement();
-                    return shard < shardCount
-                            ? step.apply(shard).thenApply(unused -> true)
-                            : CompletableFuture.completedFuture(false);
-                }));
     }
 }

@@ -13,6 +13,7 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,12 @@ public record BackupManifest(
     /** The history of {@code shard} shares the records below {@code endOffset} with an earlier backup, but not all of them with the previous one. */
     public record RegainedRecords(int shard, long backupNumber, long endOffset) {}
 
+    boolean hasSameGenerations(BackupManifest other) {
+        return IntStream.range(0, cuts.size())
+                .allMatch(shard ->
+                        cuts.get(shard).generation() == other.cuts.get(shard).generation());
+    }
+
     @Nullable
     RegainedRecords findRegainedRecords(int shard) {
         return regainedRecords.stream()
@@ -58,8 +65,8 @@ public record BackupManifest(
      * The state of one shard after the entry at {@code index}, as a snapshot and the entries that follow it.
      *
      * @param keyCount the stored idempotency keys, which include those of the snapshot
-     * @param filesChecksum covers the names, and with them the contents, of the files that a restore reads
-     * @param archivedRecordCount the records of {@code generation} below {@code endOffset} that the directory holds
+     * @param filesChecksum covers the names, and with them the contents, of the files that a restore reads; or {@link #ANY_FILES}
+     * @param archivedRecordCount the records of {@code generation} below {@code endOffset} that the directory holds or has pruned
      * @param abandoned the retained records that the shard itself lacks
      */
     public record ShardCut(
@@ -72,6 +79,13 @@ public record BackupManifest(
             long filesChecksum,
             long archivedRecordCount,
             AbandonedRecords abandoned) {
+        /** A merge or a second writer may change which files hold the entries of the cut. */
+        static final long ANY_FILES = -1;
+
+        boolean hasFixedFiles() {
+            return filesChecksum != ANY_FILES;
+        }
+
         ShardCut withFiles(long checksum, long recordCount) {
             return new ShardCut(
                     generation,

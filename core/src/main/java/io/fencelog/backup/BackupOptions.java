@@ -20,4 +20,8 @@ public record BackupOptions(boolean keepCheckpoint, long acceptedGeneration, int
     public BackupOptions(boolean keepCheckpoint, long acceptedGeneration, int fileBytes) {
         this(keepCheckpoint, acceptedGeneration, fileBytes, BackupCheckpoints.NO_OWNER);
     }
+
+    BackupOptions withKeptCheckpoint() {
+        return new BackupOptions(true, acceptedGeneration, fileBytes, owner);
+    }
 }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Checks every byte of a backup directory, and replays each of its backups in memory, one shard at a time. */
 public final class BackupVerifier {
@@ -43,54 +45,104 @@ public final class BackupVerifier {
         verifier.checkRemainingFiles(inventory.directory);
         List<String> problems = new ArrayList<>(inventory.getProblems());
         problems.removeAll(verifier.failedBackupsByCause.keySet());
-        verifier.failedBackupsByCause.forEach((cause, numbers) ->
-                problems.add(numbers.isEmpty() ? cause : "backups %s do not restore: %s".formatted(numbers, cause)));
+        verifier.failedBackupsByCause.forEach((cause, numbers) -> problems.add(
+                numbers.isEmpty() ? cause : "backups %s do not restore: %s".formatted(formatNumbers(numbers), cause)));
         return problems;
     }
 
-    /** Consecutive backups with the same snapshot share one replay. */
+    /**
+     * Consecutive backups with the same snapshot share one replay. It only passes the cut of a backup that lies between two
+     * others of that replay and has no fixed files, because a follower adds thousands of those to one snapshot.
+     */
     private void replayShard(List<Backup> backups, int shard) {
         ShardReplay replay = null;
-        BackupFile loadedSnapshot = null;
-        for (Backup backup : backups) {
-            try {
-                backup.checkComplete(shard);
-                ClusterMetadata metadata = backup.getManifest().metadata();
-                BackupFile snapshot = backup.getShardFiles(shard)
-                        .getSnapshot(backup.getCut(shard).snapshotIndex());
-                if (replay == null || !snapshot.equals(loadedSnapshot)) {
-                    replay =
-                            new ShardReplay(backup, shard, metadata, machines.get(), new MemoryTarget(metadata, shard));
-                    loadedSnapshot = snapshot;
-                }
-                // A restore ends with a snapshot too, and a state may refuse to write one.
-                replay.replayThrough(backup.getCut(shard)).snapshot().writeTo(OutputStream.nullOutputStream());
-            } catch (IOException | RuntimeException e) {
+        List<Backup> passedBackups = new ArrayList<>();
+        for (int index = 0; index < backups.size(); index++) {
+            Backup backup = backups.get(index);
+            if (index > 0 && !hasSameBase(backups.get(index - 1), backup, shard)) {
                 replay = null;
-                addCause(
-                                e instanceof BackupException
-                                        ? String.valueOf(e.getMessage())
-                                        : "the replay of shard=%d with stateMachine=%s failed: %s"
-                                                .formatted(
-                                                        shard,
-                                                        backup.getManifest()
-                                                                .metadata()
-                                                                .stateMachine(),
-                                                        e))
-                        .add(backup.getManifest().number());
+            } else if (index > 0
+                    && index + 1 < backups.size()
+                    && !backup.getCut(shard).hasFixedFiles()
+                    && hasSameBase(backup, backups.get(index + 1), shard)) {
+                passedBackups.add(backup);
+                continue;
             }
+            replay = replayBackup(replay, backup, shard, passedBackups);
+            passedBackups.clear();
         }
+    }
+
+    private static boolean hasSameBase(Backup earlier, Backup later, int shard) {
+        return earlier.getCut(shard).generation() == later.getCut(shard).generation()
+                && earlier.getCut(shard).snapshotIndex() == later.getCut(shard).snapshotIndex();
+    }
+
+    /** Continues {@code previous}, if there is one, and returns null after a failure. That counts for {@code passedBackups} too. */
+    private @Nullable ShardReplay replayBackup(
+            @Nullable ShardReplay previous, Backup backup, int shard, List<Backup> passedBackups) {
+        ClusterMetadata metadata = backup.getManifest().metadata();
+        Map<Long, Long> endOffsetsByIndex = new HashMap<>();
+        passedBackups.forEach(passed -> endOffsetsByIndex.put(
+                passed.getCut(shard).index(), passed.getCut(shard).endOffset()));
+        try {
+            backup.checkComplete(shard);
+            ShardReplay replay = previous != null
+                    ? previous
+                    : new ShardReplay(backup, shard, metadata, machines.get(), new MemoryTarget(metadata, shard));
+            // A restore ends with a snapshot too, and a state may refuse to write one.
+            replay.replayThrough(backup.getCut(shard), endOffsetsByIndex)
+                    .snapshot()
+                    .writeTo(OutputStream.nullOutputStream());
+            return replay;
+        } catch (IOException | RuntimeException e) {
+            SortedSet<Long> numbers = addCause(
+                    e instanceof BackupException
+                            ? String.valueOf(e.getMessage())
+                            : "the replay of shard=%d with stateMachine=%s failed: %s"
+                                    .formatted(shard, metadata.stateMachine(), e));
+            numbers.add(backup.getManifest().number());
+            passedBackups.forEach(passed -> numbers.add(passed.getManifest().number()));
+            return null;
+        }
+    }
+
+    /** Lists consecutive numbers as a range, if there are more than two. */
+    private static List<String> formatNumbers(SortedSet<Long> numbers) {
+        RangeSet ranges = new RangeSet();
+        numbers.forEach(number -> ranges.addRange(number, number + 1));
+        return ranges.getRanges().stream()
+                .map(range -> range.getLength() == 1
+                        ? String.valueOf(range.start())
+                        : range.start() + (range.getLength() == 2 ? ", " : " through ") + (range.end() - 1))
+                .toList();
     }
 
     private void checkRemainingFiles(BackupDirectory directory) throws IOException {
         for (BackupFile file : directory.getFiles()) {
             try {
                 if (!checkedFiles.contains(file)) {
-                    directory.readFrames(file, frame -> progress.accept(frame.length));
+                    checkFile(directory, file);
                 }
             } catch (BackupException e) {
                 addCause(String.valueOf(e.getMessage()));
             }
+        }
+    }
+
+    private void checkFile(BackupDirectory directory, BackupFile file) throws IOException {
+        BackupDirectory.Visitor<BackupFileReader> visitor = reader -> {
+            if (checkedFiles.add(reader.getFile())) {
+                BackupDirectory.visitFrames(reader, frame -> progress.accept(frame.length));
+            }
+        };
+        if (file.kind() == BackupFile.Kind.TAIL) {
+            directory.openRecordFile(file, visitor);
+        } else if (file.kind() == BackupFile.Kind.COMPLETION) {
+            // A follower deletes all but the latest.
+            directory.tryOpenFile(file, BackupFile.HEADER_BYTES, visitor);
+        } else {
+            directory.openFile(file, visitor);
         }
     }
 

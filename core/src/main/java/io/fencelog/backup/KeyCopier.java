@@ -6,7 +6,6 @@ import io.fencelog.protocol.ChunkRequest.FetchKeys;
 import io.fencelog.protocol.KeyCursor;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.storage.keys.KeyChunk;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -48,9 +47,8 @@ final class KeyCopier {
     }
 
     private KeyCursor findMissingRange() {
-        long fromOrdinal = files.findMissingOrdinal(0);
-        return new KeyCursor(
-                fromOrdinal, Objects.requireNonNullElse(files.keys.higherKey(fromOrdinal), keyCount), KeyId.MIN);
+        RangeSet.Range missing = files.findMissingOrdinals(keyCount);
+        return new KeyCursor(missing.start(), missing.end(), KeyId.MIN);
     }
 
     /** A new leader may have other runs, and then starts a shorter range from its beginning. */
@@ -58,7 +56,7 @@ final class KeyCopier {
         KeyChunk chunk = BackupContext.decodeReply(files.shard, () -> KeyChunk.decode(bytes));
         BackupFileWriter writer = transfer != null && transfer.next().equals(chunk.start())
                 ? transfer.writer()
-                : context.directory().startFile(BackupFile.Kind.KEYS, files.shard);
+                : context.partialFiles().startFile(BackupFile.Kind.KEYS, files.shard);
         context.appendFrame(writer, bytes);
         KeyCursor next = chunk.getNextCursor(chunk.start().endOrdinal());
         transfer = next == null ? null : new Transfer(writer, next);

@@ -11,6 +11,7 @@ import io.fencelog.storage.segment.Extent;
 import io.fencelog.storage.segment.HistoryChunk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 /** Extends the record files of one shard. It continues after the last stored entry, under any leader and in any later process. */
 final class RecordCopier {
     private static final Extent NO_ENTRIES = new Extent(1, 0, 0, 0);
+
+    /** A follower merges its smaller files. */
+    private static final int MAX_TAIL_BYTES = BackupFileReader.RANGE_BYTES / 2;
 
     private final BackupContext context;
     private final ShardFiles files;
@@ -32,7 +36,7 @@ final class RecordCopier {
     private boolean comparisonDue;
 
     /** The index from which the stored entries are consecutive. */
-    private long consecutiveIndex = 1;
+    private long consecutiveIndex;
 
     /** The offset up to which {@link BackupProgress} expects records. */
     private long expectedOffset;
@@ -40,11 +44,13 @@ final class RecordCopier {
     RecordCopier(BackupContext context, ShardFiles files) {
         this.context = context;
         this.files = files;
-        for (BackupFile file : files.records.values()) {
-            startExtent(file.getExtent());
-            lastDigest = file.getLastDigest();
+        Map.Entry<Long, BackupFile> last = files.records.lastEntry();
+        if (last != null) {
+            lastExtent = last.getValue().getExtent();
+            lastDigest = last.getValue().getLastDigest();
             comparisonDue = true;
         }
+        consecutiveIndex = files.getConsecutiveIndex();
         expectedOffset = lastExtent.endOffset();
     }
 
@@ -59,16 +65,8 @@ final class RecordCopier {
 
     /** Returns about how many stored bytes follow {@code index}. */
     long estimateBytesAfter(long index) {
-        long openBytes = writer == null ? 0 : estimateBytesAfter(index, lastExtent, writer.getFileBytes());
-        return openBytes
-                + files.records.values().stream()
-                        .mapToLong(file -> estimateBytesAfter(index, file.getExtent(), file.fileBytes()))
-                        .sum();
-    }
-
-    private static long estimateBytesAfter(long index, Extent extent, long fileBytes) {
-        double share = (double) (extent.lastIndex() - index) / (extent.lastIndex() - extent.firstIndex() + 1);
-        return (long) (fileBytes * Math.max(0, Math.min(1, share)));
+        return files.estimateBytesAfter(index)
+                + (writer == null ? 0 : ShardFiles.estimateBytesAfter(index, lastExtent, writer.getFileBytes()));
     }
 
     /** Copies the entries through the index of {@code target}, except those that its leader has compacted. */
@@ -100,7 +98,11 @@ final class RecordCopier {
 
     void finishFile() {
         if (writer != null) {
-            files.addFile(writer.finishFile(
+            boolean isTail = context.target().isFollowing
+                    && writer.getFileBytes()
+                            < Math.min(MAX_TAIL_BYTES, context.options().fileBytes());
+            files.addFile(writer.finishFileAs(
+                    isTail ? BackupFile.Kind.TAIL : BackupFile.Kind.RECORDS,
                     (long) files.shard,
                     files.generation,
                     lastExtent.firstIndex(),
@@ -146,7 +148,7 @@ final class RecordCopier {
         }
         BackupFileWriter current = writer;
         if (current == null) {
-            current = context.directory().startFile(BackupFile.Kind.RECORDS, files.shard);
+            current = context.partialFiles().startFile(BackupFile.Kind.RECORDS, files.shard);
             writer = current;
             startExtent(new Extent(first.entry().index(), 0, first.firstOffset(), 0));
         }

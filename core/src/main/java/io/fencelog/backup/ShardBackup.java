@@ -11,11 +11,15 @@ import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.ToLongFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The steps of a {@link BackupJob} on one shard. They run one at a time, except for {@link #renewCheckpoint}. */
 final class ShardBackup {
@@ -25,10 +29,12 @@ final class ShardBackup {
     private final BackupContext context;
     private final ShardFiles files;
     private final RecordCopier records;
-    private final KeyCopier keys;
     private final String consumerName;
     private final AtomicBoolean isRenewing = new AtomicBoolean();
     private AbandonedRecords abandoned = AbandonedRecords.NONE;
+
+    /** Chosen before the cut is taken, so that its snapshot does not follow the cut. */
+    private ShardFiles.@Nullable Base base;
 
     /** The offset at which the checkpoint was saved; {@code DELETE} before that, and from the start of its deletion on. */
     private volatile long savedOffset = Command.SetCheckpoint.DELETE;
@@ -36,10 +42,9 @@ final class ShardBackup {
     ShardBackup(BackupContext context, int shard, long generation, long survivingOffset) {
         this.survivingOffset = survivingOffset;
         this.context = context;
-        files = context.directory().getShardFiles(shard, generation);
+        files = context.getDirectory().getShardFiles(shard, generation);
         records = new RecordCopier(context, files);
-        keys = new KeyCopier(context, files);
-        String keptName = context.directory().getConsumerName();
+        String keptName = context.getDirectory().getConsumerName();
         consumerName = context.options().keepCheckpoint() ? keptName : BackupCheckpoints.toTemporaryName(keptName);
     }
 
@@ -57,7 +62,12 @@ final class ShardBackup {
     private CompletableFuture<Void> saveCheckpoint(long offset) {
         return changeCheckpoint(consumerName, info -> {
             savedOffset = Math.max(info.trimOffset(), Math.min(info.endOffset(), offset));
-            return savedOffset;
+            // A follower's first save makes the delayed deletions of earlier backups stale. An idle shard then logs
+            // nothing.
+            boolean isSaved = context.target().isFollowing
+                    && context.target().hasAddedBackup()
+                    && Objects.equals(info.checkpoints().get(consumerName), savedOffset);
+            return isSaved ? OptionalLong.empty() : OptionalLong.of(savedOffset);
         });
     }
 
@@ -93,16 +103,26 @@ final class ShardBackup {
         });
     }
 
-    /** Also deletes the checkpoint that an earlier backup has kept. */
+    /** Also deletes the checkpoint that an earlier backup has kept, unless a follower has started meanwhile. */
     CompletableFuture<Void> deleteCheckpoint() {
         savedOffset = Command.SetCheckpoint.DELETE;
+        OptionalLong deletion = OptionalLong.of(Command.SetCheckpoint.DELETE);
         return CompletableFuture.allOf(
-                changeCheckpoint(consumerName, info -> Command.SetCheckpoint.DELETE),
-                changeCheckpoint(context.directory().getConsumerName(), info -> Command.SetCheckpoint.DELETE));
+                changeCheckpoint(consumerName, info -> deletion),
+                changeCheckpoint(
+                        context.getDirectory().getConsumerName(),
+                        info -> context.target().isFollowed() ? OptionalLong.empty() : deletion));
     }
 
-    /** Copies the present records and keys, and a snapshot from which to replay, so that little remains after the cut. */
-    CompletableFuture<Void> copyBase() {
+    /**
+     * Copies the present records and keys, and a snapshot from which to replay, so that little remains after the cut. A follower
+     * renews its snapshots in the background, and copies one here only if {@code needsNewBase} or if it has none.
+     */
+    CompletableFuture<Void> copyBase(boolean needsNewBase) {
+        base = files.getBase();
+        if (context.target().isFollowing && !needsNewBase && base != null) {
+            return CompletableFuture.completedFuture(null);
+        }
         return context.source()
                 .describeShard(files.shard)
                 .thenCompose(info -> records.copyThrough(info).thenCompose(unused -> {
@@ -112,7 +132,8 @@ final class ShardBackup {
                             : new SnapshotCopier(context, files, minIndex).copySnapshot();
                 }))
                 .thenRun(records::finishFile)
-                .thenCompose(unused -> keys.copyKeys(files.snapshots.lastKey()));
+                .thenCompose(unused -> SnapshotCopier.completeBase(context, files))
+                .thenRun(() -> base = files.getBase());
     }
 
     CompletableFuture<Void> copyThroughCut(Reply.ShardInfo cut) {
@@ -128,32 +149,41 @@ final class ShardBackup {
 
     /** Returns false if the leader has compacted entries that follow the snapshot, which a later snapshot has to cover. */
     boolean canReplayThrough(Reply.ShardInfo cut) {
-        return files.findMissingIndex(files.snapshots.lastKey() + 1) > cut.readIndex();
+        return files.findMissingIndex(Objects.requireNonNull(base).snapshotIndex() + 1) > cut.readIndex();
     }
 
-    /** Fails unless every file for a restore, of earlier backups too, is present and has its size. */
+    /**
+     * Fails unless every file for a restore, of earlier backups too, is present and has its size. A follower relies on its
+     * listing and on its own writes instead, because that check takes time in proportion to the files.
+     */
     BackupManifest.ShardCut createCut(Reply.ShardInfo info) {
+        ShardFiles.Base chosen = Objects.requireNonNull(base);
         BackupManifest.ShardCut position = new BackupManifest.ShardCut(
                 files.generation,
                 info.readIndex(),
                 info.trimOffset(),
                 info.endOffset(),
-                files.snapshots.lastKey(),
-                keys.getKeyCount(),
+                chosen.snapshotIndex(),
+                chosen.keyCount(),
                 0,
                 0,
                 abandoned);
-        BackupManifest.ShardCut cut =
-                position.withFiles(files.computeChecksum(position), files.countRecords(info.endOffset()));
-        String defect = files.findDefect(cut);
+        boolean isFollowing = context.target().isFollowing;
+        boolean hasFixedFiles = !isFollowing
+                && context.getDirectory().store.hasLocks()
+                && files.getTailFiles().isEmpty();
+        BackupManifest.ShardCut cut = position.withFiles(
+                hasFixedFiles ? files.computeChecksum(position) : BackupManifest.ShardCut.ANY_FILES,
+                files.countRecords(info.endOffset()));
+        String defect = isFollowing ? files.findLogDefect(cut) : files.findDefect(cut);
         if (defect != null) {
-            throw context.directory()
+            throw context.getDirectory()
                     .createFailure("is incomplete: for shard=%d, %s; put it back, or use another directory"
                             .formatted(files.shard, defect));
         }
         try {
-            for (BackupFile file : files.selectRestoredFiles(cut)) {
-                context.directory().openFile(file, reader -> {});
+            for (BackupFile file : isFollowing ? List.<BackupFile>of() : files.selectRestoredFiles(cut)) {
+                context.getDirectory().checkFile(file);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -171,16 +201,22 @@ final class ShardBackup {
     }
 
     /** Reads first, as every change of a checkpoint does. A trim or a duplicate attempt after that read makes it start again. */
-    private CompletableFuture<Void> changeCheckpoint(String consumer, ToLongFunction<Reply.ShardInfo> offsetForInfo) {
+    private CompletableFuture<Void> changeCheckpoint(
+            String consumer, Function<Reply.ShardInfo, OptionalLong> offsetForInfo) {
         BackupSource source = context.source();
         return source.repeatStep(() -> source.describeShard(files.shard)
-                .thenCompose(info -> source.call(
-                        files.shard,
-                        new Command.SetCheckpoint(
-                                consumer,
-                                offsetForInfo.applyAsLong(info),
-                                info.getCheckpointCondition(),
-                                files.generation)))
+                .thenCompose(info -> {
+                    OptionalLong offset = offsetForInfo.apply(info);
+                    return offset.isEmpty()
+                            ? CompletableFuture.<Reply>completedFuture(info)
+                            : source.call(
+                                    files.shard,
+                                    new Command.SetCheckpoint(
+                                            consumer,
+                                            offset.getAsLong(),
+                                            info.getCheckpointCondition(),
+                                            files.generation));
+                })
                 .handle((reply, failure) -> {
                     if (failure != null
                             && !(Futures.unwrapFailure(failure) instanceof FencelogException refusal

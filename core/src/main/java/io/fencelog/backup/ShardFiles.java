@@ -3,49 +3,127 @@ package io.fencelog.backup;
 import io.fencelog.replica.state.AbandonedRecords;
 import io.fencelog.storage.segment.Extent;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.TreeMap;
-import java.util.function.ToLongFunction;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** The files of one shard in one generation. Invariant: the record files do not overlap, and hold only committed entries. */
+/**
+ * The files of one shard in one generation. Thread-safe.
+ *
+ * <p>Invariant: the files hold only committed entries, so files that overlap agree. That makes the files of a second writer, and
+ * a write that takes effect after its timeout, harmless.
+ */
 final class ShardFiles {
     final int shard;
     final long generation;
-    final NavigableMap<Long, BackupFile> snapshots = new TreeMap<>();
-    final NavigableMap<Long, BackupFile> records = new TreeMap<>();
-    final NavigableMap<Long, BackupFile> keys = new TreeMap<>();
+    final Pruning.Floor floor;
+    final NavigableMap<Long, BackupFile> snapshots = new ConcurrentSkipListMap<>();
 
-    /** {@code endOffset} is exclusive. */
-    record OffsetRange(long fromOffset, long endOffset) {
-        long countRecords() {
-            return endOffset - fromOffset;
-        }
-    }
+    /** By first index. No file is contained in another, so their last indexes ascend too. */
+    final NavigableMap<Long, BackupFile> records = new ConcurrentSkipListMap<>();
 
-    ShardFiles(int shard, long generation) {
+    /** Each file starts at 0 or at the end of another, so any file with a given end continues a chain from 0. */
+    private final NavigableMap<Long, BackupFile> keysByEnd = new ConcurrentSkipListMap<>();
+
+    /** The first indexes of the tail files in {@link #records}. */
+    private final NavigableMap<Long, BackupFile> tails = new ConcurrentSkipListMap<>();
+
+    private final RangeSet indexes = new RangeSet();
+    private final RangeSet offsets = new RangeSet();
+    private @Nullable Base base;
+
+    /** A stored snapshot, and a count of stored keys that includes the snapshot's. */
+    record Base(long snapshotIndex, long keyCount) {}
+
+    ShardFiles(int shard, long generation, Pruning.Floor floor) {
         this.shard = shard;
         this.generation = generation;
+        this.floor = floor;
     }
 
     void addFile(BackupFile file) {
-        Map<Long, BackupFile> filesByStart = switch (file.kind()) {
-            case STATE -> snapshots;
-            case KEYS -> keys;
-            default -> records;
-        };
-        filesByStart.put(file.getStart(), file);
+        switch (file.kind()) {
+            case STATE -> snapshots.put(file.getStart(), file);
+            case KEYS -> keysByEnd.put(file.getEndOrdinal(), file);
+            default -> addRecordFile(file);
+        }
     }
 
-    /** Returns the files with retained records, or with entries between the snapshot and the cut. No later backup adds one. */
+    private synchronized void addRecordFile(BackupFile file) {
+        Extent extent = file.getExtent();
+        BackupFile container = findContainer(file);
+        boolean replacesContainer = container != null
+                && container.kind() == BackupFile.Kind.TAIL
+                && container.getExtent().equals(extent);
+        if (extent.lastIndex() <= floor.lastIndex() || (container != null && !replacesContainer)) {
+            return;
+        }
+        records.put(extent.firstIndex(), file);
+        tails.remove(extent.firstIndex());
+        if (file.kind() == BackupFile.Kind.TAIL) {
+            tails.put(extent.firstIndex(), file);
+        }
+        for (BackupFile later : records.tailMap(extent.firstIndex(), false).values()) {
+            if (!file.contains(later)) {
+                break;
+            }
+            records.remove(later.getStart());
+            tails.remove(later.getStart());
+        }
+        indexes.addRange(extent.firstIndex(), extent.lastIndex() + 1);
+        offsets.addRange(extent.firstOffset(), extent.endOffset());
+    }
+
+    /** Returns the member of {@link #records} that has all entries of {@code file}, or null. */
+    @Nullable
+    BackupFile findContainer(BackupFile file) {
+        Map.Entry<Long, BackupFile> lower = records.floorEntry(file.getStart());
+        return lower != null && lower.getValue().contains(file) ? lower.getValue() : null;
+    }
+
+    Collection<BackupFile> getTailFiles() {
+        return tails.values();
+    }
+
+    synchronized @Nullable Base getBase() {
+        return base;
+    }
+
+    /** Keeps the later of the current base and {@code candidate}. */
+    synchronized void offerBase(Base candidate) {
+        if (base == null || candidate.snapshotIndex() >= base.snapshotIndex()) {
+            base = candidate;
+        }
+    }
+
+    /** Returns the index from which the stored entries are consecutive. */
+    long getConsecutiveIndex() {
+        List<RangeSet.Range> ranges = indexes.getRanges();
+        return ranges.isEmpty() ? 1 : ranges.get(ranges.size() - 1).start();
+    }
+
+    /** Returns about how many stored bytes follow {@code index}. */
+    long estimateBytesAfter(long index) {
+        return records.tailMap(Objects.requireNonNullElse(records.floorKey(index), index)).values().stream()
+                .mapToLong(file -> estimateBytesAfter(index, file.getExtent(), file.fileBytes()))
+                .sum();
+    }
+
+    static long estimateBytesAfter(long index, Extent extent, long fileBytes) {
+        double share = (double) (extent.lastIndex() - index) / (extent.lastIndex() - extent.firstIndex() + 1);
+        return (long) (fileBytes * Math.max(0, Math.min(1, share)));
+    }
+
+    /** Returns the files with retained records, or with entries between the snapshot and the cut. */
     List<BackupFile> selectRecordFiles(BackupManifest.ShardCut cut) {
         return records.values().stream()
                 .filter(file -> isNeeded(file.getExtent(), cut))
@@ -59,65 +137,65 @@ final class ShardFiles {
                 || Math.max(cut.snapshotIndex() + 1, extent.firstIndex()) <= Math.min(cut.index(), extent.lastIndex());
     }
 
-    Collection<BackupFile> selectKeyFiles(long endOrdinal) {
-        return keys.headMap(endOrdinal).values();
+    /** Returns the consecutive files that end with the keys below {@code keyCount}. They start at 0 unless one is missing. */
+    Deque<BackupFile> selectKeyFiles(long keyCount) {
+        Deque<BackupFile> chain = new ArrayDeque<>();
+        Map.Entry<Long, BackupFile> last = keyCount == 0 ? null : keysByEnd.ceilingEntry(keyCount);
+        for (BackupFile file = last == null ? null : last.getValue();
+                file != null && file.getStart() < file.getEndOrdinal();
+                file = keysByEnd.get(file.getStart())) {
+            chain.addFirst(file);
+        }
+        return chain;
     }
 
-    /** Returns the first ordinal from {@code fromOrdinal} on whose idempotency key is not stored. */
-    long findMissingOrdinal(long fromOrdinal) {
-        return findMissing(keys.values(), fromOrdinal, BackupFile::getStart, BackupFile::getEndOrdinal);
+    /** Returns the last range of ordinals that {@link #selectKeyFiles} lacks, which is empty if it lacks none. */
+    RangeSet.Range findMissingOrdinals(long keyCount) {
+        Deque<BackupFile> chain = selectKeyFiles(keyCount);
+        long endOrdinal = chain.isEmpty() ? keyCount : chain.getFirst().getStart();
+        return new RangeSet.Range(Objects.requireNonNullElse(keysByEnd.lowerKey(endOrdinal), 0L), endOrdinal);
     }
 
     /** Returns the first index from {@code fromIndex} on whose entry is not stored. */
     long findMissingIndex(long fromIndex) {
-        return findMissing(getExtents(), fromIndex, Extent::firstIndex, extent -> extent.lastIndex() + 1);
+        return indexes.findMissing(fromIndex);
     }
 
-    /** Returns whether the files hold the entries after {@code previousIndex}, and one ends at {@code lastIndex}. */
-    boolean hasEntries(long previousIndex, long lastIndex) {
-        long index = previousIndex;
-        while (index < lastIndex) {
-            Map.Entry<Long, BackupFile> next = records.floorEntry(index + 1);
-            if (next == null || next.getValue().getExtent().lastIndex() <= index) {
-                return false;
-            }
-            index = next.getValue().getExtent().lastIndex();
-        }
-        return index == lastIndex;
+    /** Returns whether the files hold the entries after {@code previousIndex} through {@code cut}, as its backup left them. */
+    boolean hasEntries(long previousIndex, BackupManifest.ShardCut cut) {
+        Map.Entry<Long, BackupFile> last = records.floorEntry(cut.index());
+        return previousIndex == cut.index()
+                || (last != null
+                        && findMissingIndex(previousIndex + 1) > cut.index()
+                        && (!cut.hasFixedFiles() || last.getValue().getExtent().lastIndex() == cut.index()));
     }
 
-    /** Returns the first retained offset of {@code cut} whose record is neither stored nor abandoned. */
-    private long findMissingOffset(BackupManifest.ShardCut cut) {
-        return findMissing(
-                findCoveredRanges(cut.abandoned()), cut.trimOffset(), OffsetRange::fromOffset, OffsetRange::endOffset);
-    }
-
-    /** Returns the offsets whose records are neither stored nor {@code abandoned}, in order. The last range has no end. */
-    List<OffsetRange> findOffsetGaps(AbandonedRecords abandoned) {
-        List<OffsetRange> gaps = new ArrayList<>();
+    /** Returns the offsets whose records are neither stored, pruned nor {@code abandoned}, in order. The last range has no end. */
+    List<RangeSet.Range> findOffsetGaps(AbandonedRecords abandoned) {
+        RangeSet covered = findCoveredOffsets(abandoned);
+        covered.addRange(0, floor.endOffset());
+        List<RangeSet.Range> gaps = new ArrayList<>();
         long offset = 0;
-        for (OffsetRange range : findCoveredRanges(abandoned)) {
-            if (range.fromOffset() > offset) {
-                gaps.add(new OffsetRange(offset, range.fromOffset()));
+        for (RangeSet.Range range : covered.getRanges()) {
+            if (range.start() > offset) {
+                gaps.add(new RangeSet.Range(offset, range.start()));
             }
-            offset = Math.max(offset, range.endOffset());
+            offset = range.end();
         }
-        gaps.add(new OffsetRange(offset, Long.MAX_VALUE));
+        gaps.add(new RangeSet.Range(offset, Long.MAX_VALUE));
         return gaps;
     }
 
-    private List<OffsetRange> findCoveredRanges(AbandonedRecords abandoned) {
-        return Stream.concat(
-                        getExtents().stream().map(extent -> new OffsetRange(extent.firstOffset(), extent.endOffset())),
-                        abandoned.gaps().stream().map(gap -> new OffsetRange(gap.fromOffset(), gap.endOffset())))
-                .sorted(Comparator.comparingLong(OffsetRange::fromOffset))
-                .toList();
+    private RangeSet findCoveredOffsets(AbandonedRecords abandoned) {
+        RangeSet covered = new RangeSet();
+        offsets.getRanges().forEach(range -> covered.addRange(range.start(), range.end()));
+        abandoned.gaps().forEach(gap -> covered.addRange(gap.fromOffset(), gap.endOffset()));
+        return covered;
     }
 
+    /** Counts the records below {@code endOffset} that are stored, and all that were pruned. */
     long countRecords(long endOffset) {
-        return getExtents().stream()
-                .mapToLong(extent -> Math.max(0, Math.min(endOffset, extent.endOffset()) - extent.firstOffset()))
-                .sum();
+        return floor.recordCount() + offsets.countBetween(floor.endOffset(), endOffset);
     }
 
     /** Requires the snapshot of {@code cut}. */
@@ -143,38 +221,30 @@ final class ShardFiles {
     /** Returns why these files cannot restore {@code cut}, or null. It reads no file. */
     @Nullable
     String findDefect(BackupManifest.ShardCut cut) {
-        if (!snapshots.containsKey(cut.snapshotIndex())) {
-            return "the snapshot at index=" + cut.snapshotIndex() + " is missing";
+        String defect = findLogDefect(cut);
+        if (defect != null) {
+            return defect;
         }
-        long missingOffset = findMissingOffset(cut);
-        if (missingOffset < cut.endOffset()) {
-            return "the file with the record at offset=" + missingOffset + " is missing";
+        RangeSet.Range missingOrdinals = findMissingOrdinals(cut.keyCount());
+        if (missingOrdinals.getLength() > 0) {
+            return "the file with the idempotency key at ordinal=" + missingOrdinals.start() + " is missing";
         }
-        long missingIndex = findMissingIndex(cut.snapshotIndex() + 1);
-        if (missingIndex <= cut.index()) {
-            return "the file with the entry at index=" + missingIndex + " is missing";
-        }
-        long missingOrdinal = findMissingOrdinal(0);
-        if (missingOrdinal < cut.keyCount()) {
-            return "the file with the idempotency key at ordinal=" + missingOrdinal + " is missing";
-        }
-        return computeChecksum(cut) == cut.filesChecksum()
+        return !cut.hasFixedFiles() || computeChecksum(cut) == cut.filesChecksum()
                 ? null
                 : "the files are not those whose checksum the manifest holds";
     }
 
-    private List<Extent> getExtents() {
-        return records.values().stream().map(BackupFile::getExtent).toList();
-    }
-
-    private static <T> long findMissing(
-            Collection<T> ranges, long fromPosition, ToLongFunction<T> start, ToLongFunction<T> end) {
-        long position = fromPosition;
-        for (T range : ranges) {
-            if (start.applyAsLong(range) <= position) {
-                position = Math.max(position, end.applyAsLong(range));
-            }
+    /** The part of {@link #findDefect} whose time does not depend on the number of files. */
+    @Nullable
+    String findLogDefect(BackupManifest.ShardCut cut) {
+        if (!snapshots.containsKey(cut.snapshotIndex())) {
+            return "the snapshot at index=" + cut.snapshotIndex() + " is missing";
         }
-        return position;
+        long missingOffset = findCoveredOffsets(cut.abandoned()).findMissing(cut.trimOffset());
+        if (missingOffset < cut.endOffset()) {
+            return "the file with the record at offset=" + missingOffset + " is missing";
+        }
+        long missingIndex = findMissingIndex(cut.snapshotIndex() + 1);
+        return missingIndex <= cut.index() ? "the file with the entry at index=" + missingIndex + " is missing" : null;
     }
 }

@@ -9,6 +9,7 @@ import io.fencelog.replica.state.ShardState;
 import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.file.FileHeader;
 import io.fencelog.storage.keys.KeyChunk;
+import io.fencelog.storage.segment.ChunkEncoder;
 import io.fencelog.storage.segment.Extent;
 import io.fencelog.storage.segment.HistoryChunk;
 import io.fencelog.storage.snapshot.PageRewriter;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Rebuilds the state of one shard from a snapshot and the entries after it. Invariant: every check of a backup's contents
@@ -28,7 +30,11 @@ final class ShardReplay {
     private final FileHeader header;
     private final ReplayTarget target;
     private final ShardState state;
+    private final long baseKeyCount;
     private long appliedIndex;
+
+    /** The last index that {@link #target} has received. Files may overlap. */
+    private long importedIndex;
 
     /** Loads the snapshot of {@code backup} and its keys, for the cluster of {@code metadata}. */
     ShardReplay(Backup backup, int shard, ClusterMetadata metadata, StateMachine machine, ReplayTarget target)
@@ -39,6 +45,7 @@ final class ShardReplay {
         files = backup.getShardFiles(shard);
         header = FileHeader.of(metadata.clusterId());
         appliedIndex = backup.getCut(shard).snapshotIndex();
+        baseKeyCount = backup.getCut(shard).keyCount();
         machine.initialize(shard, metadata.shardCount());
         state = loadSnapshot(files.getSnapshot(appliedIndex), machine);
         importKeys(state.getKeys().getCount());
@@ -46,10 +53,19 @@ final class ShardReplay {
 
     /** Returns the state at {@code cut}. A later call may continue to a later cut that has the same snapshot. */
     ShardState replayThrough(BackupManifest.ShardCut cut) throws IOException {
+        return replayThrough(cut, Map.of());
+    }
+
+    /** Also checks the end offsets of earlier cuts, by their index, while it passes them. */
+    ShardState replayThrough(BackupManifest.ShardCut cut, Map<Long, Long> endOffsetsByIndex) throws IOException {
+        long readIndex = 0;
         for (BackupFile file : files.selectRecordFiles(cut)) {
-            if (file.getExtent().lastIndex() > appliedIndex || target.needsFile(file)) {
-                directory.openFile(file, reader -> replayFile(reader, file.getExtent(), cut.index()));
-                target.onFileRead(file);
+            long lastIndex = file.getExtent().lastIndex();
+            if (lastIndex > readIndex && (lastIndex > appliedIndex || target.needsFile(file))) {
+                BackupFile opened =
+                        directory.openRecordFile(file, reader -> replayFile(reader, cut.index(), endOffsetsByIndex));
+                target.onFileRead(opened);
+                readIndex = opened.getExtent().lastIndex();
             }
         }
         if (appliedIndex != cut.index() || state.getEndOffset() != cut.endOffset()) {
@@ -84,17 +100,19 @@ final class ShardReplay {
     private void importKeys(long keyCount) throws IOException {
         target.expectKeys(keyCount);
         long ordinal = 0;
-        while (ordinal < keyCount) {
-            BackupFile file = files.keys.get(ordinal);
-            if (file == null || file.getEndOrdinal() <= ordinal) {
-                throw directory.createFailure("has no file with the idempotency keys of shard=%d from ordinal=%d"
-                        .formatted(files.shard, ordinal));
+        for (BackupFile file : files.selectKeyFiles(baseKeyCount)) {
+            if (ordinal >= keyCount || file.getStart() != ordinal) {
+                break;
             }
             if (target.needsFile(file)) {
                 directory.openFile(file, reader -> importKeyFile(reader, file, keyCount));
                 target.onFileRead(file);
             }
             ordinal = file.getEndOrdinal();
+        }
+        if (ordinal < keyCount) {
+            throw directory.createFailure("has no file with the idempotency keys of shard=%d from ordinal=%d"
+                    .formatted(files.shard, ordinal));
         }
     }
 
@@ -114,14 +132,17 @@ final class ShardReplay {
         }
     }
 
-    private void replayFile(BackupFileReader reader, Extent extent, long cutIndex) throws IOException {
+    private void replayFile(BackupFileReader reader, long cutIndex, Map<Long, Long> endOffsetsByIndex)
+            throws IOException {
+        Extent extent = reader.getFile().getExtent();
         long index = extent.firstIndex();
         long offset = extent.firstOffset();
         while (reader.hasFrame()) {
             byte[] chunk = reader.readFrame();
             System.arraycopy(header.encode(), 0, chunk, 0, Math.min(chunk.length, FileHeader.BYTES));
             List<AppliedEntry> replayed = new ArrayList<>();
-            for (AppliedEntry original : HistoryChunk.decode(header, files.shard, chunk)) {
+            List<AppliedEntry> entries = HistoryChunk.decode(header, files.shard, chunk);
+            for (AppliedEntry original : entries) {
                 if (original.entry().index() != index || original.firstOffset() != offset) {
                     throw new DamagedFileException(
                             "it lacks the entry at index=%d and offset=%d".formatted(index, offset));
@@ -129,14 +150,31 @@ final class ShardReplay {
                 if (index == appliedIndex + 1 && index <= cutIndex) {
                     replayed.add(replayEntry(original));
                 }
-                index++;
                 offset = original.getEndOffset();
+                if (endOffsetsByIndex.getOrDefault(index, offset) != offset) {
+                    throw directory.createFailure("has endOffset=%d at index=%d of shard=%d; a manifest expects %d"
+                            .formatted(offset, index, files.shard, endOffsetsByIndex.get(index)));
+                }
+                index++;
             }
-            target.importHistory(chunk);
+            importNewEntries(entries, chunk);
             target.storeEntries(replayed, state);
         }
         if (index != extent.lastIndex() + 1 || offset != extent.endOffset()) {
             throw new DamagedFileException("it ends before index=%d and offset=%d".formatted(index, offset));
+        }
+    }
+
+    private void importNewEntries(List<AppliedEntry> entries, byte[] chunk) throws IOException {
+        List<AppliedEntry> newEntries = entries.stream()
+                .filter(applied -> applied.entry().index() > importedIndex)
+                .toList();
+        if (!newEntries.isEmpty()) {
+            target.importHistory(
+                    newEntries.size() == entries.size()
+                            ? chunk
+                            : ChunkEncoder.encodeChunk(header, files.shard, newEntries));
+            importedIndex = newEntries.get(newEntries.size() - 1).entry().index();
         }
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.MemoryDisk;
 import io.fencelog.storage.disk.MemoryDisk.Operation;
+import io.fencelog.storage.objects.DirectoryStore;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -25,7 +26,7 @@ class BackupFileWriterTest {
         List<Operation> operations = new ArrayList<>();
         disk.setHook((operation, name) -> operations.add(operation));
 
-        BackupFileWriter writer = new BackupFileWriter(recordingDisk, 7, BackupFile.Kind.STATE, 0);
+        BackupFileWriter writer = new BackupFileWriter(new DirectoryStore(recordingDisk), 7, BackupFile.Kind.STATE);
         for (int count = 0; count < 5; count++) {
             writer.appendFrame(new byte[1 << 20]);
         }
@@ -39,18 +40,20 @@ class BackupFileWriterTest {
 
     @Test
     void replacesALongerUnfinishedFile() throws IOException {
-        BackupDirectory directory = BackupDirectory.prepare(disk, 7, 1, BackupCheckpoints.NO_OWNER);
-        directory.startFile(BackupFile.Kind.STATE, 0).appendFrame(new byte[100]);
-        directory.startFile(BackupFile.Kind.STATE, 1).appendFrame(new byte[100]);
+        BackupDirectory directory =
+                BackupTarget.prepareDirectory(new DirectoryStore(disk), 7, 1, BackupCheckpoints.NO_OWNER);
+        PartialFiles partialFiles = new PartialFiles(directory);
+        partialFiles.startFile(BackupFile.Kind.STATE, 0).appendFrame(new byte[100]);
+        partialFiles.startFile(BackupFile.Kind.STATE, 1).appendFrame(new byte[100]);
 
-        BackupFileWriter writer = directory.startFile(BackupFile.Kind.STATE, 0);
+        BackupFileWriter writer = partialFiles.startFile(BackupFile.Kind.STATE, 0);
         writer.appendFrame(new byte[3]);
         BackupFile file = writer.finishFile(0L, 0L, 1L);
-        directory.discardPartialFiles();
+        partialFiles.discardFiles();
 
         List<byte[]> frames = new ArrayList<>();
         directory.readFrames(file, frames::add);
         assertThat(frames).containsExactly(new byte[3]);
-        assertThat(disk.listFiles()).noneMatch(name -> name.startsWith(BackupFileWriter.PARTIAL_PREFIX));
+        assertThat(disk.listFiles()).noneMatch(name -> name.startsWith("partial_"));
     }
 }

@@ -16,6 +16,7 @@ import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.DiskFile;
 import io.fencelog.storage.disk.MemoryDisk;
 import io.fencelog.storage.file.DamagedFileException;
+import io.fencelog.storage.objects.DirectoryStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -55,8 +56,9 @@ class BackupFuzzTest {
     @FuzzTest(maxDuration = "30s")
     void readsFileOnlyIfUnchanged(FuzzedDataProvider input) throws IOException {
         MemoryDisk disk = new MemoryDisk();
-        BackupDirectory directory = BackupDirectory.prepare(disk, INSTANCE_ID, 1, BackupCheckpoints.NO_OWNER);
-        BackupFileWriter writer = directory.startFile(BackupFile.Kind.STATE, 0);
+        BackupDirectory directory =
+                BackupTarget.prepareDirectory(new DirectoryStore(disk), INSTANCE_ID, 1, BackupCheckpoints.NO_OWNER);
+        BackupFileWriter writer = directory.startFile(BackupFile.Kind.STATE);
         writer.appendFrame(new byte[20]);
         writer.appendFrame(new byte[3]);
         BackupFile name = writer.finishFile(0L, 0L, 1L);
