@@ -13,6 +13,7 @@ class RandomFaultTest {
     /** A snapshot pin expires only a few times per 1,000 seeds. */
     private static final int FIXED_SEED_COUNT = 2000;
 
+    private static final int ARCHIVE_SEED_COUNT = 40;
     private static final int CHAOS_SEED_COUNT = 50;
     private static final int GENERATIONS_SEED_COUNT = 60;
     private static final int ROLLBACK_SEED_COUNT = 100;
@@ -39,6 +40,11 @@ class RandomFaultTest {
     void rollbacksLoseNothingOrAreReported() {
         assertThat(countPeerRecoveries(SeedRunner.Mix.ROLLBACK, ROLLBACK_SEED_COUNT))
                 .isPositive();
+    }
+
+    @Test
+    void archiveKeepsEveryTrimmedRecord() {
+        assertThat(countPeerRecoveries(SeedRunner.Mix.ARCHIVE, ARCHIVE_SEED_COUNT)).isPositive();
     }
 
     private static long countPeerRecoveries(SeedRunner.Mix mix, int seedCount) {

@@ -30,7 +30,9 @@ public final class SeedRunner {
         /** A {@link ChaosSchedule} under a {@link StallChecker}. */
         CHAOS,
         /** {@link RollbackFaults} in odd seeds, and a {@link ForkedHistory} in even ones. */
-        ROLLBACK;
+        ROLLBACK,
+        /** An {@link ArchiveSchedule}. */
+        ARCHIVE;
 
         String getName() {
             return name().toLowerCase(Locale.ROOT);
@@ -52,7 +54,8 @@ public final class SeedRunner {
                 .filter(value -> value.getName().equals(mixName))
                 .findFirst();
         if (mix.isEmpty()) {
-            System.err.println("MIX=" + mixName + " is invalid; expected default, chaos, generations or rollback");
+            System.err.println(
+                    "MIX=" + mixName + " is invalid; expected default, archive, chaos, generations or rollback");
             System.exit(2);
         }
         ExecutorService executor = Executors.newFixedThreadPool(Integer.parseInt(arguments[2]));
@@ -69,6 +72,7 @@ public final class SeedRunner {
             Simulation simulation = switch (mix) {
                 case DEFAULT -> simulateDefault(random, selectFoundingRelease(seed));
                 case GENERATIONS -> GenerationSchedule.simulate(random);
+                case ARCHIVE -> ArchiveSchedule.simulate(random);
                 case CHAOS -> simulateChaos(random);
                 case ROLLBACK -> seed % 2 == 1 ? simulateRollbacks(random) : simulateFork(random);
             };
