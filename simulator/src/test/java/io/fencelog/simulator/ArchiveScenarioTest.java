@@ -14,7 +14,6 @@ import io.fencelog.backup.BackupOptions;
 import io.fencelog.backup.BackupVerifier;
 import io.fencelog.backup.FollowOptions;
 import io.fencelog.ledger.LedgerStateMachine;
-import io.fencelog.node.generation.GenerationPlanner;
 import io.fencelog.protocol.BackupRequest;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Generation;
@@ -23,7 +22,6 @@ import io.fencelog.simulator.MemoryBucket.Outcome;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -334,17 +332,7 @@ class ArchiveScenarioTest extends MessageScenario {
         long survivingOffset = getEndOffset();
         commitPayments(5);
         awaitBackups(first, 2);
-        cluster.permitHistoryLoss();
-        ALL_NODE_IDS.subList(0, 4).stream()
-                .map(cluster::getNode)
-                .forEach(node -> node.replaceDirectory(node.disk.getFiles().createEmptyDirectory()));
-        simulation.healAll();
-        events.runFor(3000);
-        RecoveryOperator operator = new RecoveryOperator(simulation);
-        long generation = operator.startGeneration(
-                        RecoveryOperator.Access.ONLINE, new GenerationPlanner.Decision(Set.of(), Set.of(), false))
-                .generation();
-        operator.awaitConvergence();
+        long generation = recoverFromLastNode();
 
         simulation.pollUntil("follower-ends", first.result::isDone);
         assertThatThrownBy(first.result::join).hasCauseInstanceOf(HistoryLostException.class);

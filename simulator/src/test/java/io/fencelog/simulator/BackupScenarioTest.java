@@ -15,7 +15,6 @@ import io.fencelog.backup.BackupOptions;
 import io.fencelog.backup.BackupVerifier;
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.ledger.LedgerStateMachine;
-import io.fencelog.node.generation.GenerationPlanner;
 import io.fencelog.protocol.BackupLayouts;
 import io.fencelog.protocol.BackupRequest;
 import io.fencelog.protocol.Chunk;
@@ -457,17 +456,7 @@ class BackupScenarioTest extends MessageScenario {
         long survivingOffset = getEndOffset();
         commitPayments(5);
         Backup first = takeBackup(false);
-        cluster.permitHistoryLoss();
-        ALL_NODE_IDS.subList(0, 4).stream()
-                .map(cluster::getNode)
-                .forEach(node -> node.replaceDirectory(node.disk.getFiles().createEmptyDirectory()));
-        simulation.healAll();
-        events.runFor(3000);
-        RecoveryOperator operator = new RecoveryOperator(simulation);
-        long generation = operator.startGeneration(
-                        RecoveryOperator.Access.ONLINE, new GenerationPlanner.Decision(Set.of(), Set.of(), false))
-                .generation();
-        operator.awaitConvergence();
+        long generation = recoverFromLastNode();
 
         assertThatThrownBy(() -> takeBackup(false)).isInstanceOfSatisfying(HistoryLostException.class, loss -> {
             assertThat(loss.getGeneration()).isEqualTo(generation);

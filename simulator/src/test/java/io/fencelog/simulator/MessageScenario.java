@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fencelog.api.MessagePair;
 import io.fencelog.api.Verdict;
 import io.fencelog.ledger.LedgerOperation;
+import io.fencelog.node.generation.GenerationPlanner;
 import io.fencelog.protocol.MessageReplies;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.Request;
 import io.fencelog.replica.state.ShardState;
+import java.util.Set;
 
 /** The base of directed tests of credits. Nodes 1, 2 and 3 lead shards 0, 1 and 2, and shard 0 holds the payer. */
 abstract class MessageScenario extends Scenario {
@@ -67,6 +69,22 @@ abstract class MessageScenario extends Scenario {
         simulation.waitUntil(
                 "leader-steps-down", () -> cluster.findLeader(shard).isEmpty());
         return fault;
+    }
+
+    /** Wipes every node but the last, and returns the generation that continues from its logs. */
+    final long recoverFromLastNode() {
+        cluster.permitHistoryLoss();
+        ALL_NODE_IDS.subList(0, 4).stream()
+                .map(cluster::getNode)
+                .forEach(node -> node.replaceDirectory(node.disk.getFiles().createEmptyDirectory()));
+        simulation.healAll();
+        events.runFor(3000);
+        RecoveryOperator operator = new RecoveryOperator(simulation);
+        long generation = operator.startGeneration(
+                        RecoveryOperator.Access.ONLINE, new GenerationPlanner.Decision(Set.of(), Set.of(), false))
+                .generation();
+        operator.awaitConvergence();
+        return generation;
     }
 
     final int getLeaderId(int shard) {

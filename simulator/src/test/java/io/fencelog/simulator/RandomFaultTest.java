@@ -44,7 +44,8 @@ class RandomFaultTest {
 
     @Test
     void archiveKeepsEveryTrimmedRecord() {
-        assertThat(countPeerRecoveries(SeedRunner.Mix.ARCHIVE, ARCHIVE_SEED_COUNT)).isPositive();
+        assertThat(countPeerRecoveries(SeedRunner.Mix.ARCHIVE, ARCHIVE_SEED_COUNT))
+                .isPositive();
     }
 
     private static long countPeerRecoveries(SeedRunner.Mix mix, int seedCount) {
