@@ -195,22 +195,19 @@ class ArchiveScenarioTest extends MessageScenario {
                 .isEqualTo(earlyCounts);
     }
 
-    @Test
-    void mergesSmallFilesBesideASlowReader() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"tail_", "records_", "none"})
+    void mergesSmallFilesBesideASlowReader(String slowListing) throws IOException {
         FollowerProcess follower = startFollower();
-        for (int count = 0; count < 14; count++) {
-            archivePayments(follower, 1);
-        }
+        archiveThroughNextMerge(follower);
         assertThat(checker.bucket.listNames("tail_0_")).hasSizeLessThanOrEqualTo(FOLLOW_OPTIONS.maxTailFiles());
         assertThat(checker.bucket.listNames("completion_")).hasSizeLessThan(3);
 
-        // The follower merges the tail files during the reader's listing, and before each read of one.
+        // The follower merges the tail files before one of the reader's listings, and before each read of one.
         AtomicInteger deletedCount = new AtomicInteger();
         checker.checkArchive(checker.bucket.connect((operation, name) -> {
-            if (operation == Operation.LIST && (name.equals("tail_") || name.equals("records_"))) {
-                do {
-                    archivePayments(follower, 1);
-                } while (checker.bucket.listNames("tail_0_").size() < 2);
+            if (operation == Operation.LIST && name.equals(slowListing)) {
+                archiveThroughNextMerge(follower);
             } else if (operation == Operation.READ && name.startsWith("tail_")) {
                 while (checker.bucket.objects.containsKey(name)) {
                     archivePayments(follower, 1);
@@ -221,6 +218,20 @@ class ArchiveScenarioTest extends MessageScenario {
         }));
 
         assertThat(deletedCount).hasPositiveValue();
+    }
+
+    @Test
+    void keepsSmallFilesWhileTheirMergeFails() throws IOException {
+        FollowerProcess follower = startFollower();
+        follower.faults = (operation, name) ->
+                operation == Operation.WRITE && name.startsWith("records_") ? Outcome.REFUSED : Outcome.SUCCESS;
+
+        for (int count = 0; count < 2 * FOLLOW_OPTIONS.maxTailFiles(); count++) {
+            archivePayments(follower, 1);
+        }
+
+        assertThat(follower.problems).anyMatch(problem -> problem.contains("cannot merge"));
+        checker.checkArchive();
     }
 
     @Test
@@ -386,6 +397,15 @@ class ArchiveScenarioTest extends MessageScenario {
         commitPayments(count);
         awaitBackups(follower, 2);
         trimBefore(getEndOffset());
+    }
+
+    /** Ends with new tail files. */
+    private void archiveThroughNextMerge(FollowerProcess follower) {
+        int mergedCount = checker.bucket.listNames("records_0_").size();
+        while (checker.bucket.listNames("records_0_").size() == mergedCount
+                || checker.bucket.listNames("tail_0_").size() < 2) {
+            archivePayments(follower, 1);
+        }
     }
 
     private void awaitBackups(FollowerProcess follower, int count) {
