@@ -4,13 +4,22 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * For a {@link StateMachine} whose clients relayed messages between shards before release 0.4.0. A machine that has overridden
+ * For a {@link StateMachine} that changes with the releases of the server, such as one whose clients relayed messages between shards
+ * before release 0.4.0. A machine that has overridden
  * one of these methods must keep doing so, because a replay calls them again. A new machine needs none of them.
  */
 public interface MigrationHooks {
     /** Returns {@code machine} if it implements this interface, and otherwise the defaults. */
     static MigrationHooks of(StateMachine machine) {
         return machine instanceof MigrationHooks hooks ? hooks : new MigrationHooks() {};
+    }
+
+    /**
+     * Returns the machine version that a shard has from the entry that raises it to {@code replicatedFormat}, without waiting for
+     * every replica's support. That is safe only for a machine that ships with the server, whose jar is never older than the format.
+     */
+    default int getMinimumVersion(int replicatedFormat) {
+        return 1;
     }
 
     /** Returns the consumers that a new shard registers at offset 0, so that no trim deletes a record they need. */

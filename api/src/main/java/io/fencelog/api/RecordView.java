@@ -42,6 +42,15 @@ public interface RecordView {
         return 0;
     }
 
+    /**
+     * Writes the characters of this record's idempotency key, without allocation.
+     *
+     * @return the length, at most {@link Limits#MAX_IDEMPOTENCY_KEY_LENGTH}; 0 if the record has no such key
+     */
+    default int encodeIdempotencyKey(byte[] output, int startIndex) {
+        return 0;
+    }
+
     /** Returns the shard that sent this record as a message, or -1 if a client appended it. No client can forge this. */
     default int getSourceShard() {
         return -1;

@@ -43,6 +43,13 @@ public final class KeyedBatch {
         return KeyId.isKeyEpoch(batch.getEpoch()) ? decodeIdempotencyKey(batch) : null;
     }
 
+    /** Copies the idempotency key that follows the payload ending at {@code payloadEndIndex}, and returns its length. */
+    public static int copyIdempotencyKey(byte[] array, int payloadEndIndex, byte[] output, int startIndex) {
+        int length = Byte.toUnsignedInt(array[payloadEndIndex]);
+        System.arraycopy(array, payloadEndIndex + 1, output, startIndex, length);
+        return length;
+    }
+
     /** Returns both keys of the current record of {@code batch}. */
     public static IdempotencyKey decodeKey(RecordBatch batch) {
         return new IdempotencyKey(

@@ -3,6 +3,8 @@ package io.fencelog.replica.state;
 import io.fencelog.api.Limits;
 import io.fencelog.api.MessageStream;
 import io.fencelog.api.RecordView;
+import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.LittleEndian;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.ReplicatedFormat;
@@ -130,6 +132,13 @@ public final class MutableRecordView implements RecordView {
         LittleEndian.putLong(output, startIndex + Long.BYTES, sequence);
         System.arraycopy(array, clientIdIndex, output, startIndex + 2 * Long.BYTES, clientIdLength);
         return 2 * Long.BYTES + clientIdLength;
+    }
+
+    @Override
+    public int encodeIdempotencyKey(byte[] output, int startIndex) {
+        return KeyId.isKeyEpoch(epoch)
+                ? KeyedBatch.copyIdempotencyKey(array, payloadIndex + payloadLength, output, startIndex)
+                : 0;
     }
 
     @Override

@@ -88,7 +88,7 @@ public final class ShardState {
         MigrationHooks migration = MigrationHooks.of(machine);
         messages = new ShardMessages(shard, shardCount, machine);
         Outbox outbox = messages.getOutbox();
-        versions = new Versions(machine.getSupportedVersion(), this::notifySections);
+        versions = new Versions(machine.getSupportedVersion(), migration, this::notifySections);
         position = new LogPosition(versions);
         retention = new Retention(migration.getInitialConsumers());
         keySection = new KeySection(keys, versions, position);

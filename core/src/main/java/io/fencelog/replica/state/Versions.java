@@ -1,5 +1,6 @@
 package io.fencelog.replica.state;
 
+import io.fencelog.api.MigrationHooks;
 import io.fencelog.api.StateMachine;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.ReplicatedFormat;
@@ -10,6 +11,7 @@ import java.io.IOException;
 /** The replicated versions of a shard. A replica halts instead of applying entries under a version that it lacks. */
 final class Versions implements StateSection {
     private final int supportedMachineVersion;
+    private final MigrationHooks migration;
     private final Listener listener;
     private int formatVersion = ReplicatedFormat.V1;
     private int machineVersion = 1;
@@ -20,7 +22,8 @@ final class Versions implements StateSection {
         void onVersionsRaised(int previousFormatVersion, int previousMachineVersion);
     }
 
-    Versions(int supportedMachineVersion, Listener listener) {
+    Versions(int supportedMachineVersion, MigrationHooks migration, Listener listener) {
+        this.migration = migration;
         this.listener = listener;
         this.supportedMachineVersion = supportedMachineVersion;
     }
@@ -45,7 +48,9 @@ final class Versions implements StateSection {
     private Reply applyRaise(Command.RaiseVersion command) {
         int previousFormatVersion = formatVersion;
         int previousMachineVersion = machineVersion;
-        raise(command.formatVersion(), command.machineVersion());
+        raise(
+                command.formatVersion(),
+                Math.max(command.machineVersion(), migration.getMinimumVersion(command.formatVersion())));
         listener.onVersionsRaised(previousFormatVersion, previousMachineVersion);
         return new Reply.Done();
     }
