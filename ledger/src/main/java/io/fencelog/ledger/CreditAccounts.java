@@ -65,8 +65,8 @@ final class CreditAccounts {
         }
     }
 
-    void recordSent(int targetShard, long pairNumber, long account, long amount) {
-        addValues(targetShard, SENT, amount, hashCredit(pairNumber, account, amount));
+    void recordSent(int targetShard, long pairNumber, long currency, long account, long amount) {
+        addValues(targetShard, SENT, amount, hashCredit(pairNumber, currency, account, amount));
     }
 
     long getSentAmount(int targetShard) {
@@ -83,10 +83,10 @@ final class CreditAccounts {
      *
      * @param lastPairNumber the last number that was received or skipped before
      */
-    void recordReceived(RecordView credit, long lastPairNumber, long account, long amount) {
+    void recordReceived(RecordView credit, long lastPairNumber, long currency, long account, long amount) {
         int source = credit.getSourceShard();
         long pairNumber = credit.getPairNumber();
-        long hash = hashCredit(pairNumber, account, amount);
+        long hash = hashCredit(pairNumber, currency, account, amount);
         boolean hasTotals = CreditMessage.hasTotals(credit);
         long expectedAmount = hasTotals ? CreditMessage.getSentAmount(credit) - getValue(source, EXPECTED) : amount;
         long expectedHash = hasTotals ? CreditMessage.getSentHash(credit) - getValue(source, EXPECTED + 1) : hash;
@@ -156,8 +156,8 @@ final class CreditAccounts {
 
     /** Removes and returns a held credit of {@code account} of at most {@code maxAmount}, if there is one. */
     @Nullable
-    HeldCredit releaseCredit(long account, long maxAmount) {
-        HeldCredit credit = held.removeSmallest(account, maxAmount);
+    HeldCredit releaseCredit(long currency, long account, long maxAmount) {
+        HeldCredit credit = held.removeSmallest(currency, account, maxAmount);
         if (credit != null) {
             addValues(credit.sourceShard(), HELD_COUNT, -1, -credit.amount());
         }
@@ -253,8 +253,10 @@ final class CreditAccounts {
         return new CreditTotals.Sums(input.getLong(), input.getLong());
     }
 
-    private static long hashCredit(long pairNumber, long account, long amount) {
-        return Hashing.mix(Hashing.combine(Hashing.combine(pairNumber, account), amount));
+    /** The unnamed currency adds nothing, as in machine version 1. */
+    static long hashCredit(long number, long currency, long account, long amount) {
+        return Hashing.mix(Hashing.combine(Hashing.combine(number, account), amount)
+                + Hashing.hashChange(0, Currencies.UNNAMED, currency));
     }
 
     private void addMissing(MissingCredits range) {

@@ -15,7 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /** The calls about credits, for any transport that implements the abstract methods. */
 public interface CreditCalls {
@@ -49,6 +49,14 @@ public interface CreditCalls {
                 .thenCompose(result -> isPosted(result)
                         ? CompletableFuture.completedFuture(LedgerStatus.ALREADY_CREDITED)
                         : queryStatus(sourceShard, targetShard, pairNumber));
+    }
+
+    /** Calls {@link #awaitCredit} for all {@code credits} at once, and completes with their statuses in the same order. */
+    default CompletableFuture<List<LedgerStatus>> awaitCredits(List<LedgerOperation.Credit> credits, int shardCount) {
+        return Futures.collectResults(credits.stream()
+                .map(credit -> awaitCredit(
+                        credit.sourceShard(), Accounts.getShard(credit.account(), shardCount), credit.pairNumber()))
+                .toList());
     }
 
     /**
@@ -96,8 +104,8 @@ public interface CreditCalls {
 
     /**
      * Pays a missing credit, after removing the credits of its pair that have arrived from the missing ones. Completes with
-     * {@link LedgerStatus#OK} if this call paid it, with {@link LedgerStatus#MALFORMED} if its transfer has another payee or
-     * amount, with {@link LedgerStatus#DISPUTED} if the retained records do not show whether it has arrived, and otherwise
+     * {@link LedgerStatus#OK} if this call paid it, with {@link LedgerStatus#MALFORMED} if its transfer has another payee,
+     * amount or currency, with {@link LedgerStatus#DISPUTED} if the retained records do not show whether it has arrived, and otherwise
      * with its status.
      */
     default CompletableFuture<LedgerStatus> postMissingCredit(LedgerOperation.Credit credit, int shardCount) {
@@ -128,25 +136,28 @@ public interface CreditCalls {
             return findLastCredit(
                             credit.sourceShard(),
                             credit.pairNumber(),
-                            record -> CreditMatcher.findSentCredit(record, shard, shardCount))
+                            record -> CreditMatcher.findSentCredits(record, shard, shardCount))
                     .thenCompose(sent -> sent.isPresent()
                             ? CompletableFuture.completedFuture(sent)
                             : findLastCredit(
                                     shard,
                                     credit.pairNumber(),
-                                    record -> CreditMatcher.findArrivedCredit(record, credit.sourceShard())))
+                                    record -> Stream.ofNullable(
+                                            CreditMatcher.findArrivedCredit(record, credit.sourceShard()))))
                     .thenApply(found -> found.map(other -> other.equals(credit) ? status : LedgerStatus.MALFORMED)
                             .orElse(LedgerStatus.DISPUTED));
         });
     }
 
     private CompletableFuture<Optional<LedgerOperation.Credit>> findLastCredit(
-            int shard, long pairNumber, Function<LogRecord, LedgerOperation.@Nullable Credit> decoder) {
+            int shard, long pairNumber, Function<LogRecord, Stream<LedgerOperation.Credit>> decoder) {
         List<LedgerOperation.Credit> credits = new ArrayList<>();
-        return new LogScanner(this, shard, record -> {
-                    LedgerOperation.Credit credit = decoder.apply(record);
-                    return credit != null && credit.pairNumber() == pairNumber && credits.add(credit);
-                })
+        return new LogScanner(
+                        this,
+                        shard,
+                        record -> credits.addAll(decoder.apply(record)
+                                .filter(credit -> credit.pairNumber() == pairNumber)
+                                .toList()))
                 .scanRecords()
                 .thenApply(complete -> credits.stream().reduce((earlier, later) -> later));
     }
@@ -158,7 +169,7 @@ public interface CreditCalls {
         }
         if (decision == CreditDecision.PAID && !match.paid().contains(credit)) {
             return match.isUndecided(credit)
-                    ? commitChange(shard, OperationLayout.encodeArrival(credit))
+                    ? commitChange(shard, OperationCodec.encodeArrival(credit))
                             .thenApply(result -> LedgerResult.decode(result).status())
                     : CompletableFuture.completedFuture(LedgerStatus.CREDIT_OUT_OF_ORDER);
         }
@@ -167,7 +178,7 @@ public interface CreditCalls {
         }
         CompletableFuture<byte[]> recorded = CompletableFuture.completedFuture(new byte[0]);
         for (LedgerOperation.Credit paid : match.paid()) {
-            recorded = recorded.thenCompose(unused -> commitChange(shard, OperationLayout.encodeArrival(paid)));
+            recorded = recorded.thenCompose(unused -> commitChange(shard, OperationCodec.encodeArrival(paid)));
         }
         return recorded.thenCompose(unused -> postCredit(shard, credit));
     }

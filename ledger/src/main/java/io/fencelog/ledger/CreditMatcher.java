@@ -7,7 +7,8 @@ import io.fencelog.api.Never;
 import io.fencelog.api.RequestId;
 import io.fencelog.api.internal.MessageRepairs;
 import io.fencelog.ledger.LedgerOperation.Credit;
-import io.fencelog.ledger.LedgerOperation.Transfer;
+import io.fencelog.ledger.LedgerOperation.Payment;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,10 +20,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Matches the transfers of one pair's missing numbers with the target's credits, by request ID. Pair numbers and offsets cannot
+ * Matches the transfers of one pair's missing numbers with the target's credits, by request ID and leg. Pair numbers and offsets cannot
  * decide that, because a diverged leader or a discarded generation gives the same transfers other ones.
  * Both logs are read backward from their ends.
  */
@@ -33,16 +35,16 @@ final class CreditMatcher {
     private final int shardCount;
     private final int sourceShard;
     private final int targetShard;
-    private final NavigableMap<Long, OwedCredit> owedByOffset = new TreeMap<>();
+    private final NavigableMap<Long, OwedTransfer> owedByOffset = new TreeMap<>();
     private final Set<Long> correctedGenerations = new HashSet<>();
-    private final Set<Long> paidOffsets = new HashSet<>();
+    private final Set<OwedLeg> paidLegs = new HashSet<>();
     private final Set<RequestId> matchedCreditIds = new HashSet<>();
 
     /** By the transfer's request ID, and by that of the replay or the original of a session's transfer. */
-    private final Map<String, OwedCredit> owedByRequestId = new HashMap<>();
+    private final Map<String, OwedTransfer> owedByRequestId = new HashMap<>();
 
     /** The transfers under {@code repair:GENERATION:KEY}, by the request IDs that the lost transfer {@code KEY} may have had. */
-    private final Map<String, OwedCredit> correctionsByRequestId = new HashMap<>();
+    private final Map<String, OwedTransfer> correctionsByRequestId = new HashMap<>();
 
     /** The arrived credits that name no transfer: those that an administrator has posted, and orphans of release 0.4.0. */
     private final Set<Credit> postedCredits = new HashSet<>();
@@ -57,7 +59,10 @@ final class CreditMatcher {
     /** The number under which the credit of the transfer at {@link #coveredAfterOffset} arrived. */
     private long firstRetainedNumber = Long.MAX_VALUE;
 
-    private record OwedCredit(long transferOffset, Credit credit, byte[] recordKey, String replayKey) {}
+    /** {@code legs} are those whose pair numbers are missing. */
+    private record OwedTransfer(List<OwedLeg> legs, byte[] recordKey, String replayKey) {}
+
+    private record OwedLeg(long transferOffset, int legIndex, Credit credit) {}
 
     CreditMatcher(CreditCalls calls, List<MissingCredits> ranges, int shardCount) {
         this.calls = calls;
@@ -81,8 +86,8 @@ final class CreditMatcher {
                         complete ? CompletableFuture.completedFuture(true) : checkTrimmedCreditsAreEarlier())
                 .thenApply(complete -> new CreditMatch(
                         ranges,
-                        selectCredits(owed -> paidOffsets.contains(owed.transferOffset())),
-                        selectCredits(owed -> !paidOffsets.contains(owed.transferOffset())
+                        selectCredits(paidLegs::contains),
+                        selectCredits(owed -> !paidLegs.contains(owed)
                                 && !targetScanner.hasGap()
                                 && !postedCredits.contains(owed.credit())
                                 && !unnamedOrphans.contains(getPayment(owed.credit()))
@@ -92,15 +97,20 @@ final class CreditMatcher {
 
     /** Returns whether no earlier record is needed. */
     private boolean collectTransfer(LogRecord record) {
-        Credit credit = findSentCredit(record, targetShard, shardCount);
-        if (credit == null) {
+        List<OwedLeg> sentLegs = findSentLegs(record, targetShard, shardCount);
+        if (sentLegs.isEmpty()) {
             return false;
         }
-        if (ranges.stream().anyMatch(range -> range.contains(sourceShard, credit.pairNumber()))) {
+        List<OwedLeg> missingLegs = sentLegs.stream()
+                .filter(leg -> ranges.stream()
+                        .anyMatch(range ->
+                                range.contains(sourceShard, leg.credit().pairNumber())))
+                .toList();
+        if (!missingLegs.isEmpty()) {
             String requestId = record.requestId().toString();
             String idempotencyKey = record.idempotencyKey();
-            OwedCredit owed = new OwedCredit(
-                    record.offset(), credit, record.key(), Objects.requireNonNullElse(idempotencyKey, requestId));
+            OwedTransfer owed =
+                    new OwedTransfer(missingLegs, record.key(), Objects.requireNonNullElse(idempotencyKey, requestId));
             owedByOffset.put(record.offset(), owed);
             owedByRequestId.put(requestId, owed);
             owedByRequestId.put(
@@ -118,7 +128,7 @@ final class CreditMatcher {
                 });
             }
         }
-        return ranges.stream().allMatch(range -> credit.pairNumber() <= range.firstPairNumber());
+        return ranges.stream().allMatch(range -> sentLegs.get(0).credit().pairNumber() <= range.firstPairNumber());
     }
 
     /** Returns whether no earlier record is needed: credits arrive in the order of their transfers. */
@@ -144,15 +154,17 @@ final class CreditMatcher {
         if (isLost) {
             addCorrectionIds(MessageStream.ofEpoch(record.requestId().epoch()).generation());
         }
-        OwedCredit owed = transferId == null
+        OwedTransfer owed = transferId == null
                 ? owedByOffset.get(origin.transferOffset())
                 : owedByRequestId.get(transferId.toString());
         if (owed == null && isLost) {
             owed = correctionsByRequestId.get(String.valueOf(transferId));
         }
-        if (owed != null && getPayment(owed.credit()).equals(getPayment(credit))) {
-            paidOffsets.add(owed.transferOffset());
-            matchedCreditIds.add(record.requestId());
+        for (OwedLeg leg : owed == null ? List.<OwedLeg>of() : owed.legs()) {
+            if (leg.legIndex() == origin.legIndex() && getPayment(leg.credit()).equals(getPayment(credit))) {
+                paidLegs.add(leg);
+                matchedCreditIds.add(record.requestId());
+            }
         }
         if (isLost) {
             // Its transfer offset belongs to another history.
@@ -168,7 +180,7 @@ final class CreditMatcher {
     /** In a discarded {@code generation}, an operator may have replayed each transfer with the prefix of corrections before its key. */
     private void addCorrectionIds(long generation) {
         if (correctedGenerations.add(generation)) {
-            for (OwedCredit owed : owedByOffset.values()) {
+            for (OwedTransfer owed : owedByOffset.values()) {
                 String key = MessageRepairs.KEY_PREFIX + generation + ":" + owed.replayKey();
                 if (key.length() <= Limits.MAX_IDEMPOTENCY_KEY_LENGTH) {
                     owedByRequestId.putIfAbsent(
@@ -190,10 +202,9 @@ final class CreditMatcher {
                 && !isLostMessage.test(messageId)
                 && LedgerResult.decode(record.result()).isPosted()
                 && LedgerOperation.decode(record.payload()) instanceof LedgerOperation.Deposit deposit) {
-            Credit credit = new Credit(sourceShard, messageId.sequence(), deposit.account(), deposit.amount());
-            owedByOffset.values().stream()
-                    .filter(owed -> owed.credit().equals(credit))
-                    .forEach(owed -> paidOffsets.add(owed.transferOffset()));
+            Credit credit = new Credit(
+                    sourceShard, messageId.sequence(), deposit.account(), deposit.amount(), deposit.currency());
+            streamOwedLegs().filter(owed -> owed.credit().equals(credit)).forEach(paidLegs::add);
         }
     }
 
@@ -214,15 +225,16 @@ final class CreditMatcher {
     }
 
     private boolean hasRetainedTransfer(MissingCredits range) {
-        return owedByOffset.values().stream()
+        return streamOwedLegs()
                 .anyMatch(owed -> range.contains(sourceShard, owed.credit().pairNumber()));
     }
 
-    private List<Credit> selectCredits(Predicate<OwedCredit> condition) {
-        return owedByOffset.values().stream()
-                .filter(condition)
-                .map(OwedCredit::credit)
-                .toList();
+    private List<Credit> selectCredits(Predicate<OwedLeg> condition) {
+        return streamOwedLegs().filter(condition).map(OwedLeg::credit).toList();
+    }
+
+    private Stream<OwedLeg> streamOwedLegs() {
+        return owedByOffset.values().stream().flatMap(owed -> owed.legs().stream());
     }
 
     /** Returns the credit from {@code sourceShard} that {@code record} has paid or holds, if any. */
@@ -238,17 +250,25 @@ final class CreditMatcher {
     }
 
     private static List<Long> getPayment(Credit credit) {
-        return List.of(credit.account(), credit.amount());
+        return List.of(credit.account(), credit.amount(), Currencies.encodeName(credit.currency()));
     }
 
-    /** Returns the credit for {@code targetShard} that {@code record} has sent, if any. */
-    static @Nullable Credit findSentCredit(LogRecord record, int targetShard, int shardCount) {
+    /** Returns the credits for {@code targetShard} that {@code record} has sent. */
+    static Stream<Credit> findSentCredits(LogRecord record, int targetShard, int shardCount) {
+        return findSentLegs(record, targetShard, shardCount).stream().map(OwedLeg::credit);
+    }
+
+    private static List<OwedLeg> findSentLegs(LogRecord record, int targetShard, int shardCount) {
         LedgerResult result = LedgerResult.decode(record.result());
-        return result.needsCredit()
-                        && LedgerOperation.decode(record.payload()) instanceof Transfer transfer
-                        && Accounts.getShard(transfer.creditAccount(), shardCount) == targetShard
-                ? new Credit(
-                        record.requestId().shard(), result.pairNumber(), transfer.creditAccount(), transfer.amount())
-                : null;
+        List<OwedLeg> legs = new ArrayList<>();
+        if (result.needsCredit() && LedgerOperation.decode(record.payload()) instanceof Payment payment) {
+            for (int legIndex = 0; legIndex < payment.legs().size(); legIndex++) {
+                Credit credit = payment.findCredit(record.requestId().shard(), result, legIndex);
+                if (credit != null && Accounts.getShard(credit.account(), shardCount) == targetShard) {
+                    legs.add(new OwedLeg(record.offset(), legIndex, credit));
+                }
+            }
+        }
+        return legs;
     }
 }

@@ -6,13 +6,14 @@ import io.fencelog.api.RecordView;
 /** Applies credits, and the changes by which an administrator accounts for lost ones. */
 final class CreditRules {
     private final LedgerState state;
-    private final ResultWriter results = new ResultWriter();
+    private final ResultWriter results;
 
-    CreditRules(LedgerState state) {
+    CreditRules(LedgerState state, ResultWriter results) {
+        this.results = results;
         this.state = state;
     }
 
-    byte[] applyCredit(RecordView record, long account, long amount) {
+    byte[] applyCredit(RecordView record, long currency, long account, long amount) {
         int sourceShard = OperationLayout.getSourceShard(record.getArray(), record.getPayloadIndex());
         long pairNumber = OperationLayout.getPairNumber(record.getArray(), record.getPayloadIndex());
         if (state.credits == null) {
@@ -23,16 +24,17 @@ final class CreditRules {
             return results.encode(LedgerStatus.MALFORMED);
         }
         if (state.isOtherShard(record.getSourceShard())) {
-            state.credits.recordReceived(record, state.internalAccounts.getCreditedCount(sourceShard), account, amount);
+            state.credits.recordReceived(
+                    record, state.internalAccounts.getCreditedCount(sourceShard), currency, account, amount);
             state.internalAccounts.setCreditedCount(sourceShard, pairNumber);
         } else if (!record.isMessage() || state.credits.removeMissing(sourceShard, pairNumber, pairNumber) == 0) {
             return encodeCreditStatus(sourceShard, pairNumber);
         }
-        if (tryPayCredit(sourceShard, account, amount)) {
+        if (tryPayCredit(state.books.openBook(currency), sourceShard, account, amount)) {
             return results.encode(LedgerStatus.OK);
         }
         state.credits.holdCredit(
-                new HeldCredits.HeldCredit(sourceShard, pairNumber, account, amount, record.getOffset()));
+                new HeldCredits.HeldCredit(sourceShard, pairNumber, currency, account, amount, record.getOffset()));
         return results.encode(LedgerStatus.OVERFLOW);
     }
 
@@ -80,14 +82,14 @@ final class CreditRules {
     }
 
     /** Pays the held credits that fit after a debit of {@code account}. */
-    void payHeldCredits(long account) {
+    void payHeldCredits(Book book, long account) {
         while (state.credits != null && state.credits.hasHeldCredits()) {
             HeldCredits.HeldCredit credit =
-                    state.credits.releaseCredit(account, Long.MAX_VALUE - state.balances.get(account));
+                    state.credits.releaseCredit(book.currency, account, book.getHeadroom(account));
             if (credit == null) {
                 return;
             }
-            tryPayCredit(credit.sourceShard(), account, credit.amount());
+            tryPayCredit(book, credit.sourceShard(), account, credit.amount());
         }
     }
 
@@ -97,7 +99,7 @@ final class CreditRules {
                 || pairNumber != state.internalAccounts.getCreditedCount(sourceShard) + 1) {
             return encodeCreditStatus(sourceShard, pairNumber);
         }
-        if (!tryPayCredit(sourceShard, account, amount)) {
+        if (!tryPayCredit(state.books.unnamed, sourceShard, account, amount)) {
             return results.encode(LedgerStatus.OVERFLOW);
         }
         state.internalAccounts.setCreditedCount(sourceShard, pairNumber);
@@ -112,10 +114,10 @@ final class CreditRules {
     }
 
     /** Moves {@code amount} from a clearing account to {@code account}, or returns false if that would overflow. */
-    private boolean tryPayCredit(int sourceShard, long account, long amount) {
-        boolean paid = state.tryCredit(account, amount);
+    private boolean tryPayCredit(Book book, int sourceShard, long account, long amount) {
+        boolean paid = state.tryCredit(book, account, amount);
         if (paid) {
-            state.internalAccounts.postIncoming(sourceShard, amount);
+            state.postIncoming(book, sourceShard, amount);
         }
         return paid;
     }

@@ -12,7 +12,7 @@ public record CreditTotals(
         LedgerTotals ledger, List<Pair> pairs, List<MissingCredits> missingRanges, List<AcceptedLoss> acceptedLosses) {
     public static final int MAX_RANGES = 4096;
 
-    /** The sums, modulo 2^64, of the amounts of some transfers and of a hash of each one's pair number, payee and amount. */
+    /** The sums, modulo 2^64, of the amounts of some transfers and of a hash of each one's pair number, currency, payee and amount. */
     public record Sums(long amount, long hash) {}
 
     /**

@@ -1,7 +1,6 @@
 package io.fencelog.ledger;
 
 import io.fencelog.api.StateMachine;
-import io.fencelog.api.table.Hashing;
 import java.io.DataInput;
 import java.io.IOException;
 import java.util.Comparator;
@@ -14,7 +13,11 @@ import org.jspecify.annotations.Nullable;
 final class HeldCredits {
     private static final int HEAP_BYTES_PER_CREDIT = 160;
 
+    /** Set beside the source shard of a credit in a snapshot, if its currency follows. */
+    private static final long CURRENCY_FLAG = 1L << Integer.SIZE;
+
     private final NavigableSet<HeldCredit> byAccount = new TreeSet<>(Comparator.comparingLong(HeldCredit::account)
+            .thenComparingLong(HeldCredit::currency)
             .thenComparingLong(HeldCredit::amount)
             .thenComparingLong(HeldCredit::offset));
     private final NavigableSet<HeldCredit> byPairNumber = new TreeSet<>(Comparator.comparingInt(HeldCredit::sourceShard)
@@ -23,9 +26,9 @@ final class HeldCredits {
     private long contentHash;
 
     /** {@code offset} is that of the credit's record, which is unique even if a source issues a pair number again. */
-    record HeldCredit(int sourceShard, long pairNumber, long account, long amount, long offset) {
+    record HeldCredit(int sourceShard, long pairNumber, long currency, long account, long amount, long offset) {
         long computeHash() {
-            return Hashing.mix(Hashing.combine(Hashing.combine(offset, account), amount));
+            return CreditAccounts.hashCredit(offset, currency, account, amount);
         }
     }
 
@@ -40,15 +43,15 @@ final class HeldCredits {
     }
 
     boolean contains(int sourceShard, long pairNumber) {
-        HeldCredit next = byPairNumber.ceiling(new HeldCredit(sourceShard, pairNumber, 0, 0, 0));
+        HeldCredit next = byPairNumber.ceiling(new HeldCredit(sourceShard, pairNumber, 0, 0, 0, 0));
         return next != null && next.sourceShard == sourceShard && next.pairNumber == pairNumber;
     }
 
-    /** Removes and returns the smallest credit of {@code account}, unless it exceeds {@code maxAmount}. */
+    /** Removes and returns the smallest credit of {@code account} in {@code currency}, unless it exceeds {@code maxAmount}. */
     @Nullable
-    HeldCredit removeSmallest(long account, long maxAmount) {
-        HeldCredit credit = byAccount.ceiling(new HeldCredit(0, 0, account, 0, 0));
-        if (credit == null || credit.account != account || credit.amount > maxAmount) {
+    HeldCredit removeSmallest(long currency, long account, long maxAmount) {
+        HeldCredit credit = byAccount.ceiling(new HeldCredit(0, 0, currency, account, 0, 0));
+        if (credit == null || credit.account != account || credit.currency != currency || credit.amount > maxAmount) {
             return null;
         }
         byAccount.remove(credit);
@@ -70,17 +73,30 @@ final class HeldCredits {
         return output -> {
             StateMachine.Snapshot.ofLongs(frozenCredits.size()).writeTo(output);
             for (HeldCredit credit : frozenCredits) {
+                boolean isNamed = credit.currency != Currencies.UNNAMED;
                 StateMachine.Snapshot.ofLongs(
-                                credit.sourceShard, credit.pairNumber, credit.account, credit.amount, credit.offset)
+                                credit.sourceShard | (isNamed ? CURRENCY_FLAG : 0),
+                                credit.pairNumber,
+                                credit.account,
+                                credit.amount,
+                                credit.offset)
                         .writeTo(output);
+                if (isNamed) {
+                    StateMachine.Snapshot.ofLongs(credit.currency).writeTo(output);
+                }
             }
         };
     }
 
     void restore(DataInput input) throws IOException {
         for (long remaining = input.readLong(); remaining > 0; remaining--) {
-            add(new HeldCredit(
-                    (int) input.readLong(), input.readLong(), input.readLong(), input.readLong(), input.readLong()));
+            long shardAndFlag = input.readLong();
+            long pairNumber = input.readLong();
+            long account = input.readLong();
+            long amount = input.readLong();
+            long offset = input.readLong();
+            long currency = (shardAndFlag & CURRENCY_FLAG) == 0 ? Currencies.UNNAMED : input.readLong();
+            add(new HeldCredit((int) shardAndFlag, pairNumber, currency, account, amount, offset));
         }
     }
 }

@@ -12,7 +12,7 @@ import java.util.List;
 /**
  * A shard's external account, its clearing account and pair counters for each other shard, and the sum of its users'
  * balances. These balances add up many 64-bit amounts, so they have 128 bits, and no user's operation is refused because
- * of them.
+ * of them. They add up all currencies; each {@link Book} has its own part.
  */
 final class InternalAccounts {
     // Addresses in the arena. A balance takes two values: the high half, then the unsigned low half.
@@ -102,16 +102,23 @@ final class InternalAccounts {
     private void addToBalance(long address, long amount) {
         long low = values.get(address + 1) + amount;
         values.set(address + 1, low);
-        long highChange = (amount < 0 ? -1 : 0) + (Long.compareUnsigned(low, amount) < 0 ? 1L : 0L);
+        long highChange = computeCarry(low, amount);
         if (highChange != 0) {
             values.set(address, values.get(address) + highChange);
         }
     }
 
     private BigInteger getBalance(long address) {
-        return new BigInteger(ByteBuffer.allocate(2 * Long.BYTES)
-                .putLong(values.get(address))
-                .putLong(values.get(address + 1))
-                .array());
+        return joinHalves(values.get(address), values.get(address + 1));
+    }
+
+    /** Returns the change of a sum's high half, if adding {@code amount} has made its low half {@code newLow}. */
+    static long computeCarry(long newLow, long amount) {
+        return (amount < 0 ? -1 : 0) + (Long.compareUnsigned(newLow, amount) < 0 ? 1L : 0L);
+    }
+
+    static BigInteger joinHalves(long high, long low) {
+        return new BigInteger(
+                ByteBuffer.allocate(2 * Long.BYTES).putLong(high).putLong(low).array());
     }
 }

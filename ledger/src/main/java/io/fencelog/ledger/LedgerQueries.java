@@ -1,6 +1,7 @@
 package io.fencelog.ledger;
 
 import io.fencelog.api.Limits;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 
 /** Answers each {@link LedgerQuery}. */
@@ -15,33 +16,89 @@ final class LedgerQueries {
 
     byte[] answerQuery(byte[] query) {
         Limits.checkRange("query length", query.length, 1, Limits.MAX_PAYLOAD_BYTES);
-        Limits.checkRange("query type", query[0], LedgerQuery.BALANCES, LedgerQuery.CREDIT_STATUS);
-        if (query[0] == LedgerQuery.CREDIT_STATUS) {
-            Limits.checkRange(
-                    "status query length",
-                    query.length,
-                    LedgerQuery.CREDIT_STATUS_BYTES,
-                    LedgerQuery.CREDIT_STATUS_BYTES);
-            ByteBuffer input = OperationLayout.wrap(query).position(1);
-            return creditRules
-                    .encodeCreditStatus(input.getInt(), input.getLong())
-                    .clone();
-        }
-        if (query[0] != LedgerQuery.BALANCES) {
-            Limits.checkRange("totals query length", query.length, 1, 1);
-            LedgerTotals totals = state.internalAccounts.getTotals(state.balances.size());
-            return query[0] == LedgerQuery.TOTALS
-                    ? totals.encode()
-                    : (state.credits == null ? new CreditAccounts(state.shardCount) : state.credits)
-                            .encodeTotals(totals);
-        }
-        long[] accounts = LedgerQuery.decodeAccounts(query);
+        Limits.checkRange("query type", query[0], LedgerQuery.BALANCES, LedgerQuery.CURRENCY_TOTALS);
+        return switch (query[0]) {
+            case LedgerQuery.BALANCES -> encodeBalances(LedgerQuery.decodeAccounts(query));
+            case LedgerQuery.CREDIT_STATUS -> {
+                ByteBuffer input = openFields("status", query, LedgerQuery.CREDIT_STATUS_BYTES);
+                yield creditRules
+                        .encodeCreditStatus(input.getInt(), input.getLong())
+                        .clone();
+            }
+            case LedgerQuery.ACCOUNT -> {
+                ByteBuffer input = openFields("account", query, LedgerQuery.ACCOUNT_BYTES);
+                yield getAccount(input.getLong(), input.getLong()).encode();
+            }
+            case LedgerQuery.CURRENCY_TOTALS ->
+                getCurrencyTotals(openFields("currencies", query, LedgerQuery.CURRENCY_TOTALS_BYTES)
+                                .getInt())
+                        .encode();
+            default -> encodeTotals(query);
+        };
+    }
+
+    private static ByteBuffer openFields(String queryName, byte[] query, int expectedLength) {
+        Limits.checkRange(queryName + " query length", query.length, expectedLength, expectedLength);
+        return OperationLayout.wrap(query).position(1);
+    }
+
+    private byte[] encodeBalances(long[] accounts) {
         byte[] answer = new byte[accounts.length * Long.BYTES];
         ByteBuffer output = OperationLayout.wrap(answer);
         for (long account : accounts) {
             state.checkLocalAccount(account);
-            output.putLong(state.balances.get(account));
+            output.putLong(state.books.unnamed.balances.get(account));
         }
         return answer;
+    }
+
+    private byte[] encodeTotals(byte[] query) {
+        Limits.checkRange("totals query length", query.length, 1, 1);
+        return query[0] == LedgerQuery.TOTALS
+                ? getTotals().encode()
+                : (state.credits == null ? new CreditAccounts(state.shardCount) : state.credits)
+                        .encodeTotals(getTotals());
+    }
+
+    private LedgerTotals getTotals() {
+        return state.internalAccounts.getTotals(state.books.unnamed.balances.size());
+    }
+
+    private AccountState getAccount(long account, long currency) {
+        state.checkLocalAccount(account);
+        Currencies.decodeName(currency);
+        Book book = state.books.findBook(currency);
+        return new AccountState(
+                book.balances.get(account),
+                book.heldAmounts.get(account),
+                book.getAvailable(account),
+                book.getOverdraftLimit(account),
+                state.books.isFrozen(book, account));
+    }
+
+    private CurrencyTotals.Page getCurrencyTotals(int firstIndex) {
+        Limits.checkRange("firstIndex", firstIndex, 0, Integer.MAX_VALUE);
+        LedgerTotals totals = getTotals();
+        return new CurrencyTotals.Page(
+                totals.countCredits(),
+                state.books.getAll().stream()
+                        .skip(firstIndex)
+                        .limit(CurrencyTotals.Page.MAX_CURRENCIES)
+                        .map(book -> new CurrencyTotals(
+                                Currencies.decodeName(book.currency),
+                                book.balances.size(),
+                                getSum(book, Book.BALANCE_SUM, totals.balanceSum()),
+                                getSum(book, Book.EXTERNAL, totals.externalBalance()),
+                                getSum(book, Book.CLEARING, totals.getClearingBalance())))
+                        .toList());
+    }
+
+    /** The unnamed currency has what the others leave of {@code total}. */
+    private BigInteger getSum(Book book, int sumIndex, BigInteger total) {
+        return book.currency == Currencies.UNNAMED
+                ? state.books.getAll().stream()
+                        .map(other -> other.getSum(sumIndex))
+                        .reduce(total, BigInteger::subtract)
+                : book.getSum(sumIndex);
     }
 }

@@ -3,6 +3,7 @@ package io.fencelog.ledger;
 import io.fencelog.api.Limits;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes the queries of one ledger shard.
@@ -12,6 +13,8 @@ import java.util.Arrays;
  * totals:   int8 2; answered with {@link LedgerTotals}                                  (little-endian)
  * credits:  int8 3; answered with {@link CreditTotals}
  * status:   int8 4, int32 sourceShard, int64 pairNumber; answered with a {@link LedgerResult}
+ * account:  int8 5, int64 account, int64 currency; answered with {@link AccountState}
+ * currency: int8 6, int32 firstIndex; answered with a {@link CurrencyTotals.Page}
  * </pre>
  */
 public final class LedgerQuery {
@@ -22,11 +25,15 @@ public final class LedgerQuery {
     static final byte TOTALS = 2;
     static final byte CREDIT_TOTALS = 3;
     static final byte CREDIT_STATUS = 4;
+    static final byte ACCOUNT = 5;
+    static final byte CURRENCY_TOTALS = 6;
     static final int CREDIT_STATUS_BYTES = 1 + Integer.BYTES + Long.BYTES;
+    static final int ACCOUNT_BYTES = 1 + 2 * Long.BYTES;
+    static final int CURRENCY_TOTALS_BYTES = 1 + Integer.BYTES;
 
     private LedgerQuery() {}
 
-    /** Returns the query for one balance; see {@link #decodeBalance}. */
+    /** Returns the query for one balance in the unnamed currency; see {@link #decodeBalance}. */
     public static byte[] encodeBalance(long account) {
         return encodeBalances(new long[] {account});
     }
@@ -41,6 +48,24 @@ public final class LedgerQuery {
             output.putLong(account);
         }
         return query;
+    }
+
+    /** Returns the query for one account in {@code currency}; see {@link AccountState#decode}. */
+    public static byte[] encodeAccount(long account, @Nullable String currency) {
+        Accounts.checkAccount("account", account);
+        return OperationLayout.wrap(new byte[ACCOUNT_BYTES])
+                .put(ACCOUNT)
+                .putLong(account)
+                .putLong(Currencies.encodeName(currency))
+                .array();
+    }
+
+    /** Returns the query for a shard's currencies from {@code firstIndex} on; see {@link CurrencyTotals.Page#decode}. */
+    public static byte[] encodeCurrencyTotals(int firstIndex) {
+        return OperationLayout.wrap(new byte[CURRENCY_TOTALS_BYTES])
+                .put(CURRENCY_TOTALS)
+                .putInt(firstIndex)
+                .array();
     }
 
     /** Returns the query for a shard's totals; see {@link LedgerTotals#decode}. */

@@ -3,22 +3,28 @@ package io.fencelog.ledger;
 import io.fencelog.api.Limits;
 import io.fencelog.api.StateMachine.Snapshot;
 import io.fencelog.api.table.Hashing;
-import io.fencelog.api.table.LongTable;
 import java.io.DataInput;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The replicated state of one ledger shard, which the classes with the rules of each operation change. */
+/**
+ * The replicated state of one ledger shard, which the classes with the rules of each operation change. A part that is unused is
+ * absent from the snapshot and the hash, so both equal those of the release that lacked it.
+ */
 final class LedgerState {
-    /** Set beside the shard count in a snapshot that includes {@link CreditAccounts}. */
+    // Set beside the shard count, for each optional part of a snapshot.
     private static final long CREDITS_FLAG = 1L << Integer.SIZE;
+    private static final long BOOKS_FLAG = CREDITS_FLAG << 1;
+    private static final long ALL_FLAGS = CREDITS_FLAG | BOOKS_FLAG;
 
+    final Books books = new Books();
     int shard;
     int shardCount = 1;
-    LongTable balances = new LongTable();
     InternalAccounts internalAccounts = new InternalAccounts(shardCount);
 
     /** Null until {@link LedgerStateMachine#onMessagesEnabled}. */
@@ -33,40 +39,57 @@ final class LedgerState {
     }
 
     Snapshot snapshot() {
-        Snapshot accounts = Snapshot.concat(internalAccounts.snapshot(), balances.snapshot());
-        return credits == null
-                ? Snapshot.concat(Snapshot.ofLongs(shard, shardCount), accounts)
-                : Snapshot.concat(Snapshot.ofLongs(shard, shardCount | CREDITS_FLAG), accounts, credits.snapshot());
+        List<Snapshot> parts = new ArrayList<>(List.of(internalAccounts.snapshot(), books.unnamed.balances.snapshot()));
+        long flags = 0;
+        if (credits != null) {
+            flags |= CREDITS_FLAG;
+            parts.add(credits.snapshot());
+        }
+        if (books.hasExtensions()) {
+            flags |= BOOKS_FLAG;
+            parts.add(books.snapshotExtensions());
+        }
+        parts.add(0, Snapshot.ofLongs(shard, shardCount | flags));
+        return Snapshot.concat(parts.toArray(Snapshot[]::new));
     }
 
     void restore(InputStream stream) throws IOException {
         DataInput input = new DataInputStream(stream);
         long storedShard = input.readLong();
-        long countAndFlag = input.readLong();
-        long storedShardCount = countAndFlag & ~CREDITS_FLAG;
+        long countAndFlags = input.readLong();
+        long storedShardCount = countAndFlags & ~ALL_FLAGS;
         if (storedShard != shard || storedShardCount != shardCount) {
             throw new IOException("cannot restore the ledger: expected shard %d of %d, found shard %d of %d"
                     .formatted(shard, shardCount, storedShard, storedShardCount));
         }
         internalAccounts = new InternalAccounts(input);
-        balances = LongTable.restore(input);
-        credits = (countAndFlag & CREDITS_FLAG) == 0 ? null : new CreditAccounts(input);
+        books.unnamed.balances.restore(input);
+        credits = (countAndFlags & CREDITS_FLAG) == 0 ? null : new CreditAccounts(input);
+        if ((countAndFlags & BOOKS_FLAG) != 0) {
+            books.restoreExtensions(input);
+        }
     }
 
     long getStateHash() {
-        long hash = Hashing.combine(internalAccounts.getContentHash(), balances.getContentHash());
-        return credits == null ? hash : Hashing.combine(hash, credits.getContentHash());
+        long hash = Hashing.combine(internalAccounts.getContentHash(), books.unnamed.balances.getContentHash());
+        if (credits != null) {
+            hash = Hashing.combine(hash, credits.getContentHash());
+        }
+        return books.hasExtensions() ? Hashing.combine(hash, books.getContentHash()) : hash;
     }
 
     long getHeapBytes() {
-        return balances.getHeapBytes() + (credits == null ? 0 : credits.getHeapBytes());
+        return books.getHeapBytes() + (credits == null ? 0 : credits.getHeapBytes());
+    }
+
+    int getShard(long account) {
+        return Accounts.getShard(account, shardCount);
     }
 
     void checkLocalAccount(long account) {
-        int accountShard = Accounts.getShard(account, shardCount);
-        if (accountShard != shard) {
+        if (getShard(account) != shard) {
             throw new IllegalArgumentException(
-                    "account=" + account + " belongs to shard=" + accountShard + ", not to shard=" + shard);
+                    "account=" + account + " belongs to shard=" + getShard(account) + ", not to shard=" + shard);
         }
     }
 
@@ -79,17 +102,35 @@ final class LedgerState {
     }
 
     /** Adds {@code amount} to a balance, or returns false if it would overflow. */
-    boolean tryCredit(long account, long amount) {
-        long balance = balances.get(account);
-        if (amount > Long.MAX_VALUE - balance) {
-            return false;
+    boolean tryCredit(Book book, long account, long amount) {
+        boolean fits = amount <= book.getHeadroom(account);
+        if (fits) {
+            changeBalance(book, account, amount);
         }
-        changeBalance(account, balance, amount);
-        return true;
+        return fits;
     }
 
-    void changeBalance(long account, long oldBalance, long change) {
-        balances.put(account, oldBalance + change);
+    void changeBalance(Book book, long account, long change) {
+        book.balances.put(account, book.balances.get(account) + change);
         internalAccounts.addToBalanceSum(change);
+        book.addToSum(Book.BALANCE_SUM, change);
+    }
+
+    /** Draws {@code amount}, which is negative for a withdrawal, from the external account. */
+    void debitExternal(Book book, long amount) {
+        internalAccounts.debitExternal(amount);
+        book.addToSum(Book.EXTERNAL, -amount);
+    }
+
+    /** See {@link InternalAccounts#postOutgoing}. */
+    long postOutgoing(Book book, int targetShard, long amount) {
+        book.addToSum(Book.CLEARING, amount);
+        return internalAccounts.postOutgoing(targetShard, amount);
+    }
+
+    /** See {@link InternalAccounts#postIncoming}. */
+    void postIncoming(Book book, int sourceShard, long amount) {
+        book.addToSum(Book.CLEARING, -amount);
+        internalAccounts.postIncoming(sourceShard, amount);
     }
 }

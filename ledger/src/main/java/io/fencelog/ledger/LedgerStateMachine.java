@@ -17,11 +17,12 @@ import java.util.Set;
 /**
  * The {@code ledger} state machine: the balances of the accounts of one shard.
  *
- * <p>Invariants: every user's balance is between 0 and {@link Long#MAX_VALUE}; all balances, internal ones included,
+ * <p>Invariants: no debit takes a balance below its overdraft limit; the balances of each currency, internal ones included,
  * sum to zero; and a refusal changes nothing, because an operation passes every check before its first write.
  *
  * <p>Until {@link #onMessagesEnabled}, the shard has the rules, hash and snapshot of releases before 0.4.0, in which clients
- * append the credits. From then on, only a message pays a payee.
+ * append the credits. From then on, only a message pays a payee. Machine version 1 has deposits, and transfers with one leg, in the
+ * unnamed currency; any other payload is malformed under it.
  */
 public final class LedgerStateMachine implements StateMachine, MigrationHooks {
     /** The value of {@code stateMachine} that selects this class. */
@@ -30,17 +31,35 @@ public final class LedgerStateMachine implements StateMachine, MigrationHooks {
     /** With more shards, too few credit accounts are local to repay a load for each transfer. */
     private static final int MAX_SHARDS_FOR_CREDIT_PREFETCH = 8;
 
+    private static final int VERSION = 2;
+
+    /** The replicated format of the first release whose nodes all support {@link #VERSION}. */
+    private static final int FIRST_FORMAT_OF_VERSION = 5;
+
     private final LedgerState state = new LedgerState();
-    private final CreditRules creditRules = new CreditRules(state);
-    private final DepositRules depositRules = new DepositRules(state);
-    private final TransferRules transferRules = new TransferRules(state, creditRules);
-    private final LedgerQueries queries = new LedgerQueries(state, creditRules);
     private final ResultWriter results = new ResultWriter();
+    private final CreditRules creditRules = new CreditRules(state, results);
+    private final AccountRules accountRules = new AccountRules(state, creditRules);
+    private final PaymentRules paymentRules = new PaymentRules(state, creditRules, results);
+    private final LedgerQueries queries = new LedgerQueries(state, creditRules);
 
     /** The accounts passed to {@link #prefetch} since the last {@link #apply}, which loads them in one tight loop. */
     private final long[] announcedAccounts = new long[128];
 
     private int announcedCount;
+
+    /** That of the last announced record. */
+    private long announcedCurrency;
+
+    @Override
+    public int getSupportedVersion() {
+        return VERSION;
+    }
+
+    @Override
+    public int getMinimumVersion(int replicatedFormat) {
+        return replicatedFormat >= FIRST_FORMAT_OF_VERSION ? VERSION : 1;
+    }
 
     @Override
     public void initialize(int shard, int shardCount) {
@@ -84,13 +103,13 @@ public final class LedgerStateMachine implements StateMachine, MigrationHooks {
 
     @Override
     public List<ShardMessage> predictMessages(RecordView record) {
-        return transferRules.createMessages(record, 0);
+        return isApplicable(record) ? paymentRules.createMessages(record, legIndex -> 0) : List.of();
     }
 
     @Override
     public List<ShardMessage> recoverMessages(RecordView record, byte[] result) {
         LedgerResult decoded = LedgerResult.decode(result);
-        return decoded.needsCredit() ? transferRules.createMessages(record, decoded.pairNumber()) : List.of();
+        return decoded.needsCredit() ? paymentRules.createMessages(record, decoded::getPairNumber) : List.of();
     }
 
     @Override
@@ -117,7 +136,34 @@ public final class LedgerStateMachine implements StateMachine, MigrationHooks {
 
     @Override
     public void checkReplay(RecordView record) {
-        transferRules.checkReplay(record);
+        if (!isApplicable(record)) {
+            return;
+        }
+        byte[] array = record.getArray();
+        int index = record.getPayloadIndex();
+        long account = OperationLayout.getAccount(array, index);
+        long amount = OperationLayout.getAmount(array, index);
+        Book book = state.books.findBook(OperationLayout.getCurrency(array, index));
+        LedgerStatus refusal = switch (array[index]) {
+            case OperationLayout.TRANSFER, OperationLayout.LEGS_TRANSFER, OperationLayout.WITHDRAWAL ->
+                state.books.findDebitRefusal(book, account, amount);
+            default -> null;
+        };
+        if (refusal != null) {
+            throw new IllegalArgumentException(
+                    "account=%d %s, then repeat this replay".formatted(account, describeRemedy(refusal, amount)));
+        }
+    }
+
+    private String describeRemedy(LedgerStatus refusal, long amount) {
+        if (refusal == LedgerStatus.ACCOUNT_FROZEN) {
+            return "is frozen; replay the request that unfroze it";
+        }
+        return "lacks amount=" + amount
+                + (state.credits != null && state.credits.hasMissingCredits()
+                        ? ", and shard=" + state.shard
+                                + " has missing credits; post those that `fencelog ledger audit` lists"
+                        : "; replay the request that funded it, which may have had no answer");
     }
 
     @Override
@@ -135,17 +181,20 @@ public final class LedgerStateMachine implements StateMachine, MigrationHooks {
 
     @Override
     public void prefetch(RecordView record) {
-        if (record.getPayloadLength() >= LedgerOperation.Deposit.BYTES) {
-            announceAccount(OperationLayout.getAccount(record.getArray(), record.getPayloadIndex()));
+        if (isTruncated(record)) {
+            return;
         }
-        if (state.shardCount <= MAX_SHARDS_FOR_CREDIT_PREFETCH
-                && record.getPayloadLength() >= LedgerOperation.Transfer.BYTES) {
-            announceAccount(OperationLayout.getCreditAccount(record.getArray(), record.getPayloadIndex()));
+        byte[] array = record.getArray();
+        int index = record.getPayloadIndex();
+        announceAccount(OperationLayout.getAccount(array, index));
+        announcedCurrency = OperationLayout.getCurrency(array, index);
+        if (state.shardCount <= MAX_SHARDS_FOR_CREDIT_PREFETCH && OperationLayout.getLegCount(array, index) > 0) {
+            announceAccount(OperationLayout.getLegAccount(array, index, 0));
         }
     }
 
     private void prefetchAnnounced() {
-        state.balances.prefetch(announcedAccounts, announcedCount);
+        state.books.findBook(announcedCurrency).prefetch(announcedAccounts, announcedCount);
         state.internalAccounts.prefetchPairs(announcedCount);
         if (state.credits != null) {
             state.credits.prefetchPairs(announcedCount);
@@ -164,24 +213,27 @@ public final class LedgerStateMachine implements StateMachine, MigrationHooks {
         if (announcedCount > 0) {
             prefetchAnnounced();
         }
+        if (!isApplicable(record)) {
+            return results.encode(LedgerStatus.MALFORMED);
+        }
         byte[] array = record.getArray();
         int index = record.getPayloadIndex();
-        if (isTruncated(record)) {
-            return results.encode(LedgerStatus.MALFORMED);
-        }
         long account = OperationLayout.getAccount(array, index);
-        long amount = OperationLayout.getAmount(array, index);
-        if (account < 0 || amount <= 0) {
-            return results.encode(LedgerStatus.MALFORMED);
-        }
-        if (Accounts.getShard(account, state.shardCount) != state.shard) {
+        if (state.getShard(account) != state.shard) {
             return results.encode(LedgerStatus.WRONG_SHARD);
         }
+        long amount = OperationLayout.getAmount(array, index);
+        long currency = OperationLayout.getCurrency(array, index);
         return switch (array[index]) {
-            case OperationLayout.TRANSFER ->
-                transferRules.applyTransfer(record, account, OperationLayout.getCreditAccount(array, index), amount);
-            case OperationLayout.CREDIT -> creditRules.applyCredit(record, account, amount);
-            default -> depositRules.applyDeposit(account, amount);
+            case OperationLayout.TRANSFER, OperationLayout.LEGS_TRANSFER ->
+                paymentRules.applyTransfer(record, currency, account, amount);
+            case OperationLayout.CREDIT, OperationLayout.LEG_CREDIT ->
+                creditRules.applyCredit(record, currency, account, amount);
+            case OperationLayout.WITHDRAWAL -> results.encode(accountRules.applyWithdrawal(currency, account, amount));
+            case OperationLayout.ACCOUNT_SETTINGS ->
+                results.encode(
+                        accountRules.applySettings(currency, account, amount, OperationLayout.getFrozen(array, index)));
+            default -> results.encode(accountRules.applyDeposit(currency, account, amount));
         };
     }
 
@@ -213,24 +265,41 @@ public final class LedgerStateMachine implements StateMachine, MigrationHooks {
     /** A delivered credit adds state if it creates its account or must be held. A credit that a client appends is exempt. */
     @Override
     public boolean growsState(RecordView record) {
-        byte[] array = record.getArray();
-        int index = record.getPayloadIndex();
-        if (isTruncated(record) || (array[index] == OperationLayout.CREDIT && !record.isMessage())) {
+        if (!isApplicable(record)) {
             return false;
         }
-        long account = array[index] == OperationLayout.TRANSFER
-                ? OperationLayout.getCreditAccount(array, index)
-                : OperationLayout.getAccount(array, index);
-        return account >= 0
-                && Accounts.getShard(account, state.shardCount) == state.shard
-                && (!state.balances.containsKey(account)
-                        || (record.isMessage()
-                                && OperationLayout.getAmount(array, index)
-                                        > Long.MAX_VALUE - state.balances.get(account)));
+        byte[] array = record.getArray();
+        int index = record.getPayloadIndex();
+        long account = OperationLayout.getAccount(array, index);
+        Book book = state.books.findBook(OperationLayout.getCurrency(array, index));
+        if (OperationLayout.getLegCount(array, index) > 0) {
+            return paymentRules.hasNewPayee(array, index, book);
+        }
+        return state.getShard(account) == state.shard
+                && switch (array[index]) {
+                    case OperationLayout.DEPOSIT, OperationLayout.CURRENCY_DEPOSIT ->
+                        !book.balances.containsKey(account);
+                    case OperationLayout.CREDIT, OperationLayout.LEG_CREDIT ->
+                        record.isMessage()
+                                && (!book.balances.containsKey(account)
+                                        || OperationLayout.getAmount(array, index) > book.getHeadroom(account));
+                    // An existing account can always be frozen; that at most doubles its state.
+                    case OperationLayout.ACCOUNT_SETTINGS ->
+                        !book.hasSettings(account) && !state.books.hasAccount(book, account);
+                    default -> false;
+                };
+    }
+
+    /** Returns whether {@code record} is well formed, and has a type of its machine version. A credit is never refused for its type. */
+    private boolean isApplicable(RecordView record) {
+        return OperationLayout.isWellFormed(record.getArray(), record.getPayloadIndex(), record.getPayloadLength())
+                && (record.getArray()[record.getPayloadIndex()] <= OperationLayout.CREDIT
+                        || (state.credits != null && (record.getMachineVersion() >= VERSION || record.isMessage())));
     }
 
     private static boolean isTruncated(RecordView record) {
-        return record.getPayloadLength() == 0
-                || record.getPayloadLength() < OperationLayout.getLength(record.getArray()[record.getPayloadIndex()]);
+        int payloadLength = record.getPayloadLength();
+        return OperationLayout.getFieldsLength(record.getArray(), record.getPayloadIndex(), payloadLength)
+                > payloadLength;
     }
 }

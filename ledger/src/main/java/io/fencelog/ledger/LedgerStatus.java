@@ -18,7 +18,9 @@ public enum LedgerStatus {
     /** The cluster has not delivered the credit with this pair number. */
     CREDIT_OUT_OF_ORDER(6),
     /** A missing credit was not posted, because it may have arrived and the records that would show that are not retained. */
-    DISPUTED(7);
+    DISPUTED(7),
+    /** The debited account is frozen. */
+    ACCOUNT_FROZEN(8);
 
     private static final List<LedgerStatus> ALL = List.of(values());
 
@@ -37,7 +39,7 @@ public enum LedgerStatus {
         return code;
     }
 
-    static LedgerStatus fromCode(byte code) {
+    static LedgerStatus fromCode(long code) {
         for (LedgerStatus status : ALL) {
             if (status.code == code) {
                 return status;

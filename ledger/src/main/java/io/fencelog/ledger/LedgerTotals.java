@@ -7,15 +7,16 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * The internal accounts and pair counters of one shard at one instant. Sums can exceed 64 bits.
+ * The internal accounts and pair counters of one shard at one instant. Sums can exceed 64 bits. They add up all currencies, so
+ * they serve as checksums; {@link CurrencyTotals} has the amounts.
  *
- * @param accountCount the accounts that were ever credited
- * @param balanceSum the sum of those accounts' balances
- * @param externalBalance the negated sum of all deposits
+ * @param accountCount the accounts that have ever had a posting in the unnamed currency
+ * @param balanceSum the sum of the users' balances
+ * @param externalBalance the withdrawals minus the deposits
  * @param pairs this shard's relation to each shard, by shard number; its own element is all zeros
  */
 public record LedgerTotals(long accountCount, BigInteger balanceSum, BigInteger externalBalance, List<Pair> pairs) {
-    private static final int MAX_SUM_BYTES = 17;
+    static final int MAX_SUM_BYTES = 17;
 
     /**
      * The transfers between this shard and one other.
@@ -33,7 +34,18 @@ public record LedgerTotals(long accountCount, BigInteger balanceSum, BigInteger 
 
     /** Returns the sum of every balance on the shard, internal accounts included, which must be zero. */
     public BigInteger getNetBalance() {
-        return pairs.stream().map(Pair::clearingBalance).reduce(balanceSum.add(externalBalance), BigInteger::add);
+        return balanceSum.add(externalBalance).add(getClearingBalance());
+    }
+
+    /** Returns the sum of all pair counters. While it stays the same, the shard sends and receives no credit. */
+    public long countCredits() {
+        return pairs.stream()
+                .mapToLong(pair -> pair.sentCount + pair.creditedCount)
+                .sum();
+    }
+
+    BigInteger getClearingBalance() {
+        return pairs.stream().map(Pair::clearingBalance).reduce(BigInteger.ZERO, BigInteger::add);
     }
 
     /** Returns the transfers that {@code sources} have sent and {@code targets} have not received. Both list all shards in order. */
@@ -77,12 +89,12 @@ public record LedgerTotals(long accountCount, BigInteger balanceSum, BigInteger 
         return Arrays.copyOf(answer, output.position());
     }
 
-    private static void putSum(ByteBuffer output, BigInteger sum) {
+    static void putSum(ByteBuffer output, BigInteger sum) {
         byte[] bytes = sum.toByteArray();
         output.put((byte) bytes.length).put(bytes);
     }
 
-    private static BigInteger getSum(ByteBuffer input) {
+    static BigInteger getSum(ByteBuffer input) {
         byte[] bytes = new byte[input.get()];
         input.get(bytes);
         return new BigInteger(bytes);

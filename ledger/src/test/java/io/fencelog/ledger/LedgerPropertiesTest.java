@@ -9,6 +9,7 @@ import io.fencelog.ledger.LedgerOperation.Transfer;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,38 @@ class LedgerPropertiesTest {
         } catch (IllegalArgumentException malformed) {
             assertThat(result.status()).isIn(LedgerStatus.MALFORMED, LedgerStatus.WRONG_SHARD);
         }
+    }
+
+    /** An exception in {@code apply} would halt a shard, and a posted record that no reader decodes would stop its subscribers. */
+    @Property(tries = 5000)
+    void damagedPayloadIsMalformedExactlyIfItDoesNotDecode(@ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        long account = LedgerShards.findAccount(0, 0);
+        List<Leg> legs = List.of(new Leg(1, 2), new Leg(3, 4));
+        List<LedgerOperation> operations = List.of(
+                new Deposit(account, 1, "EUR"),
+                new Transfer(account, 1, 1, "EUR"),
+                new LedgerOperation.MultiLegTransfer(account, legs, null),
+                new LedgerOperation.Withdrawal(account, 1, null),
+                new LedgerOperation.AccountSettings(account, null, true, "EUR"));
+        byte[] original = operations.get(random.nextInt(operations.size())).encode();
+        byte[] payload = Arrays.copyOf(original, original.length + random.nextInt(-2, 40));
+        payload[random.nextInt(payload.length)] =
+                (byte) (random.nextBoolean() ? random.nextInt(-1, 18) : random.nextInt());
+        LedgerShards ledger = LedgerShards.createCurrent();
+        ledger.getMachine(0).prefetch(ledger.createView(0, payload));
+        ledger.getMachine(0).growsState(ledger.createView(0, payload));
+        LedgerStatus status = ledger.apply(0, payload).status();
+        LedgerOperation operation;
+        try {
+            operation = LedgerOperation.decode(payload);
+        } catch (IllegalArgumentException malformed) {
+            assertThat(status).isEqualTo(LedgerStatus.MALFORMED);
+            return;
+        }
+        assertThat(status != LedgerStatus.MALFORMED || operation instanceof Credit)
+                .as("%s", operation)
+                .isTrue();
     }
 
     @Property(tries = 200)

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The state machines of a small ledger, driven without a log. */
 final class LedgerShards {
@@ -26,6 +27,7 @@ final class LedgerShards {
 
     private final long[][] sentCounts = new long[SHARD_COUNT][SHARD_COUNT];
     private long nextOffset;
+    private int machineVersion = 1;
 
     record Message(int sourceShard, int targetShard, long pairNumber, byte[] payload) {}
 
@@ -52,6 +54,14 @@ final class LedgerShards {
 
     void enableMessages() {
         Stream.of(machines).forEach(LedgerStateMachine::onMessagesEnabled);
+    }
+
+    /** Returns a ledger as this release creates it. */
+    static LedgerShards createCurrent() {
+        LedgerShards ledger = new LedgerShards();
+        ledger.enableMessages();
+        ledger.machineVersion = ledger.getMachine(0).getSupportedVersion();
+        return ledger;
     }
 
     LedgerStatus deliverMessage(Message message) {
@@ -88,6 +98,15 @@ final class LedgerShards {
 
     long getBalance(long account) {
         return LedgerQuery.decodeBalance(machines[getShard(account)].query(LedgerQuery.encodeBalance(account)));
+    }
+
+    AccountState getAccount(long account, @Nullable String currency) {
+        return AccountState.decode(machines[getShard(account)].query(LedgerQuery.encodeAccount(account, currency)));
+    }
+
+    List<CurrencyTotals> getCurrencyTotals(int shard, int firstIndex) {
+        return CurrencyTotals.Page.decode(machines[shard].query(LedgerQuery.encodeCurrencyTotals(firstIndex)))
+                .currencies();
     }
 
     LedgerTotals getTotals(int shard) {
@@ -142,7 +161,7 @@ final class LedgerShards {
 
         @Override
         public int getMachineVersion() {
-            return 1;
+            return ledger.machineVersion;
         }
 
         @Override
