@@ -20,11 +20,5 @@
       <artifactId>fencelog-client</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <dependency>
-      <groupId>io.fencelog</groupId>
-      <artifactId>fencelog-testkit</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 </project>

@@ -27,7 +27,7 @@
     </dependency>
     <dependency>
       <groupId>io.fencelog</groupId>
-      <artifactId>fencelog-ledger</artifactId>
+      <artifactId>fencelog-ledger-client</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

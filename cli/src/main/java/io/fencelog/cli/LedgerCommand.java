@@ -1,85 +1,131 @@
 package io.fencelog.cli;
 
-import io.fencelog.api.ErrorCode;
-import io.fencelog.api.FencelogException;
-import io.fencelog.api.RequestId;
-import io.fencelog.api.internal.Futures;
 import io.fencelog.client.FencelogTransport;
-import io.fencelog.client.LogOperations;
+import io.fencelog.ledger.AccountState;
 import io.fencelog.ledger.CreditDecision;
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.ledger.LedgerStatus;
+import io.fencelog.ledger.Leg;
 import io.fencelog.ledger.client.AuditReport;
-import io.fencelog.ledger.client.CreditPendingException;
-import io.fencelog.ledger.client.KeyedLedgerClient;
 import io.fencelog.ledger.client.LedgerAudit;
 import io.fencelog.ledger.client.LedgerClient;
-import io.fencelog.ledger.client.LedgerOutcome;
-import io.fencelog.ledger.client.OrphanedCredit;
-import io.fencelog.ledger.client.PaymentKey;
-import io.fencelog.ledger.client.PreparedPosting;
-import io.fencelog.protocol.KeyScope;
+import io.fencelog.server.http.AccountJson;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.node.ObjectNode;
 
 @Command(name = "ledger", description = "Moves money and reads balances. Amounts are positive integers in minor units.")
 final class LedgerCommand {
+    private static final String LEGS_LABEL = "CREDIT_ACCOUNT AMOUNT...";
+    private static final String LEGS_DESCRIPTION =
+            "1 to 16 legs: an account that is paid, and a positive integer in minor units.";
+
     @Command(
             name = "deposit",
             description = "Adds money to an account.",
             footer = "Example: fencelog ledger deposit 1001 5000")
     int deposit(
-            @Mixin ClusterOptions cluster,
-            @Mixin ClientIdOption clientId,
-            @Mixin MemoOption memo,
-            @Mixin Output output,
+            @Mixin PostingOptions posting,
             @Parameters(paramLabel = "ACCOUNT", description = "An account number.") Long account,
             @Parameters(paramLabel = "AMOUNT", description = "A positive integer, in minor units.") Long amount)
             throws IOException {
-        UsageException.checkArguments(() -> new LedgerOperation.Deposit(account, amount));
-        return post(cluster, clientId, output, new LedgerOperation.Deposit(account, amount), memo.getBytes());
+        return posting.post(currency -> new LedgerOperation.Deposit(account, amount, currency));
+    }
+
+    @Command(
+            name = "withdraw",
+            description = "Takes money out of the ledger. A refused withdrawal exits with 1.",
+            footer = "Example: fencelog ledger withdraw 1001 2000 --currency EUR")
+    int withdraw(
+            @Mixin PostingOptions posting,
+            @Parameters(paramLabel = "ACCOUNT", description = "An account number.") Long account,
+            @Parameters(paramLabel = "AMOUNT", description = "A positive integer, in minor units.") Long amount)
+            throws IOException {
+        return posting.post(currency -> new LedgerOperation.Withdrawal(account, amount, currency));
     }
 
     @Command(
             name = "transfer",
-            description = "Moves money, and returns once the payee has it. A refused transfer exits with 1.",
-            footer = "Example: fencelog ledger transfer 1001 1002 1250")
+            description =
+                    "Pays all payees or none, and returns once they have the money. A refused transfer exits with 1.",
+            footer = {
+                "Example: fencelog ledger transfer 1001 1002 1250",
+                "With a fee: fencelog ledger transfer 1001 1002 990 9 30 --currency EUR"
+            })
     int transfer(
-            @Mixin ClusterOptions cluster,
-            @Mixin ClientIdOption clientId,
-            @Mixin MemoOption memo,
-            @Mixin Output output,
-            @Parameters(paramLabel = "DEBIT_ACCOUNT", description = "The account that pays.") Long debitAccount,
-            @Parameters(paramLabel = "CREDIT_ACCOUNT", description = "The account that is paid.") Long creditAccount,
-            @Parameters(paramLabel = "AMOUNT", description = "A positive integer, in minor units.") Long amount)
+            @Mixin PostingOptions posting,
+            @Parameters(index = "0", paramLabel = "DEBIT_ACCOUNT", description = "The account that pays.")
+                    Long debitAccount,
+            @Parameters(
+                            index = "1..*",
+                            arity = "2..*",
+                            paramLabel = LEGS_LABEL,
+                            hideParamSyntax = true,
+                            description = LEGS_DESCRIPTION)
+                    List<Long> legs)
             throws IOException {
-        UsageException.checkArguments(() -> new LedgerOperation.Transfer(debitAccount, creditAccount, amount));
-        return post(
-                cluster,
-                clientId,
-                output,
-                new LedgerOperation.Transfer(debitAccount, creditAccount, amount),
-                memo.getBytes());
+        return posting.post(currency -> LedgerOperation.createTransfer(debitAccount, parseLegs(legs), currency));
+    }
+
+    @Command(
+            name = "account-settings",
+            description = "Sets an account's overdraft limit, or freezes it.",
+            footer = "Example: fencelog ledger account-settings 1001 --frozen true")
+    int changeAccountSettings(
+            @Mixin PostingOptions posting,
+            @Option(
+                            names = "--overdraft-limit",
+                            paramLabel = "AMOUNT",
+                            description = "How far debits may take the balance below 0.")
+                    @Nullable
+                    Long overdraftLimit,
+            @Option(
+                            names = "--frozen",
+                            arity = "1",
+                            paramLabel = "true|false",
+                            description = "Whether to refuse debits; without --currency, in every currency.")
+                    @Nullable
+                    Boolean frozen,
+            @Parameters(paramLabel = "ACCOUNT", description = "An account number.") Long account)
+            throws IOException {
+        return posting.post(currency -> new LedgerOperation.AccountSettings(account, overdraftLimit, frozen, currency));
     }
 
     @Command(name = "balance", description = "Reads an account's balance linearizably.")
     void printBalance(
             @Mixin ClusterOptions cluster,
+            @Mixin CurrencyOption currency,
             @Mixin Output output,
             @Parameters(paramLabel = "ACCOUNT", description = "An account number.") Long account)
             throws IOException {
-        UsageException.checkMinimum("account", account, 0);
-        try (FencelogTransport transport = cluster.connectTransport()) {
-            long balance = LedgerClient.getBalance(transport, account).join();
-            output.printResult(Map.of("account", account, "balance", balance), Long.toString(balance));
-        }
+        long balance = readAccount(cluster, account, currency.getName()).balance();
+        output.printResult(Map.of("account", account, "balance", balance), Long.toString(balance));
+    }
+
+    @Command(
+            name = "account",
+            description = "Reads an account's balance, held and available amounts, and settings linearizably.")
+    void printAccount(
+            @Mixin ClusterOptions cluster,
+            @Mixin CurrencyOption currency,
+            @Mixin Output output,
+            @Parameters(paramLabel = "ACCOUNT", description = "An account number.") Long account)
+            throws IOException {
+        ObjectNode json =
+                AccountJson.create(account, currency.getName(), readAccount(cluster, account, currency.getName()));
+        output.printResult(
+                json,
+                json.propertyStream()
+                        .map(field -> field.getKey() + "=" + field.getValue().asString())
+                        .collect(Collectors.joining(" ")));
     }
 
     @Command(
@@ -89,6 +135,7 @@ final class LedgerCommand {
             footer = "Example: fencelog ledger post-missing 7 1532 1002 1250")
     int postMissingCredit(
             @Mixin ClusterOptions cluster,
+            @Mixin CurrencyOption currency,
             @Mixin Output output,
             @Option(
                             names = "--disputed",
@@ -104,15 +151,19 @@ final class LedgerCommand {
             @Parameters(paramLabel = "ACCOUNT", description = "The account that is paid.") Long account,
             @Parameters(paramLabel = "AMOUNT", description = "The amount of the transfer.") Long amount)
             throws IOException {
-        UsageException.checkArguments(() -> new LedgerOperation.Credit(sourceShard, pairNumber, account, amount));
+        UsageException.checkArguments(
+                () -> new LedgerOperation.Credit(sourceShard, pairNumber, account, amount, currency.getName()));
         try (FencelogTransport transport = cluster.connectTransport()) {
             LedgerStatus status = LedgerAudit.postMissingCredit(
-                            transport, new LedgerOperation.Credit(sourceShard, pairNumber, account, amount), decision)
+                            transport,
+                            new LedgerOperation.Credit(sourceShard, pairNumber, account, amount, currency.getName()),
+                            decision)
                     .join();
             String text = switch (status) {
                 case OK -> "Posted the credit.";
                 case ALREADY_CREDITED -> "That pair number is already credited.";
-                case MALFORMED -> "Nothing was posted: that pair number has no transfer with this account and amount.";
+                case MALFORMED ->
+                    "Nothing was posted: that pair number has no transfer with this account, amount and currency.";
                 case DISPUTED ->
                     "Nothing was posted: that credit may have arrived, and the records that would show it are not retained.";
                 case OVERFLOW -> "The credit is held until it fits the account.";
@@ -134,22 +185,7 @@ final class LedgerCommand {
     int runAudit(@Mixin ClusterOptions cluster, @Mixin Output output) throws IOException {
         try (FencelogTransport transport = cluster.connectTransport()) {
             AuditReport report = LedgerAudit.run(transport).join();
-            output.printResult(
-                    report,
-                    "accounts=%d deposited=%d balances=%d uncredited=%d in %d transfers%n%s"
-                            .formatted(
-                                    report.accountCount(),
-                                    report.depositedAmount(),
-                                    report.balanceSum(),
-                                    report.uncreditedAmount(),
-                                    report.uncreditedCount(),
-                                    report.violations().isEmpty()
-                                            ? "The ledger balances."
-                                            : Stream.concat(
-                                                            report.violations().stream(),
-                                                            report.orphanedCredits().stream()
-                                                                    .map(LedgerCommand::describeOrphan))
-                                                    .collect(Collectors.joining("\n"))));
+            output.printResult(report, AuditText.formatReport(report));
             return ExitCodes.of(report.violations().isEmpty());
         }
     }
@@ -169,100 +205,21 @@ final class LedgerCommand {
         }
     }
 
-    private static String describeOrphan(OrphanedCredit credit) {
-        return "orphaned requestId=%s debitAccount=%d creditAccount=%d amount=%d transferOffset=%d transferRequestId=%s"
-                .formatted(
-                        credit.requestId(),
-                        credit.debitAccount(),
-                        credit.creditAccount(),
-                        credit.amount(),
-                        credit.transferOffset(),
-                        Objects.toString(credit.transferRequestId(), "unknown"));
-    }
-
-    private static int post(
-            ClusterOptions cluster, ClientIdOption clientId, Output output, LedgerOperation operation, byte[] memo)
+    private static AccountState readAccount(ClusterOptions cluster, long account, @Nullable String currency)
             throws IOException {
-        return clientId.runWriter(
-                cluster,
-                client -> {
-                    PreparedPosting posting = new LedgerClient(client).prepare(operation, memo);
-                    Output.printProgress("sending " + posting.id());
-                    return awaitCreditAndPrint(
-                            client,
-                            new RecordFormat(client),
-                            output,
-                            posting.send().join());
-                },
-                (log, idempotencyKey) -> {
-                    KeyedLedgerClient ledger = new KeyedLedgerClient(log);
-                    Output.printProgress("sending " + log.getRequestId(operation.getKey(), idempotencyKey));
-                    KeyScope scope =
-                            new PaymentKey(operation.getKeyAccount(), idempotencyKey).toScope(operation.getName());
-                    return awaitCreditAndPrint(
-                            log,
-                            new RecordFormat(log).withScope(scope),
-                            output,
-                            ledger.post(idempotencyKey, operation, memo).join());
-                });
+        UsageException.checkMinimum("account", account, 0);
+        try (FencelogTransport transport = cluster.connectTransport()) {
+            return LedgerClient.getAccount(transport, account, currency).join();
+        }
     }
 
-    private static int awaitCreditAndPrint(
-            LogOperations log, RecordFormat format, Output output, LedgerOutcome outcome) {
-        RequestId id = outcome.requestId();
-        if (outcome instanceof LedgerOutcome.Posted posted) {
-            try {
-                if (posted.credit() != null) {
-                    Futures.await(new KeyedLedgerClient(log).postCredit(posted));
-                }
-            } catch (CreditPendingException e) {
-                return printCreditFailure(format, output, id, e);
-            }
-            return printCommitted(format, output, id, posted.offset(), LedgerStatus.OK);
+    /** Converts {@code CREDIT_ACCOUNT AMOUNT} pairs, or throws {@link IllegalArgumentException}. */
+    private static List<Leg> parseLegs(List<Long> numbers) {
+        if (numbers.size() % 2 != 0) {
+            throw new IllegalArgumentException("CREDIT_ACCOUNT=" + numbers.get(numbers.size() - 1) + " has no AMOUNT");
         }
-        if (outcome instanceof LedgerOutcome.Refused refused) {
-            return printCommitted(format, output, id, refused.offset(), refused.reason());
-        }
-        if (outcome instanceof LedgerOutcome.DetailsTrimmed) {
-            return printIncomplete(format, output, id, "detailsTrimmed", "its result has been trimmed");
-        }
-        if (outcome instanceof LedgerOutcome.Unknown unknown) {
-            Output.printProgress(unknown.cause());
-        }
-        return format.printUncommitted(output, id, outcome instanceof LedgerOutcome.Never);
-    }
-
-    /** After a loss of history, the shard may no longer hold the transfer that it has acknowledged. */
-    static int printCreditFailure(RecordFormat format, Output output, RequestId id, FencelogException failure) {
-        if (failure.getCode() == ErrorCode.HISTORY_LOST) {
-            Output.printProgress("HISTORY_LOST: " + failure.getMessage());
-            return format.printUncommitted(output, id, false);
-        }
-        return printIncomplete(
-                format,
-                output,
-                id,
-                "creditPending",
-                "its credit is pending: "
-                        + Objects.requireNonNull(failure.getCause()).getMessage());
-    }
-
-    /** Never returns the exit code of a failure, after which a script would send the committed request again. */
-    private static int printIncomplete(
-            RecordFormat format, Output output, RequestId id, String flag, String explanation) {
-        Map<String, Object> fields = RecordFormat.createOutcomeFields(id, "committed");
-        fields.put(flag, true);
-        format.printAnswer(output, fields, "committed " + id + ", so do not send it again: " + explanation);
-        return ExitCodes.UNKNOWN;
-    }
-
-    private static int printCommitted(
-            RecordFormat format, Output output, RequestId id, long offset, LedgerStatus status) {
-        Map<String, Object> fields = RecordFormat.createOutcomeFields(id, "committed");
-        fields.put("offset", offset);
-        fields.put("result", status.getText());
-        format.printAnswer(
-                output, fields, status == LedgerStatus.OK ? "posted " + id : "refused " + id + ": " + status.getText());
-        return ExitCodes.of(status == LedgerStatus.OK);
+        return IntStream.range(0, numbers.size() / 2)
+                .mapToObj(legIndex -> new Leg(numbers.get(2 * legIndex), numbers.get(2 * legIndex + 1)))
+                .toList();
     }
 }

@@ -4,10 +4,11 @@ import io.fencelog.api.LogRecord;
 import io.fencelog.ledger.CreditOrigin;
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.ledger.LedgerResult;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes a ledger record for {@code read} and {@code tail}. */
 final class LedgerFields {
@@ -24,29 +25,62 @@ final class LedgerFields {
         }
         LedgerResult result = LedgerResult.decode(record.result());
         fields.put("operation", operation.getName());
-        if (operation instanceof LedgerOperation.Transfer transfer) {
-            fields.put("debitAccount", transfer.debitAccount());
-            fields.put("creditAccount", transfer.creditAccount());
-        } else {
-            fields.put("account", operation.getKeyAccount());
-        }
-        fields.put("amount", operation.amount());
-        if (operation instanceof LedgerOperation.Credit credit) {
-            fields.put("pairNumber", credit.pairNumber());
-            fields.put("sourceShard", credit.sourceShard());
+        putOperation(fields, operation);
+        if (result.needsCredit() && result.pairNumbers().size() > 1) {
+            fields.put("pairNumbers", result.pairNumbers());
         } else if (result.needsCredit()) {
             fields.put("pairNumber", result.pairNumber());
         }
         Optional<CreditOrigin> origin = CreditOrigin.of(record);
-        int memoIndex = operation.encode().length;
+        byte[] memo = LedgerOperation.decodeMemo(record.payload());
         if (origin.isPresent()) {
-            fields.put("debitAccount", origin.get().debitAccount());
-            fields.put("transferOffset", origin.get().transferOffset());
-            origin.map(CreditOrigin::transferRequestId).ifPresent(id -> fields.put("transferRequestId", id.toString()));
-        } else if (memoIndex < record.payload().length) {
-            fields.put("memo", Arrays.copyOfRange(record.payload(), memoIndex, record.payload().length));
+            putOrigin(fields, origin.get());
+        } else if (memo.length > 0) {
+            fields.put("memo", memo);
         }
         fields.put("result", result.status().getText());
         return fields;
+    }
+
+    private static void putOperation(Map<String, Object> fields, LedgerOperation operation) {
+        if (operation instanceof LedgerOperation.Payment payment) {
+            fields.put("debitAccount", payment.debitAccount());
+            if (payment.legs().size() == 1) {
+                fields.put("creditAccount", payment.legs().get(0).creditAccount());
+            } else {
+                fields.put("legs", payment.legs());
+            }
+        } else {
+            fields.put("account", operation.getKeyAccount());
+        }
+        if (operation.amount() > 0) {
+            fields.put("amount", operation.amount());
+        }
+        putOptional(fields, "currency", operation.currency());
+        if (operation instanceof LedgerOperation.Credit credit) {
+            fields.put("pairNumber", credit.pairNumber());
+            fields.put("sourceShard", credit.sourceShard());
+        } else if (operation instanceof LedgerOperation.AccountSettings settings) {
+            putOptional(fields, "overdraftLimit", settings.overdraftLimit());
+            putOptional(fields, "frozen", settings.frozen());
+        }
+    }
+
+    private static void putOrigin(Map<String, Object> fields, CreditOrigin origin) {
+        fields.put("debitAccount", origin.debitAccount());
+        fields.put("transferOffset", origin.transferOffset());
+        putOptional(fields, "transferRequestId", Objects.toString(origin.transferRequestId(), null));
+        putOptional(fields, "transferIdempotencyKey", origin.idempotencyKey());
+        putOptional(fields, "holdKey", origin.holdKey());
+        if (origin.legCount() > 1) {
+            fields.put("legIndex", origin.legIndex());
+            fields.put("legCount", origin.legCount());
+        }
+    }
+
+    private static void putOptional(Map<String, Object> fields, String name, @Nullable Object value) {
+        if (value != null) {
+            fields.put(name, value);
+        }
     }
 }

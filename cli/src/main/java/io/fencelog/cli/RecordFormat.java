@@ -9,6 +9,7 @@ import io.fencelog.api.Unknown;
 import io.fencelog.client.LogOperations;
 import io.fencelog.ledger.LedgerResult;
 import io.fencelog.ledger.LedgerStateMachine;
+import io.fencelog.ledger.Leg;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.KeyScope;
 import io.fencelog.server.http.JsonIntegers;
@@ -19,6 +20,7 @@ import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -140,18 +142,34 @@ final class RecordFormat {
                 "shard=" + record.requestId().shard() + " offset=" + record.offset() + " " + record.requestId());
         String idempotencyKey = record.idempotencyKey();
         if (idempotencyKey != null) {
-            line.append(" idempotencyKey=").append(formatBytes(idempotencyKey.getBytes(StandardCharsets.US_ASCII)));
+            line.append(" idempotencyKey=").append(formatKey(idempotencyKey));
         }
         Map<String, Object> operation = decodeOperation(record);
         if (operation.isEmpty()) {
             return line + " key=" + formatBytes(record.key()) + " payload=" + formatBytes(record.payload()) + " result="
                     + formatResult(record.result());
         }
-        operation.forEach((name, value) -> line.append(' ')
-                .append(name)
-                .append('=')
-                .append(value instanceof byte[] bytes ? formatBytes(bytes) : value));
+        operation.forEach(
+                (name, value) -> line.append(' ').append(name).append('=').append(formatField(name, value)));
         return line.toString();
+    }
+
+    /** Quotes an idempotency key, which may contain spaces. */
+    static String formatKey(String key) {
+        return formatBytes(key.getBytes(StandardCharsets.US_ASCII));
+    }
+
+    private static String formatField(String name, Object value) {
+        if (value instanceof byte[] bytes) {
+            return formatBytes(bytes);
+        }
+        if (value instanceof List<?> list) {
+            return list.stream()
+                    .map(element ->
+                            element instanceof Leg leg ? leg.creditAccount() + ":" + leg.amount() : element.toString())
+                    .collect(Collectors.joining(","));
+        }
+        return name.endsWith("Key") ? formatKey(value.toString()) : value.toString();
     }
 
     private String formatResult(byte[] result) {

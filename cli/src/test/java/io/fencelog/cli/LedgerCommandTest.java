@@ -17,7 +17,7 @@ class LedgerCommandTest {
         String output = CommandRunner.captureOutput(
                 ExitCodes.UNKNOWN,
                 "ledger transfer",
-                () -> LedgerCommand.printCreditFailure(
+                () -> PostingOptions.printCreditFailure(
                         new RecordFormat(true), new Output(), new RequestId("engine", 0, 1, 1), failure));
 
         assertThat(output).startsWith(expectedOutcome + " ");

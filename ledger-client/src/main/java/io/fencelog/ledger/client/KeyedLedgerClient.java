@@ -1,17 +1,20 @@
 package io.fencelog.ledger.client;
 
 import io.fencelog.client.LogOperations;
+import io.fencelog.ledger.AccountState;
 import io.fencelog.ledger.Accounts;
 import io.fencelog.ledger.LedgerOperation;
+import io.fencelog.ledger.Leg;
 import io.fencelog.protocol.KeyScope;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Deposits and transfers that are identified by the caller's own payment ID. Any process may repeat one at any time: it is
+ * Ledger operations that are identified by the caller's own payment ID. Any process may repeat one at any time: it is
  * applied at most once, and every repetition gets the first outcome. A key belongs to the debited or funded account.
- * Past a configured retention, a UUIDv7 or ULID gets {@code KEY_EXPIRED} instead.
+ * Past a configured retention, a UUIDv7 or ULID gets {@code KEY_EXPIRED} instead. A null {@code currency} is the unnamed one.
  *
  * <p>After {@code Unknown}, send the same payment with the same key again. Methods throw, and their futures fail, as those of
  * {@link LogOperations#append(byte[], byte[], String)} do.
@@ -31,12 +34,46 @@ public final class KeyedLedgerClient {
         return LedgerClient.getBalance(log, account);
     }
 
+    /** See {@link LedgerClient#getAccount(LogOperations, long, String)}. */
+    public CompletableFuture<AccountState> getAccount(long account, @Nullable String currency) {
+        return LedgerClient.getAccount(log, account, currency);
+    }
+
     public CompletableFuture<LedgerOutcome> deposit(String idempotencyKey, long account, long amount) {
         return deposit(idempotencyKey, account, amount, NO_MEMO);
     }
 
     public CompletableFuture<LedgerOutcome> deposit(String idempotencyKey, long account, long amount, byte[] memo) {
         return post(idempotencyKey, new LedgerOperation.Deposit(account, amount), memo);
+    }
+
+    public CompletableFuture<LedgerOutcome> deposit(
+            String idempotencyKey, long account, long amount, @Nullable String currency) {
+        return post(idempotencyKey, new LedgerOperation.Deposit(account, amount, currency), NO_MEMO);
+    }
+
+    public CompletableFuture<LedgerOutcome> withdraw(
+            String idempotencyKey, long account, long amount, @Nullable String currency) {
+        return post(idempotencyKey, new LedgerOperation.Withdrawal(account, amount, currency), NO_MEMO);
+    }
+
+    /** See {@link LedgerOperation.AccountSettings}. */
+    public CompletableFuture<LedgerOutcome> changeAccountSettings(
+            String idempotencyKey,
+            long account,
+            @Nullable Long overdraftLimit,
+            @Nullable Boolean frozen,
+            @Nullable String currency) {
+        return post(
+                idempotencyKey,
+                new LedgerOperation.AccountSettings(account, overdraftLimit, frozen, currency),
+                NO_MEMO);
+    }
+
+    /** Posts all {@code legs} or none. Pass a {@code Posted} outcome to {@link #postCredit} to wait for the payees. */
+    public CompletableFuture<LedgerOutcome> transfer(
+            String idempotencyKey, long debitAccount, List<Leg> legs, @Nullable String currency) {
+        return post(idempotencyKey, LedgerOperation.createTransfer(debitAccount, legs, currency), NO_MEMO);
     }
 
     /** Completes when the transfer has committed. The cluster pays a payee on another shard shortly afterwards. */
@@ -62,7 +99,7 @@ public final class KeyedLedgerClient {
                 .thenCompose(outcome -> Postings.awaitCreditIfPosted(log, outcome));
     }
 
-    /** Posts a deposit or a transfer. A repetition must have the same {@code operation} and {@code memo}. */
+    /** Posts any operation. A repetition must have the same {@code operation} and {@code memo}. */
     public CompletableFuture<LedgerOutcome> post(String idempotencyKey, LedgerOperation operation, byte[] memo) {
         byte[] payload = operation.encode(memo);
         PaymentKey key = new PaymentKey(operation.getKeyAccount(), idempotencyKey);

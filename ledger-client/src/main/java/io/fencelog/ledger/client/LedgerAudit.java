@@ -7,12 +7,12 @@ import io.fencelog.ledger.CreditCalls;
 import io.fencelog.ledger.CreditDecision;
 import io.fencelog.ledger.CreditMatch;
 import io.fencelog.ledger.CreditTotals;
+import io.fencelog.ledger.CurrencyTotals;
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.ledger.LedgerQuery;
 import io.fencelog.ledger.LedgerStatus;
 import io.fencelog.ledger.LedgerTotals;
 import io.fencelog.ledger.MissingCredits;
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -23,17 +23,23 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Checks, also under load, that every shard sums to zero and that each credit has the payee and amount of its transfer. */
+/** Checks, also under load, that every shard sums to zero in each currency, and that each credit has the payee, amount and currency of its transfer. */
 public final class LedgerAudit {
+    private record CreditFindings(List<CreditMatch> matches, List<OrphanedCredit> orphans, List<String> violations) {}
+
     private LedgerAudit() {}
 
-    /** Reads all shards twice, because only a later read is sure to show the transfer of every credit seen before. */
     public static CompletableFuture<AuditReport> run(LogOperations log) {
         LedgerRecords.checkStateMachine(log);
-        return Futures.collectShards(log.getShardCount(), shard -> queryCreditTotals(log, shard))
-                .thenCompose(shards -> Futures.collectShards(shards.size(), shard -> queryTotals(log, shard))
-                        .thenCompose(laterShards -> OrphanRanges.readRanges(log, shards, Set.of())
-                                .thenCompose(orphanRanges -> auditTotals(log, shards, laterShards, orphanRanges))));
+        return run(new ClientLedgerCalls(log));
+    }
+
+    /** Reads all shards twice, because only a later read is sure to show the transfer of every credit seen before. */
+    public static CompletableFuture<AuditReport> run(LedgerCalls calls) {
+        return queryCreditTotals(calls)
+                .thenCompose(shards -> queryLaterTotals(calls)
+                        .thenCompose(laterShards -> OrphanRanges.readRanges(calls, shards, Set.of())
+                                .thenCompose(orphanRanges -> auditTotals(calls, shards, laterShards, orphanRanges))));
     }
 
     /**
@@ -42,16 +48,16 @@ public final class LedgerAudit {
      */
     public static CompletableFuture<Integer> acceptLosses(LogOperations log) {
         LedgerRecords.checkStateMachine(log);
-        return Futures.collectShards(log.getShardCount(), shard -> queryCreditTotals(log, shard))
-                .thenCompose(shards -> Futures.collectShards(shards.size(), shard -> queryTotals(log, shard))
-                        .thenCompose(laterShards -> commitLosses(log, shards, laterShards)));
+        LedgerCalls calls = new ClientLedgerCalls(log);
+        return queryCreditTotals(calls)
+                .thenCompose(shards ->
+                        queryLaterTotals(calls).thenCompose(laterShards -> commitLosses(calls, shards, laterShards)));
     }
 
     private static CompletableFuture<Integer> commitLosses(
-            LogOperations log, List<CreditTotals> shards, List<LedgerTotals> laterShards) {
-        CreditCalls calls = new ClientCreditCalls(log);
+            LedgerCalls calls, List<CreditTotals> shards, List<LedgerTotals> laterShards) {
         Set<AuditRules.ShardPair> losses = AuditRules.findLosses(shards, laterShards);
-        return OrphanRanges.readRanges(log, shards, losses)
+        return OrphanRanges.readRanges(calls, shards, losses)
                 .thenCompose(pairs -> Futures.collectResults(pairs.stream()
                         .filter(ranges -> losses.contains(ranges.pair())
                                 || !ranges.findViolations(shards).isEmpty())
@@ -80,15 +86,23 @@ public final class LedgerAudit {
     public static CompletableFuture<LedgerStatus> postMissingCredit(
             LogOperations log, LedgerOperation.Credit credit, CreditDecision decision) {
         LedgerRecords.checkStateMachine(log);
-        return new ClientCreditCalls(log).postMissingCredit(credit, decision, log.getShardCount());
+        return new ClientLedgerCalls(log).postMissingCredit(credit, decision, log.getShardCount());
     }
 
-    private static CompletableFuture<CreditTotals> queryCreditTotals(LogOperations log, int shard) {
-        return log.query(shard, LedgerQuery.encodeCreditTotals()).thenApply(CreditTotals::decode);
+    private static CompletableFuture<List<CreditTotals>> queryCreditTotals(LedgerCalls calls) {
+        return Futures.collectShards(
+                calls.getShardCount(),
+                shard -> calls.query(shard, LedgerQuery.encodeCreditTotals()).thenApply(CreditTotals::decode));
+    }
+
+    private static CompletableFuture<List<LedgerTotals>> queryLaterTotals(LedgerCalls calls) {
+        return Futures.collectShards(
+                calls.getShardCount(),
+                shard -> calls.query(shard, LedgerQuery.encodeTotals()).thenApply(LedgerTotals::decode));
     }
 
     private static CompletableFuture<AuditReport> auditTotals(
-            LogOperations log,
+            LedgerCalls calls,
             List<CreditTotals> shards,
             List<LedgerTotals> laterShards,
             List<OrphanRanges> orphanRanges) {
@@ -101,24 +115,29 @@ public final class LedgerAudit {
         shards.stream()
                 .flatMap(shard -> shard.missingRanges().stream())
                 .forEach(range -> pairs.add(new AuditRules.ShardPair(range.sourceShard(), range.targetShard())));
-        OrphanReader reader = new OrphanReader(log);
-        return new ClientCreditCalls(log)
-                .findStoppedPairs(shards)
-                .thenCompose(stopped -> matchMissingCredits(log, shards)
+        OrphanReader reader = new OrphanReader(calls);
+        return calls.findStoppedPairs(shards)
+                .thenCompose(stopped -> matchMissingCredits(calls, shards)
                         .thenCombine(reader.readOrphans(pairs), (matches, orphans) -> {
                             List<String> violations =
                                     new ArrayList<>(AuditRules.findViolations(shards, laterShards, reader.getTotals()));
                             violations.addAll(stopped);
                             violations.addAll(reader.describeUndecidedCredits());
                             orphanRanges.forEach(ranges -> violations.addAll(ranges.findViolations(shards)));
-                            return createReport(shards, matches, orphans, violations);
-                        }));
+                            matches.stream()
+                                    .flatMap(LedgerAudit::describeArrivals)
+                                    .forEach(violations::add);
+                            return new CreditFindings(matches, orphans, violations);
+                        }))
+                .thenCompose(findings -> CurrencyAudit.readTotals(calls)
+                        .thenCombine(
+                                MissingLegReader.readMissingLegs(calls, findings.orphans()),
+                                (currencies, missingLegs) -> createReport(shards, findings, currencies, missingLegs)));
     }
 
     /** Matches one pair at a time, which bounds the reads in flight. */
     private static CompletableFuture<List<CreditMatch>> matchMissingCredits(
-            LogOperations log, List<CreditTotals> shards) {
-        CreditCalls calls = new ClientCreditCalls(log);
+            LedgerCalls calls, List<CreditTotals> shards) {
         Map<List<Integer>, List<MissingCredits>> rangesByPair = shards.stream()
                 .flatMap(shard -> shard.missingRanges().stream())
                 .collect(Collectors.groupingBy(
@@ -138,52 +157,55 @@ public final class LedgerAudit {
         return match.paid().stream()
                 .limit(1)
                 .map(first ->
-                        "%d of the missing credits from shard %d have arrived; `fencelog ledger post-missing %d %d %d %d` records that, and moves no money"
+                        "%d of the missing credits from shard %d have arrived; `fencelog ledger post-missing %d %d %d %d%s` records that, and moves no money"
                                 .formatted(
                                         match.paid().size(),
                                         first.sourceShard(),
                                         first.sourceShard(),
                                         first.pairNumber(),
                                         first.account(),
-                                        first.amount()));
+                                        first.amount(),
+                                        first.currency() == null ? "" : " --currency " + first.currency()));
     }
 
     private static AuditReport createReport(
             List<CreditTotals> shards,
-            List<CreditMatch> matches,
-            List<OrphanedCredit> orphans,
-            List<String> violations) {
+            CreditFindings findings,
+            CurrencyAudit currencies,
+            List<MissingLeg> missingLegs) {
+        List<String> violations = new ArrayList<>(findings.violations());
+        violations.addAll(currencies.findUnbalancedShards());
+        if (violations.isEmpty()) {
+            violations.addAll(currencies.findUnclearedCurrencies(shards));
+        }
+        List<CurrencyTotals> sums = currencies.sumCurrencies();
+        CurrencyTotals unnamed = sums.get(0);
         List<LedgerTotals> totals = shards.stream().map(CreditTotals::ledger).toList();
         List<CreditTotals.Pair> pairs =
                 shards.stream().flatMap(shard -> shard.pairs().stream()).toList();
         long heldCount = pairs.stream().mapToLong(CreditTotals.Pair::heldCount).sum();
         return new AuditReport(
                 totals.size(),
-                totals.stream().mapToLong(LedgerTotals::accountCount).sum(),
-                sumAmounts(totals.stream().map(LedgerTotals::externalBalance)).negate(),
-                sumAmounts(totals.stream().map(LedgerTotals::balanceSum)),
-                sumAmounts(totals.stream()
-                        .flatMap(shard -> shard.pairs().stream())
-                        .map(LedgerTotals.Pair::clearingBalance)),
+                unnamed.accountCount(),
+                unnamed.externalBalance().negate(),
+                unnamed.balanceSum(),
+                unnamed.clearingBalance(),
+                sums.stream().skip(1).map(AuditReport.Currency::of).toList(),
                 LedgerTotals.countUndelivered(totals, totals)
                         + heldCount
                         + pairs.stream()
                                 .mapToLong(CreditTotals.Pair::missingCount)
                                 .sum(),
                 heldCount,
-                matches.stream()
+                findings.matches().stream()
                         .flatMap(match -> match.findRemainingRanges().stream())
                         .toList(),
-                matches.stream()
+                findings.matches().stream()
                         .flatMap(match -> match.unpaid().stream())
                         .map(AuditReport.UnpaidCredit::of)
                         .toList(),
-                orphans,
-                Stream.concat(violations.stream(), matches.stream().flatMap(LedgerAudit::describeArrivals))
-                        .toList());
-    }
-
-    private static BigInteger sumAmounts(Stream<BigInteger> amounts) {
-        return amounts.reduce(BigInteger.ZERO, BigInteger::add);
+                findings.orphans(),
+                missingLegs,
+                List.copyOf(violations));
     }
 }

@@ -5,6 +5,7 @@ import io.fencelog.client.BatchResult;
 import io.fencelog.client.FencelogClient;
 import io.fencelog.client.LogOperations;
 import io.fencelog.client.PreparedBatch;
+import io.fencelog.ledger.AccountState;
 import io.fencelog.ledger.Accounts;
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.ledger.LedgerQuery;
@@ -12,7 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Deposits, transfers and balances. Methods that take a request ID throw as {@link FencelogClient#prepare} does. */
+/** Ledger operations in a session, and balances. Methods that take a request ID throw as {@link FencelogClient#prepare} does. */
 public final class LedgerClient {
     private static final byte[] NO_MEMO = {};
 
@@ -33,6 +34,23 @@ public final class LedgerClient {
 
     public CompletableFuture<Long> getBalance(long account) {
         return getBalance(client, account);
+    }
+
+    /** Reads an account linearizably, in {@code currency} or, for null, in the unnamed one. */
+    public static CompletableFuture<AccountState> getAccount(
+            LogOperations log, long account, @Nullable String currency) {
+        LedgerRecords.checkStateMachine(log);
+        return log.query(Accounts.getShard(account, log.getShardCount()), LedgerQuery.encodeAccount(account, currency))
+                .thenApply(AccountState::decode);
+    }
+
+    public CompletableFuture<AccountState> getAccount(long account, @Nullable String currency) {
+        return getAccount(client, account, currency);
+    }
+
+    /** Sends any operation. Like {@link #transfer}, it waits for no credit. */
+    public CompletableFuture<LedgerOutcome> post(LedgerOperation operation) {
+        return prepare(operation, NO_MEMO).send();
     }
 
     public PreparedPosting prepareDeposit(long account, long amount) {
@@ -93,19 +111,19 @@ public final class LedgerClient {
     }
 
     /**
-     * Completes once the payee of {@code transfer} has the money. It only waits, so it is safe to repeat or to omit. The future
+     * Completes once every payee of {@code transfer} has the money. It only waits, so it is safe to repeat or to omit. The future
      * fails with {@link CreditPendingException} at the deadline, or at once if the credit is held or missing.
      */
     public CompletableFuture<@Nullable Void> postCredit(LedgerOutcome.Posted transfer) {
         return Postings.awaitCredit(client, transfer);
     }
 
-    /** Settles a deposit or transfer of any client. The outcome is never {@code Unknown}. */
+    /** Settles an operation of any client. The outcome is never {@code Unknown}. */
     public CompletableFuture<LedgerOutcome> resolve(RequestId id) {
         return client.resolve(id).thenCompose(verdict -> Postings.readOutcome(client, verdict, null));
     }
 
-    /** Prepares a deposit or a transfer. */
+    /** Gives any operation its request ID. */
     public PreparedPosting prepare(LedgerOperation operation, byte[] memo) {
         byte[] payload = operation.encode(memo);
         return new PreparedPosting(client.prepare(operation.getKey(), payload), payload);

@@ -3,9 +3,10 @@ package io.fencelog.ledger.client;
 import io.fencelog.api.RequestId;
 import io.fencelog.ledger.LedgerOperation.Credit;
 import io.fencelog.ledger.LedgerStatus;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The outcome of a deposit or transfer. Only {@link Posted} says that money moved; a refusal is committed too. */
+/** The outcome of a ledger operation. Only {@link Posted} says that it took effect; a refusal is committed too. */
 public sealed interface LedgerOutcome {
     RequestId requestId();
 
@@ -15,19 +16,25 @@ public sealed interface LedgerOutcome {
     }
 
     /**
-     * The deposit or the transfer's debit is posted.
+     * The operation has taken effect on its own shard.
      *
-     * @param credit the second half of a cross-shard transfer, which the cluster delivers and {@link LedgerClient#postCredit}
-     *     waits for; null if this record completed the operation, or if a Resolve or lookup by idempotency key found the
+     * @param credits the second halves of the legs to other shards, which the cluster delivers and {@link LedgerClient#postCredit}
+     *     waits for; empty if this record completed the operation, or if a Resolve or lookup by idempotency key found the
      *     record trimmed
      */
     record Posted(
-            RequestId requestId,
-            long offset,
-            @Nullable Credit credit,
-            @Nullable PaymentKey key) implements LedgerOutcome {
+            RequestId requestId, long offset, @Nullable PaymentKey key, List<Credit> credits) implements LedgerOutcome {
+        public Posted(RequestId requestId, long offset, @Nullable Credit credit, @Nullable PaymentKey key) {
+            this(requestId, offset, key, credit == null ? List.of() : List.of(credit));
+        }
+
         public Posted(RequestId requestId, long offset, @Nullable Credit credit) {
-            this(requestId, offset, credit, null);
+            this(requestId, offset, credit, (PaymentKey) null);
+        }
+
+        /** Returns the first of {@code credits}, which is the only one of a transfer with one leg, or null. */
+        public @Nullable Credit credit() {
+            return credits.isEmpty() ? null : credits.get(0);
         }
     }
 

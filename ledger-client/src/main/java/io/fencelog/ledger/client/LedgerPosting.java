@@ -3,7 +3,7 @@ package io.fencelog.ledger.client;
 import io.fencelog.client.BatchRecord;
 import io.fencelog.ledger.LedgerOperation;
 
-/** A deposit or transfer for {@link LedgerClient#prepareBatch}. */
+/** An operation for {@link LedgerClient#prepareBatch}. */
 public final class LedgerPosting {
     private static final byte[] NO_MEMO = {};
 
@@ -13,6 +13,10 @@ public final class LedgerPosting {
     private LedgerPosting(LedgerOperation operation, byte[] memo) {
         this.operation = operation;
         this.memo = memo;
+    }
+
+    public static LedgerPosting of(LedgerOperation operation) {
+        return new LedgerPosting(operation, NO_MEMO);
     }
 
     public static LedgerPosting ofDeposit(long account, long amount) {

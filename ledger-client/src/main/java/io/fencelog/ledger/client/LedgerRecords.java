@@ -10,9 +10,9 @@ import io.fencelog.api.internal.Futures;
 import io.fencelog.client.LogOperations;
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.ledger.LedgerOperation.Credit;
-import io.fencelog.ledger.LedgerOperation.Transfer;
 import io.fencelog.ledger.LedgerResult;
 import io.fencelog.ledger.LedgerStateMachine;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Interprets the outcomes and records of a ledger's log. */
@@ -44,7 +44,7 @@ final class LedgerRecords {
         }
         LedgerResult result = LedgerResult.decode(committed.result());
         return result.isPosted()
-                ? new LedgerOutcome.Posted(id, committed.offset(), findCredit(id.shard(), payload, result), key)
+                ? new LedgerOutcome.Posted(id, committed.offset(), key, findCredits(id.shard(), payload, result))
                 : new LedgerOutcome.Refused(id, committed.offset(), result.status(), key);
     }
 
@@ -52,11 +52,11 @@ final class LedgerRecords {
         return Futures.unwrapFailure(failure) instanceof FencelogException refusal && refusal.getCode() == code;
     }
 
-    private static @Nullable Credit findCredit(int sourceShard, byte[] payload, LedgerResult result) {
+    private static List<Credit> findCredits(int sourceShard, byte[] payload, LedgerResult result) {
         return result.needsCredit()
                         && payload.length > 0
-                        && LedgerOperation.decode(payload) instanceof Transfer transfer
-                ? new Credit(sourceShard, result.pairNumber(), transfer.creditAccount(), transfer.amount())
-                : null;
+                        && LedgerOperation.decode(payload) instanceof LedgerOperation.Payment payment
+                ? payment.findCredits(sourceShard, result)
+                : List.of();
     }
 }

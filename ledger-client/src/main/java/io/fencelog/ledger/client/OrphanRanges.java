@@ -4,7 +4,6 @@ import io.fencelog.api.MessageStream;
 import io.fencelog.api.RequestId;
 import io.fencelog.api.internal.Futures;
 import io.fencelog.api.table.Hashing;
-import io.fencelog.client.LogOperations;
 import io.fencelog.ledger.AcceptedLoss;
 import io.fencelog.ledger.AuditRules.ShardPair;
 import io.fencelog.ledger.CreditTotals;
@@ -28,8 +27,8 @@ import java.util.stream.Stream;
 record OrphanRanges(ShardPair pair, List<MessageRange> applied, List<MessageRange> lost) {
     /** Reads {@code requiredPairs}, the pairs with an accepted loss and those of each source with settled orphans, one source at a time. */
     static CompletableFuture<List<OrphanRanges>> readRanges(
-            LogOperations log, List<CreditTotals> shards, Set<ShardPair> requiredPairs) {
-        return Futures.collectShards(shards.size(), shard -> OrphanReader.describePair(log, shard, shard))
+            LedgerCalls calls, List<CreditTotals> shards, Set<ShardPair> requiredPairs) {
+        return Futures.collectShards(shards.size(), shard -> calls.describePair(shard, shard))
                 .thenCompose(sources -> {
                     List<OrphanRanges> results = new ArrayList<>();
                     CompletableFuture<?> done = CompletableFuture.allOf();
@@ -40,7 +39,7 @@ record OrphanRanges(ShardPair pair, List<MessageRange> applied, List<MessageRang
                                         || findAcceptedHash(shards, pair).isPresent())
                                 .toList();
                         done = done.thenCompose(unused -> Futures.collectResults(pairs.stream()
-                                        .map(pair -> readPair(log, pair))
+                                        .map(pair -> readPair(calls, pair))
                                         .toList()))
                                 .thenAccept(results::addAll);
                     }
@@ -93,7 +92,7 @@ record OrphanRanges(ShardPair pair, List<MessageRange> applied, List<MessageRang
                         firstId);
     }
 
-    private static Stream<ShardPair> streamPairs(int source, int shardCount) {
+    static Stream<ShardPair> streamPairs(int source, int shardCount) {
         return IntStream.range(0, shardCount)
                 .filter(target -> target != source)
                 .mapToObj(target -> new ShardPair(source, target));
@@ -106,9 +105,9 @@ record OrphanRanges(ShardPair pair, List<MessageRange> applied, List<MessageRang
                 .findFirst();
     }
 
-    private static CompletableFuture<OrphanRanges> readPair(LogOperations log, ShardPair pair) {
-        return OrphanReader.describePair(log, pair.target(), pair.source())
-                .thenCompose(target -> OrphanReader.describePair(log, pair.source(), pair.target())
+    private static CompletableFuture<OrphanRanges> readPair(LedgerCalls calls, ShardPair pair) {
+        return calls.describePair(pair.target(), pair.source())
+                .thenCompose(target -> calls.describePair(pair.source(), pair.target())
                         .thenApply(source -> compareRanges(pair, source, target)));
     }
 

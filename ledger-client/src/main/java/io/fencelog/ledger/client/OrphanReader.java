@@ -1,10 +1,8 @@
 package io.fencelog.ledger.client;
 
-import io.fencelog.api.Committed;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.MessageStream;
 import io.fencelog.api.RequestId;
-import io.fencelog.client.LogOperations;
 import io.fencelog.ledger.AuditRules;
 import io.fencelog.ledger.CreditOrigin;
 import io.fencelog.ledger.LedgerResult;
@@ -13,20 +11,24 @@ import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.MessageRange;
 import io.fencelog.protocol.MessageReader;
 import io.fencelog.protocol.PairRanges;
+import io.fencelog.protocol.RecordVerdict;
+import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.SessionId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads the orphaned credits for one audit, with one call in flight. */
 final class OrphanReader {
-    private final LogOperations log;
+    private final LedgerCalls calls;
     private final List<OrphanedCredit> orphans = new ArrayList<>();
 
     private final Map<AuditRules.ShardPair, AuditRules.Orphans> totalsByPair = new HashMap<>();
@@ -34,8 +36,14 @@ final class OrphanReader {
     /** The credits whose transfer the source may have debited in a trimmed record, under another request ID. */
     private final List<OrphanedCredit> undecidedCredits = new ArrayList<>();
 
-    OrphanReader(LogOperations log) {
-        this.log = log;
+    /** Every credit of a lost message, also if the source has its transfer under another pair number. */
+    private final List<OrphanedCredit> readCredits = new ArrayList<>();
+
+    private final Set<Integer> sourcesWithUnreadOrphans = new HashSet<>();
+    private final Map<Integer, Long> lostGenerationsBySource = new HashMap<>();
+
+    OrphanReader(LedgerCalls calls) {
+        this.calls = calls;
     }
 
     /** Returns the totals of the pairs of which {@link #readOrphans} has found every orphan. */
@@ -43,17 +51,32 @@ final class OrphanReader {
         return totalsByPair;
     }
 
+    List<OrphanedCredit> getReadCredits() {
+        return readCredits;
+    }
+
+    /** Returns whether a destination of {@code source} has trimmed, skipped or lost an orphan. */
+    boolean hasUnreadOrphans(int source) {
+        return sourcesWithUnreadOrphans.contains(source);
+    }
+
+    /** Requires that {@link #readOrphans} has read a pair of {@code source}. */
+    long getLostGeneration(int source) {
+        return Objects.requireNonNull(lostGenerationsBySource.get(source));
+    }
+
     /** Returns one violation for each credit that {@link #readOrphans} could neither list nor exclude. */
     List<String> describeUndecidedCredits() {
         return undecidedCredits.stream()
                 .map(credit ->
-                        ("the credit with requestId=%s debitAccount=%d creditAccount=%d amount=%d transferRequestId=%s may belong to a "
+                        ("the credit with requestId=%s debitAccount=%d creditAccount=%d amount=%d%s transferRequestId=%s may belong to a "
                                         + "disputed transfer that is trimmed; post its debit only if your own records show that the payer was not debited")
                                 .formatted(
                                         credit.requestId(),
                                         credit.debitAccount(),
                                         credit.creditAccount(),
                                         credit.amount(),
+                                        credit.currency() == null ? "" : " currency=" + credit.currency(),
                                         credit.transferRequestId()))
                 .toList();
     }
@@ -61,8 +84,8 @@ final class OrphanReader {
     CompletableFuture<List<OrphanedCredit>> readOrphans(Set<AuditRules.ShardPair> pairs) {
         CompletableFuture<?> done = CompletableFuture.allOf();
         for (AuditRules.ShardPair pair : pairs) {
-            done = done.thenCompose(unused -> describePair(log, pair.target(), pair.source()))
-                    .thenCompose(ranges -> describePair(log, pair.source(), pair.target())
+            done = done.thenCompose(unused -> calls.describePair(pair.target(), pair.source()))
+                    .thenCompose(ranges -> calls.describePair(pair.source(), pair.target())
                             .thenCompose(sourceRanges -> readRanges(pair, sourceRanges, ranges)));
         }
         return done.thenApply(unused -> orphans.stream()
@@ -75,7 +98,7 @@ final class OrphanReader {
     private CompletableFuture<?> readRanges(
             AuditRules.ShardPair pair, PairRanges sourceRanges, PairRanges targetRanges) {
         MessageReader reader = new MessageReader(
-                pair.target(), targetRanges.lostGeneration(), request -> log.call(pair.target(), request));
+                pair.target(), targetRanges.lostGeneration(), request -> calls.call(pair.target(), request));
         List<MessageRange> ranges = targetRanges.findOrphans(sourceRanges);
         List<OrphanedCredit> credits = new ArrayList<>();
         CompletableFuture<?> done = CompletableFuture.allOf();
@@ -93,12 +116,18 @@ final class OrphanReader {
         return done.thenCompose(unused -> removeDebitedCredits(pair, sourceRanges, targetRanges, credits))
                 .thenAccept(undebited -> {
                     orphans.addAll(undebited);
-                    if (credits.size()
+                    readCredits.addAll(credits);
+                    lostGenerationsBySource.put(pair.source(), sourceRanges.lostGeneration());
+                    boolean isComplete = credits.size()
                                     == ranges.stream()
                                             .mapToLong(MessageRange::getCount)
                                             .sum()
-                            && Collections.disjoint(Set.copyOf(undecidedCredits), credits)
-                            && targetRanges.findSkippedOrphans(sourceRanges).isEmpty()) {
+                            && targetRanges.findSkippedOrphans(sourceRanges).isEmpty();
+                    if (!isComplete
+                            || !targetRanges.findLostOrphans(sourceRanges).isEmpty()) {
+                        sourcesWithUnreadOrphans.add(pair.source());
+                    }
+                    if (isComplete && Collections.disjoint(Set.copyOf(undecidedCredits), credits)) {
                         totalsByPair.put(
                                 pair,
                                 new AuditRules.Orphans(
@@ -120,29 +149,26 @@ final class OrphanReader {
         if (credits.isEmpty() || ranges.isEmpty()) {
             return CompletableFuture.completedFuture(credits);
         }
-        return new ClientCreditCalls(log)
-                .matchCredits(ranges, log.getShardCount())
-                .thenCompose(match -> {
-                    List<OrphanedCredit> undebited = new ArrayList<>();
-                    CompletableFuture<?> done = CompletableFuture.allOf();
-                    for (OrphanedCredit credit : credits) {
-                        if (!match.paidCreditIds().contains(credit.requestId())) {
-                            done = done.thenCompose(unused -> match.isComplete()
-                                            ? CompletableFuture.completedFuture(false)
-                                            : lookUpDebit(credit))
-                                    .thenAccept(isDebited -> {
-                                        if (!isDebited
-                                                && !match.isComplete()
-                                                && mayHaveOtherRequestId(credit, sourceRanges, targetRanges)) {
-                                            undecidedCredits.add(credit);
-                                        } else if (!isDebited) {
-                                            undebited.add(credit);
-                                        }
-                                    });
-                        }
-                    }
-                    return done.thenApply(unused -> undebited);
-                });
+        return calls.matchCredits(ranges, calls.getShardCount()).thenCompose(match -> {
+            List<OrphanedCredit> undebited = new ArrayList<>();
+            CompletableFuture<?> done = CompletableFuture.allOf();
+            for (OrphanedCredit credit : credits) {
+                if (!match.paidCreditIds().contains(credit.requestId())) {
+                    done = done.thenCompose(unused ->
+                                    match.isComplete() ? CompletableFuture.completedFuture(false) : lookUpDebit(credit))
+                            .thenAccept(isDebited -> {
+                                if (!isDebited
+                                        && !match.isComplete()
+                                        && mayHaveOtherRequestId(credit, sourceRanges, targetRanges)) {
+                                    undecidedCredits.add(credit);
+                                } else if (!isDebited) {
+                                    undebited.add(credit);
+                                }
+                            });
+                }
+            }
+            return done.thenApply(unused -> undebited);
+        });
     }
 
     /** A session's transfer and its replay have different request IDs, and only a record at the source connects them. */
@@ -164,16 +190,17 @@ final class OrphanReader {
         if (id == null || !KeyId.isKeyEpoch(id.epoch())) {
             return CompletableFuture.completedFuture(false);
         }
-        return log.lookUp(id)
-                .thenApply(verdict -> verdict.orElse(null) instanceof Committed committed
-                        && LedgerResult.decode(committed.result()).needsCredit())
-                .exceptionallyCompose(failure -> LedgerRecords.hasCode(failure, ErrorCode.HISTORY_LOST)
-                                || LedgerRecords.hasCode(failure, ErrorCode.KEY_EXPIRED)
-                        ? CompletableFuture.completedFuture(false)
-                        : CompletableFuture.failedFuture(failure));
+        return calls.call(id.shard(), new Request.LookUpKey(SessionId.of(id), id.sequence(), null))
+                .thenApply(reply -> reply instanceof Reply.Verdicts verdicts
+                        && needsCredit(verdicts.verdicts().get(0)))
+                .exceptionallyCompose(failure ->
+                        calls.hasCode(failure, ErrorCode.HISTORY_LOST) || calls.hasCode(failure, ErrorCode.KEY_EXPIRED)
+                                ? CompletableFuture.completedFuture(false)
+                                : CompletableFuture.failedFuture(failure));
     }
 
-    static CompletableFuture<PairRanges> describePair(LogOperations log, int shard, int otherShard) {
-        return log.call(shard, new Request.DescribePair(otherShard)).thenApply(PairRanges::decode);
+    private static boolean needsCredit(RecordVerdict verdict) {
+        return verdict.status() == RecordVerdict.Status.DUPLICATE
+                && LedgerResult.decode(verdict.result()).needsCredit();
     }
 }

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param requestId that of the credit's record
  * @param transferOffset that of the transfer in the lost history, which orders the transfers of a payer
  * @param transferRequestId null for a credit of release 0.4.0
+ * @param currency null for the unnamed one
+ * @param idempotencyKey see {@link CreditOrigin}, also for {@code holdKey}
  */
 public record OrphanedCredit(
         RequestId requestId,
@@ -19,7 +21,23 @@ public record OrphanedCredit(
         long creditAccount,
         long amount,
         long transferOffset,
-        @Nullable RequestId transferRequestId) {
+        @Nullable RequestId transferRequestId,
+        @Nullable String currency,
+        int legIndex,
+        int legCount,
+        @Nullable String idempotencyKey,
+        @Nullable String holdKey) {
+    /** Creates the orphan of a transfer with one leg in the unnamed currency. */
+    public OrphanedCredit(
+            RequestId requestId,
+            long debitAccount,
+            long creditAccount,
+            long amount,
+            long transferOffset,
+            @Nullable RequestId transferRequestId) {
+        this(requestId, debitAccount, creditAccount, amount, transferOffset, transferRequestId, null, 0, 1, null, null);
+    }
+
     static OrphanedCredit of(LogRecord record) {
         LedgerOperation credit = LedgerOperation.decode(record.payload());
         CreditOrigin origin = CreditOrigin.of(record).orElseThrow();
@@ -29,6 +47,11 @@ public record OrphanedCredit(
                 credit.getKeyAccount(),
                 credit.amount(),
                 origin.transferOffset(),
-                origin.transferRequestId());
+                origin.transferRequestId(),
+                credit.currency(),
+                origin.legIndex(),
+                origin.legCount(),
+                origin.idempotencyKey(),
+                origin.holdKey());
     }
 }

@@ -4,7 +4,7 @@ import io.fencelog.ledger.Accounts;
 import io.fencelog.protocol.IdempotencyKey;
 import io.fencelog.protocol.KeyScope;
 
-/** Identifies a transfer from, or a deposit to, {@code account}. An outcome with it says nothing about a transfer to that account. */
+/** Identifies an operation on {@code account}, such as a transfer from it or a deposit to it. An outcome with it says nothing about a transfer to that account. */
 public record PaymentKey(long account, String idempotencyKey) {
     public KeyScope toScope(String operation) {
         return new KeyScope(new IdempotencyKey(Accounts.getKey(account), idempotencyKey), account, operation);

@@ -16,12 +16,13 @@ import io.fencelog.ledger.LedgerResult;
 import io.fencelog.ledger.LedgerStatus;
 import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.KeyId;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The calls that follow the verdict of a deposit or transfer, with or without a session. They read outside the caller's session,
+ * The calls that follow the verdict of an operation, with or without a session. They read outside the caller's session,
  * whose {@code FENCED} or {@code HISTORY_LOST} says nothing about the posting.
  */
 final class Postings {
@@ -85,17 +86,15 @@ final class Postings {
 
     /** Implements {@link LedgerClient#postCredit}. */
     static CompletableFuture<@Nullable Void> awaitCredit(LogOperations log, LedgerOutcome.Posted transfer) {
-        Credit credit = transfer.credit();
-        RequestId id = transfer.requestId();
-        CompletableFuture<@Nullable Void> paid = credit == null
+        LedgerCalls calls = new ClientLedgerCalls(
+                log.withoutSession(), Generation.ofRequest(transfer.requestId()), () -> checkTransfer(log, transfer));
+        CompletableFuture<@Nullable Void> paid = transfer.credits().isEmpty()
                 ? checkTransfer(log, transfer)
-                : new ClientCreditCalls(
-                                log.withoutSession(), Generation.ofRequest(id), () -> checkTransfer(log, transfer))
-                        .awaitCredit(
-                                credit.sourceShard(),
-                                Accounts.getShard(credit.account(), log.getShardCount()),
-                                credit.pairNumber())
-                        .thenAccept(status -> checkPaid(credit, status));
+                : calls.awaitCredits(transfer.credits(), log.getShardCount()).thenAccept(statuses -> {
+                    for (int index = 0; index < statuses.size(); index++) {
+                        checkPaid(transfer.credits().get(index), statuses.get(index));
+                    }
+                });
         return paid.exceptionally(failure -> {
             throw new CreditPendingException(transfer, Futures.unwrapFailure(failure));
         });
@@ -118,10 +117,11 @@ final class Postings {
 
     /** A keyed request ID does not tell its generation, in which another transfer may have had the same pair number. */
     private static void checkKeyedTransfer(LedgerOutcome.Posted transfer, Optional<Verdict> verdict) {
-        Credit credit = transfer.credit();
+        List<Long> pairNumbers =
+                transfer.credits().stream().map(Credit::pairNumber).toList();
         if (!(verdict.orElse(null) instanceof Committed committed)
                 || committed.offset() != transfer.offset()
-                || (credit != null && LedgerResult.decode(committed.result()).pairNumber() != credit.pairNumber())) {
+                || (!pairNumbers.isEmpty() && !pairNumbers.equals(listPairNumbers(committed)))) {
             throw createLoss(transfer.offset());
         }
         if (transfer.credit() == null && needsCredit(committed)) {
@@ -129,6 +129,12 @@ final class Postings {
                     ErrorCode.OFFSET_TRIMMED,
                     "the record with the payee was trimmed; repeat the transfer with its idempotency key to wait for the credit");
         }
+    }
+
+    private static List<Long> listPairNumbers(Committed committed) {
+        return LedgerResult.decode(committed.result()).pairNumbers().stream()
+                .filter(pairNumber -> pairNumber != 0)
+                .toList();
     }
 
     private static boolean needsCredit(Committed committed) {

@@ -4,7 +4,7 @@ import io.fencelog.api.RequestId;
 import io.fencelog.client.PreparedAppend;
 import java.util.concurrent.CompletableFuture;
 
-/** A deposit or transfer that has its request ID; the typed form of {@link PreparedAppend}. */
+/** An operation that has its request ID; the typed form of {@link PreparedAppend}. */
 public final class PreparedPosting {
     private final PreparedAppend append;
     private final byte[] payload;

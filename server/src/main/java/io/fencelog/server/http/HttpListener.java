@@ -122,6 +122,7 @@ public final class HttpListener implements AutoCloseable {
                         LogRoutes.ROUTES,
                         RetentionRoutes.ROUTES,
                         MessageRoutes.ROUTES,
+                        new AuditRoutes().listRoutes(),
                         SessionRoutes.ROUTES,
                         statusRoutes.getRoutes(),
                         adminRoutes.getRoutes())

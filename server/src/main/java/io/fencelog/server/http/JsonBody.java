@@ -21,8 +21,8 @@ import tools.jackson.databind.json.JsonMapper;
  * the wrong amount. Every method throws {@link IllegalArgumentException} with the field and its value.
  */
 final class JsonBody {
-    /** Fits a full batch, and bounds the tree that a body of the maximum size can expand to. */
-    private static final int MAX_TOKEN_COUNT = 20 * BatchRoutes.MAX_REQUESTS;
+    /** Fits a full batch of transfers with four legs, and bounds the tree that a body of the maximum size can expand to. */
+    private static final int MAX_TOKEN_COUNT = 42 * BatchRoutes.MAX_REQUESTS;
 
     private final JsonNode fields;
 

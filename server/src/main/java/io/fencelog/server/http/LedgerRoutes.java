@@ -2,6 +2,7 @@ package io.fencelog.server.http;
 
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.RequestId;
+import io.fencelog.ledger.AccountState;
 import io.fencelog.ledger.Accounts;
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.ledger.LedgerQuery;
@@ -18,37 +19,33 @@ import io.fencelog.protocol.SessionId;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Typed calls for a cluster whose state machine is the ledger. */
 final class LedgerRoutes {
     static final List<Route> ROUTES = List.of(
-            Route.of(
-                    "POST /v1/ledger/transfers?replay",
-                    LedgerRoutes::postTransfer,
-                    "requestId",
-                    "idempotencyKey",
+            createWriteRoute(
+                    "transfers",
+                    LedgerBodies::parseTransfer,
                     "debitAccount",
                     "creditAccount",
                     "amount",
-                    "memo",
+                    "legs",
                     "waitForCredit"),
-            Route.of("GET /v1/ledger/accounts/{account}?settle", LedgerRoutes::readBalance),
-            Route.of(
-                    "POST /v1/ledger/deposits?replay",
-                    LedgerRoutes::postDeposit,
-                    "requestId",
-                    "idempotencyKey",
-                    "account",
-                    "amount",
-                    "memo"),
+            Route.of("GET /v1/ledger/accounts/{account}?currency&settle", LedgerRoutes::readAccount),
+            createWriteRoute("deposits", LedgerBodies::parseDeposit, "account", "amount"),
+            createWriteRoute("withdrawals", LedgerBodies::parseWithdrawal, "account", "amount"),
+            createWriteRoute("account-settings", LedgerBodies::parseSettings, "account", "overdraftLimit", "frozen"),
             Route.of(
                     "POST /v1/ledger/missing-credits",
                     LedgerRoutes::postMissingCredit,
                     "sourceShard",
                     "pairNumber",
                     "account",
-                    "amount"),
+                    "amount",
+                    "currency"),
             Route.of(
                     "POST /v1/ledger/resolve?replay",
                     LedgerRoutes::resolveRequest,
@@ -59,34 +56,41 @@ final class LedgerRoutes {
 
     private LedgerRoutes() {}
 
-    private static CompletableFuture<Response> postTransfer(Exchange exchange) {
-        JsonBody body = exchange.body();
-        boolean waitsForCredit = body.isTrue("waitForCredit");
-        LedgerOperation.Transfer transfer = new LedgerOperation.Transfer(
-                body.getLong("debitAccount", 0), body.getLong("creditAccount", 0), body.getLong("amount", 1));
-        CompletableFuture<Settlement> appended = appendOperation(exchange, transfer);
-        return waitsForCredit
-                ? appended.thenCompose(
-                        settlement -> awaitCredit(exchange.gateway(), settlement, transfer.creditAccount()))
+    /** Returns the route of a write, whose body has {@code operationFields} besides the fields that every write takes. */
+    private static Route createWriteRoute(
+            String name, Function<JsonBody, LedgerOperation> parser, String... operationFields) {
+        return Route.of(
+                "POST /v1/ledger/" + name + "?replay",
+                exchange -> postOperation(exchange, parser.apply(exchange.body())),
+                Stream.of(List.of("requestId", "idempotencyKey"), List.of(operationFields), List.of("currency", "memo"))
+                        .flatMap(List::stream)
+                        .toArray(String[]::new));
+    }
+
+    private static CompletableFuture<Response> postOperation(Exchange exchange, LedgerOperation operation) {
+        boolean waitsForCredit = exchange.body().isTrue("waitForCredit");
+        CompletableFuture<Settlement> appended = appendOperation(exchange, operation);
+        return waitsForCredit && operation instanceof LedgerOperation.Payment payment
+                ? appended.thenCompose(settlement -> awaitCredits(exchange.gateway(), settlement, payment))
                 : appended.thenApply(LedgerRoutes::toResponse);
     }
 
-    /** No failure of the wait becomes an error, because the transfer's verdict stands. */
-    private static CompletableFuture<Response> awaitCredit(Gateway gateway, Settlement settlement, long creditAccount) {
+    /** No failure of the wait becomes an error, because the payment's verdict stands. */
+    private static CompletableFuture<Response> awaitCredits(
+            Gateway gateway, Settlement settlement, LedgerOperation.Payment payment) {
         if (settlement.verdict().result().length == 0) {
             return CompletableFuture.completedFuture(toResponse(settlement));
         }
         LedgerResult result = LedgerResult.decode(settlement.verdict().result());
         CompletableFuture<Boolean> paid = result.needsCredit()
-                ? new GatewayCreditCalls(
+                ? new GatewayLedgerCalls(
                                 gateway,
                                 Generation.ofRequest(settlement.requestId()),
                                 () -> checkTransfer(gateway, settlement))
-                        .awaitCredit(
-                                settlement.requestId().shard(),
-                                Accounts.getShard(creditAccount, gateway.getShardCount()),
-                                result.pairNumber())
-                        .handle((status, failure) -> status == LedgerStatus.ALREADY_CREDITED)
+                        .awaitCredits(
+                                payment.findCredits(settlement.requestId().shard(), result), gateway.getShardCount())
+                        .handle((statuses, failure) ->
+                                failure == null && statuses.stream().allMatch(LedgerStatus.ALREADY_CREDITED::equals))
                 : CompletableFuture.completedFuture(result.isPosted());
         return paid.thenApply(credited ->
                 settlement.toResponse((json, bytes) -> putResult(json, bytes).put("credited", credited)));
@@ -110,13 +114,6 @@ final class LedgerRoutes {
         });
     }
 
-    private static CompletableFuture<Response> postDeposit(Exchange exchange) {
-        JsonBody body = exchange.body();
-        return appendOperation(
-                        exchange, new LedgerOperation.Deposit(body.getLong("account", 0), body.getLong("amount", 1)))
-                .thenApply(LedgerRoutes::toResponse);
-    }
-
     private static CompletableFuture<Response> postMissingCredit(Exchange exchange) {
         Gateway gateway = requireLedger(exchange);
         JsonBody body = exchange.body();
@@ -124,8 +121,9 @@ final class LedgerRoutes {
                 body.getInt("sourceShard", 0, gateway.getShardCount() - 1),
                 body.getLong("pairNumber", 1),
                 body.getLong("account", 0),
-                body.getLong("amount", 1));
-        return new GatewayCreditCalls(gateway)
+                body.getLong("amount", 1),
+                LedgerBodies.findCurrency(body));
+        return new GatewayLedgerCalls(gateway)
                 .postMissingCredit(credit, gateway.getShardCount())
                 .thenApply(status -> Response.ofJson(Response.createObject().put("result", status.getText())));
     }
@@ -165,17 +163,16 @@ final class LedgerRoutes {
         return Settlement.lookUpKey(exchange, scope).thenApply(LedgerRoutes::toResponse);
     }
 
-    private static CompletableFuture<Response> readBalance(Exchange exchange) {
+    private static CompletableFuture<Response> readAccount(Exchange exchange) {
         Gateway gateway = requireLedger(exchange);
         long account = exchange.getLong("account", 0, Long.MAX_VALUE);
         int shard = Accounts.getShard(account, gateway.getShardCount());
-        Request query = new Request.Query(LedgerQuery.encodeBalance(account));
+        String currency = exchange.parameters().get("currency");
+        Request query = new Request.Query(LedgerQuery.encodeAccount(account, currency));
         return Settlement.settleThenRead(
                 exchange,
                 () -> gateway.call(shard, query, Reply.Value.class)
-                        .thenApply(value -> Response.createObject()
-                                .put("account", account)
-                                .put("balance", LedgerQuery.decodeBalance(value.bytes()))));
+                        .thenApply(value -> AccountJson.create(account, currency, AccountState.decode(value.bytes()))));
     }
 
     private static Response toResponse(Settlement settlement) {
@@ -185,11 +182,14 @@ final class LedgerRoutes {
     private static ObjectNode putResult(ObjectNode json, byte[] bytes) {
         LedgerResult result = LedgerResult.decode(bytes);
         json.put("result", result.status().getText());
+        if (result.pairNumbers().size() > 1) {
+            return json.putPOJO("pairNumbers", result.pairNumbers());
+        }
         return result.pairNumber() > 0 ? json.put("pairNumber", result.pairNumber()) : json;
     }
 
     /** Refuses the call before anything is appended, because another state machine would store the record too. */
-    private static Gateway requireLedger(Exchange exchange) {
+    static Gateway requireLedger(Exchange exchange) {
         String stateMachine = exchange.gateway().getLocalMetadata().stateMachine();
         if (!stateMachine.equals(LedgerStateMachine.NAME)) {
             throw new IllegalArgumentException("this cluster has stateMachine=" + stateMachine + "; expected ledger");

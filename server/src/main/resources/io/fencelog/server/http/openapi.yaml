@@ -391,21 +391,19 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              required: [debitAccount, creditAccount, amount]
+              required: [debitAccount]
               properties:
                 requestId: {$ref: '#/components/schemas/RequestId'}
                 idempotencyKey: {$ref: '#/components/schemas/IdempotencyKey', description: 'In place of the header Idempotency-Key'}
                 debitAccount: {$ref: '#/components/schemas/Int64'}
                 creditAccount: {$ref: '#/components/schemas/Int64'}
                 amount: {$ref: '#/components/schemas/Int64'}
+                legs: {$ref: '#/components/schemas/Legs'}
+                waitForCredit: {type: boolean, default: false, description: Waits about a second at most until every payee is paid}
+                currency: {$ref: '#/components/schemas/Currency'}
                 memo: {$ref: '#/components/schemas/Base64'}
-                waitForCredit: {type: boolean, default: false, description: Waits about a second at most until the payee is paid}
       responses:
-        '200':
-          description: Success
-          content:
-            application/json:
-              schema: {$ref: '#/components/schemas/LedgerVerdict'}
+        '200': {$ref: '#/components/responses/LedgerVerdict'}
         default: {$ref: '#/components/responses/Error'}
   /v1/ledger/deposits:
     post:
@@ -428,13 +426,63 @@ paths:
                 idempotencyKey: {$ref: '#/components/schemas/IdempotencyKey', description: 'In place of the header Idempotency-Key'}
                 account: {$ref: '#/components/schemas/Int64'}
                 amount: {$ref: '#/components/schemas/Int64'}
+                currency: {$ref: '#/components/schemas/Currency'}
                 memo: {$ref: '#/components/schemas/Base64'}
       responses:
-        '200':
-          description: Success
-          content:
-            application/json:
-              schema: {$ref: '#/components/schemas/LedgerVerdict'}
+        '200': {$ref: '#/components/responses/LedgerVerdict'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/ledger/withdrawals:
+    post:
+      operationId: postWithdrawal
+      tags: [ledger]
+      summary: Takes amount out of the ledger. Money moved only if result is ok
+      parameters:
+        - $ref: '#/components/parameters/idempotencyHeader'
+        - $ref: '#/components/parameters/replay'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [account, amount]
+              properties:
+                requestId: {$ref: '#/components/schemas/RequestId'}
+                idempotencyKey: {$ref: '#/components/schemas/IdempotencyKey', description: 'In place of the header Idempotency-Key'}
+                account: {$ref: '#/components/schemas/Int64'}
+                amount: {$ref: '#/components/schemas/Int64'}
+                currency: {$ref: '#/components/schemas/Currency'}
+                memo: {$ref: '#/components/schemas/Base64'}
+      responses:
+        '200': {$ref: '#/components/responses/LedgerVerdict'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/ledger/account-settings:
+    post:
+      operationId: changeAccountSettings
+      tags: [ledger]
+      summary: Changes overdraftLimit, frozen or both
+      parameters:
+        - $ref: '#/components/parameters/idempotencyHeader'
+        - $ref: '#/components/parameters/replay'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [account]
+              properties:
+                requestId: {$ref: '#/components/schemas/RequestId'}
+                idempotencyKey: {$ref: '#/components/schemas/IdempotencyKey', description: 'In place of the header Idempotency-Key'}
+                account: {$ref: '#/components/schemas/Int64'}
+                overdraftLimit: {$ref: '#/components/schemas/Int64', description: 'How far debits may take the balance below 0'}
+                frozen: {type: boolean, description: 'Whether to refuse debits; without currency, in every currency'}
+                currency: {$ref: '#/components/schemas/Currency'}
+                memo: {$ref: '#/components/schemas/Base64'}
+      responses:
+        '200': {$ref: '#/components/responses/LedgerVerdict'}
         default: {$ref: '#/components/responses/Error'}
   /v1/append/batch:
     post:
@@ -523,6 +571,7 @@ paths:
                 pairNumber: {type: integer, format: int64, minimum: 1}
                 account: {$ref: '#/components/schemas/Int64'}
                 amount: {$ref: '#/components/schemas/Int64'}
+                currency: {$ref: '#/components/schemas/Currency'}
       responses:
         '200':
           description: Success
@@ -554,11 +603,7 @@ paths:
                 account: {$ref: '#/components/schemas/Int64'}
                 idempotencyKey: {$ref: '#/components/schemas/IdempotencyKey'}
       responses:
-        '200':
-          description: Success
-          content:
-            application/json:
-              schema: {$ref: '#/components/schemas/LedgerVerdict'}
+        '200': {$ref: '#/components/responses/LedgerVerdict'}
         default: {$ref: '#/components/responses/Error'}
   /v1/ledger/accounts/{account}/postings/{idempotencyKey}:
     get:
@@ -569,19 +614,16 @@ paths:
         - $ref: '#/components/parameters/account'
         - $ref: '#/components/parameters/idempotencyKey'
       responses:
-        '200':
-          description: Success
-          content:
-            application/json:
-              schema: {$ref: '#/components/schemas/LedgerVerdict'}
+        '200': {$ref: '#/components/responses/LedgerVerdict'}
         default: {$ref: '#/components/responses/Error'}
   /v1/ledger/accounts/{account}:
     get:
       operationId: getBalance
       tags: [ledger]
-      summary: Reads a balance linearizably
+      summary: Reads an account in one currency linearizably
       parameters:
         - $ref: '#/components/parameters/account'
+        - $ref: '#/components/parameters/currency'
         - $ref: '#/components/parameters/settle'
       responses:
         '200':
@@ -590,11 +632,28 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [account, balance]
+                required: [account, balance, held, available, overdraftLimit, frozen]
                 properties:
                   account: {$ref: '#/components/schemas/Int64'}
+                  currency: {$ref: '#/components/schemas/Currency'}
                   balance: {$ref: '#/components/schemas/Int64'}
+                  held: {$ref: '#/components/schemas/Int64', description: The sum of the open holds}
+                  available: {$ref: '#/components/schemas/Int64', description: balance - held + overdraftLimit}
+                  overdraftLimit: {$ref: '#/components/schemas/Int64'}
+                  frozen: {type: boolean}
                   outcome: {$ref: '#/components/schemas/Outcome'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/ledger/audit:
+    get:
+      operationId: runAudit
+      tags: [ledger]
+      summary: Checks all shards. The ledger is sound only if violations is empty
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/AuditReport'}
         default: {$ref: '#/components/responses/Error'}
   /v1/cluster:
     get:
@@ -1019,6 +1078,7 @@ components:
     probeDisk: {name: probeDisk, in: query, description: 'With 1, an idle node starts a write, so that a later diskLagMillis shows a hung disk', schema: {type: integer, enum: [0, 1]}}
     shard: {name: shard, in: path, required: true, schema: {type: integer, format: int64, minimum: 0}}
     account: {name: account, in: path, required: true, schema: {type: integer, format: int64, minimum: 0}}
+    currency: {name: currency, in: query, schema: {$ref: '#/components/schemas/Currency'}}
     node: {name: node, in: path, required: true, schema: {type: integer, format: int64, minimum: 1}}
     clientId: {name: clientId, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
     consumer: {name: consumer, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
@@ -1086,6 +1146,11 @@ components:
       description: A request to resolve before the read; the reply then has its outcome
       schema: {$ref: '#/components/schemas/RequestId'}
   responses:
+    LedgerVerdict:
+      description: Success
+      content:
+        application/json:
+          schema: {$ref: '#/components/schemas/LedgerVerdict'}
     Batch:
       description: For each request, in order, the status and body with which it would have been answered alone
       content:
@@ -1165,7 +1230,49 @@ components:
     Outcome: {type: string, enum: [committed, never]}
     LedgerStatus:
       type: string
-      enum: [ok, insufficient_funds, overflow, malformed, wrong_shard, already_credited, credit_out_of_order, disputed]
+      enum: [ok, insufficient_funds, overflow, malformed, wrong_shard, already_credited, credit_out_of_order, disputed, account_frozen]
+    Currency: {type: string, pattern: '^[A-Z0-9]{3,12}$', description: 'Without it, a call uses the unnamed currency'}
+    Legs:
+      description: In place of creditAccount and amount. All legs are posted, or none
+      type: array
+      minItems: 1
+      maxItems: 16
+      items:
+        type: object
+        additionalProperties: false
+        required: [creditAccount, amount]
+        properties:
+          creditAccount: {$ref: '#/components/schemas/Int64'}
+          amount: {$ref: '#/components/schemas/Int64'}
+    Sum:
+      description: An integer of up to 128 bits, which is a decimal string beyond 2^53 - 1
+      oneOf: [{type: integer}, {type: string, pattern: '^-?[0-9]+$'}]
+    AuditReport:
+      description: The account count and the amounts at the top level are those of the unnamed currency. See docs/ledger.md
+      type: object
+      properties:
+        shardCount: {type: integer}
+        accountCount: {type: integer, format: int64}
+        depositedAmount: {$ref: '#/components/schemas/Sum', description: The deposits minus the withdrawals}
+        balanceSum: {$ref: '#/components/schemas/Sum'}
+        uncreditedAmount: {$ref: '#/components/schemas/Sum'}
+        currencies:
+          type: array
+          items:
+            type: object
+            properties:
+              currency: {$ref: '#/components/schemas/Currency'}
+              accountCount: {type: integer, format: int64}
+              depositedAmount: {$ref: '#/components/schemas/Sum'}
+              balanceSum: {$ref: '#/components/schemas/Sum'}
+              uncreditedAmount: {$ref: '#/components/schemas/Sum'}
+        uncreditedCount: {type: integer, format: int64}
+        heldCount: {type: integer, format: int64, description: The credits that would overflow their account}
+        missingCredits: {type: array, items: {type: object}}
+        unpaidCredits: {type: array, items: {type: object}}
+        orphanedCredits: {type: array, items: {type: object}}
+        missingLegs: {type: array, items: {type: object}}
+        violations: {type: array, items: {type: string}}
     Settings: {type: object, additionalProperties: {$ref: '#/components/schemas/Int64'}}
     Placement: {type: object, additionalProperties: {type: array, items: {type: integer}}}
     Session:
@@ -1203,7 +1310,8 @@ components:
         offset: {type: integer, format: int64, minimum: 0}
         result: {$ref: '#/components/schemas/LedgerStatus'}
         pairNumber: {type: integer, format: int64, description: 'The number for the credit, or the next expected one'}
-        credited: {type: boolean, description: 'With waitForCredit: whether the payee has the money'}
+        pairNumbers: {type: array, items: {type: integer, format: int64}, description: 'With several legs, the number for the credit of each, or 0 for a payee on this shard'}
+        credited: {type: boolean, description: 'With waitForCredit: whether every payee has the money'}
         duplicate: {type: boolean, description: 'An earlier attempt committed the request'}
         detailsTrimmed: {type: boolean, description: 'Replaces offset and result after a trim'}
         sessionClosed: {type: boolean, description: 'With never, if the session is closed and every later sequence is never too'}

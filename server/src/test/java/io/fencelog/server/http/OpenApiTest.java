@@ -3,6 +3,7 @@ package io.fencelog.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.ledger.LedgerStatus;
+import io.fencelog.ledger.client.AuditReport;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.replica.ReplicaStatus;
 import io.fencelog.server.status.StatusReport;
@@ -57,7 +58,7 @@ class OpenApiTest {
     }
 
     @ParameterizedTest
-    @ValueSource(classes = {StatusReport.class, ReplicaStatus.class, NodeInfo.class})
+    @ValueSource(classes = {StatusReport.class, ReplicaStatus.class, NodeInfo.class, AuditReport.class})
     void describesEveryFieldOfSerializedRecord(Class<?> type) {
         assertThat(type.getRecordComponents())
                 .extracting(RecordComponent::getName)

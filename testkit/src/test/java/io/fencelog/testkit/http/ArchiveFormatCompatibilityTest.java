@@ -38,7 +38,7 @@ class ArchiveFormatCompatibilityTest {
                 assertThat(Base64.getDecoder().decode(record.required("payload").asString()))
                         .endsWith(new byte[FormatFixtureWriter.ARCHIVED_MEMO_BYTES]);
             }
-            node.call("GET /v1/ledger/accounts/1").assertBody("{'account':1,'balance':150}");
+            node.call("GET /v1/ledger/accounts/1").assertAccount(1, 150);
             node.call("POST /v1/ledger/resolve", "{'requestId':'open:1:1:5'}").assertBody("{'outcome':'never'}");
         }
     }

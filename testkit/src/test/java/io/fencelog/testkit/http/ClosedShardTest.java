@@ -40,7 +40,7 @@ class ClosedShardTest {
                             assertThat(response.join().body().toString()).contains("UNAVAILABLE", "keys reconcile"));
             node.call(RESOLVE + "?replay=yes", RESOLVE_BODY).assertError(400, "INVALID_REQUEST");
             node.call(RESOLVE + "?replay=true", "{'requestId':'engine:0:1:1'}").assertError(400, "INVALID_REQUEST");
-            node.call("GET /v1/ledger/accounts/1").assertBody("{'account':1,'balance':0}");
+            node.call("GET /v1/ledger/accounts/1").assertAccount(1, 0);
 
             sendRequests(node, "?replay=true");
             node.call("POST /v1/shards/0/keys/reconcile", "{'generation':%d,'lostNodes':[1,2]}".formatted(generation))
@@ -68,7 +68,7 @@ class ClosedShardTest {
                 response -> response.body().findValues("outcome").size() == 2);
         node.withKeys("paid").call(TRANSFER + query, TRANSFER_BODY).assertSuccess();
         node.call(RESOLVE + query, RESOLVE_BODY).assertSuccess();
-        node.call("GET /v1/ledger/accounts/1").assertBody("{'account':1,'balance':70}");
-        node.call("GET /v1/ledger/accounts/2").assertBody("{'account':2,'balance':30}");
+        node.call("GET /v1/ledger/accounts/1").assertAccount(1, 70);
+        node.call("GET /v1/ledger/accounts/2").assertAccount(2, 30);
     }
 }

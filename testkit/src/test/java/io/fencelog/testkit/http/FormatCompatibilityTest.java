@@ -117,7 +117,7 @@ class FormatCompatibilityTest {
         cluster.startNode(1);
         cluster.confirmCopy();
 
-        node.call("GET /v1/ledger/accounts/1").assertBody("{'account':1,'balance':150}");
+        node.call("GET /v1/ledger/accounts/1").assertAccount(1, 150);
         node.awaitBalance(4, 85);
     }
 

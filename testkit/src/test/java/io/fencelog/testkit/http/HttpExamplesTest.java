@@ -64,7 +64,7 @@ class HttpExamplesTest {
                                 .asString())
                         .isEqualTo("never");
             }
-            node.call("GET /v1/ledger/accounts/1").assertBody("{'account':1,'balance':70}");
+            node.call("GET /v1/ledger/accounts/1").assertAccount(1, 70);
             node.awaitBalance(4, 30);
         } finally {
             proxy.stop(0);

@@ -31,16 +31,14 @@ class HttpIntegersTest {
             node.call("POST /v1/ledger/transfers", transfer.formatted("'9007199254740993'"))
                     .assertSuccess();
 
-            node.call("GET /v1/ledger/accounts/9007199254740992")
-                    .assertBody("{'account':'9007199254740992','balance':0}");
-            node.call("GET /v1/ledger/accounts/9007199254740993")
-                    .assertBody("{'account':'9007199254740993','balance':5}");
+            node.call("GET /v1/ledger/accounts/9007199254740992").assertAccount("'9007199254740992'", 0);
+            node.call("GET /v1/ledger/accounts/9007199254740993").assertAccount("'9007199254740993'", 5);
             node.call("POST /v1/ledger/deposits", "{'requestId':'a:0:1:3','account':'1','amount':'5'}")
                     .assertSuccess();
-            node.call("GET /v1/ledger/accounts/1").assertBody("{'account':1,'balance':9007199254740991}");
+            node.call("GET /v1/ledger/accounts/1").assertAccount(1, 9007199254740991L);
             node.call("POST /v1/ledger/deposits", "{'requestId':'a:0:1:4','account':1,'amount':1}")
                     .assertSuccess();
-            node.call("GET /v1/ledger/accounts/1").assertBody("{'account':1,'balance':'9007199254740992'}");
+            node.call("GET /v1/ledger/accounts/1").assertAccount(1, "'9007199254740992'");
         }
     }
 

@@ -50,8 +50,9 @@ class HttpLedgerTest {
             JsonClient otherNode = JsonClient.of(cluster, 2);
             otherNode
                     .call("GET /v1/ledger/accounts/1?settle=a:1:1:2")
-                    .assertBody("{'account':1,'balance':30,'outcome':'committed'}");
-            otherNode.call("GET /v1/ledger/accounts/4").assertBody("{'account':4,'balance':70}");
+                    .assertBody(
+                            "{'account':1,'balance':30,'held':0,'available':30,'overdraftLimit':0,'frozen':false,'outcome':'committed'}");
+            otherNode.call("GET /v1/ledger/accounts/4").assertAccount(4, 70);
             String query = "{'query':'%s'}".formatted(Base64.getEncoder().encodeToString(LedgerQuery.encodeBalance(4)));
             assertThat(LedgerQuery.decodeBalance(
                             Base64.getDecoder().decode(fetchResult(otherNode, "POST /v1/shards/0/query", query))))
@@ -84,7 +85,7 @@ class HttpLedgerTest {
                     "POST /v1/ledger/transfers",
                     transfer,
                     response -> response.body().path("credited").asBoolean(false));
-            node.call("GET /v1/ledger/accounts/4").assertBody("{'account':4,'balance':70}");
+            node.call("GET /v1/ledger/accounts/4").assertAccount(4, 70);
         }
     }
 
@@ -131,7 +132,7 @@ class HttpLedgerTest {
             }
             node.call(path, "{'requests':{}}").assertError(400, "INVALID_REQUEST");
             node.call("POST /v1/append/batch", "{'requests':[]}").assertBody("{'responses':[]}");
-            node.call("GET /v1/ledger/accounts/1").assertBody("{'account':1,'balance':0}");
+            node.call("GET /v1/ledger/accounts/1").assertAccount(1, 0);
 
             Predicate<JsonClient.JsonResponse> isFinal =
                     response -> !response.body().findValuesAsString("status").contains("503");
@@ -156,7 +157,7 @@ class HttpLedgerTest {
                     .assertSuccess();
             assertThat(mixed.findValuesAsString("status")).containsExactly("200", "409", "400");
             assertThat(mixed.at("/responses/0/body/offset").asLong()).isEqualTo(1);
-            node.call("GET /v1/ledger/accounts/1").assertBody("{'account':1,'balance':0}");
+            node.call("GET /v1/ledger/accounts/1").assertAccount(1, 0);
         }
     }
 

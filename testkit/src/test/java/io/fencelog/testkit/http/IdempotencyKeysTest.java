@@ -63,8 +63,8 @@ class IdempotencyKeysTest {
         node.call(DEPOSITS + "/batch", "{'requests':[{'idempotencyKey':'late','account':1,'amount':1}]}")
                 .assertBody(
                         "{'responses':[{'status':200,'body':{'outcome':'never','account':1,'operation':'deposit','idempotencyKey':'late'}}]}");
-        node.call("GET /v1/ledger/accounts/1").assertBody("{'account':1,'balance':70}");
-        node.call("GET /v1/ledger/accounts/4").assertBody("{'account':4,'balance':30}");
+        node.call("GET /v1/ledger/accounts/1").assertAccount(1, 70);
+        node.call("GET /v1/ledger/accounts/4").assertAccount(4, 30);
     }
 
     @Test
@@ -76,7 +76,7 @@ class IdempotencyKeysTest {
         node.withKeys("in-body").call(DEPOSITS, "{'account':104,'amount':1}").assertSuccess();
         node.withKeys("other").call(DEPOSITS, deposit).assertError(400, "INVALID_REQUEST");
 
-        node.call("GET /v1/ledger/accounts/104").assertBody("{'account':104,'balance':1}");
+        node.call("GET /v1/ledger/accounts/104").assertAccount(104, 1);
     }
 
     @Test

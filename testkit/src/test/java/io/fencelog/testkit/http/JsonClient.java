@@ -33,6 +33,12 @@ record JsonClient(HttpClient client, URI baseUri, List<String> idempotencyKeys) 
             return body;
         }
 
+        /** Asserts the whole body of an account without holds or settings. A string argument is a JSON value. */
+        void assertAccount(Object account, Object balance) {
+            assertBody("{'account':%s,'balance':%s,'held':0,'available':%s,'overdraftLimit':0,'frozen':false}"
+                    .formatted(account, balance, balance));
+        }
+
         void assertBody(String expectedJson) {
             assertThat((Object) assertSuccess()).isEqualTo(JSON.readTree(expectedJson.replace('\'', '"')));
         }

@@ -65,8 +65,8 @@ class ReleaseFixtureTest {
     private static void checkContents(JsonClient node) throws InterruptedException {
         checkPayments(node, "early", 2);
         checkPayments(node, "late", 4);
-        node.call("GET /v1/ledger/accounts/1").assertBody("{'account':1,'balance':780}");
-        node.call("GET /v1/ledger/accounts/4").assertBody("{'account':4,'balance':220}");
+        node.call("GET /v1/ledger/accounts/1").assertAccount(1, 780);
+        node.call("GET /v1/ledger/accounts/4").assertAccount(4, 220);
         assertThat(node.call("GET /v1/shards/0/records?from=0").assertSuccess().get("records"))
                 .hasSize(4);
         JsonNode shard = node.call("GET /v1/shards/1").assertSuccess();

@@ -28,7 +28,7 @@ class ReleasedDirectoryTest {
                         .isEqualTo(offset);
             }
             node.call("POST /v1/resolve", "{'requestId':'open:1:1:5'}").assertBody("{'outcome':'never'}");
-            node.call("GET /v1/ledger/accounts/1").assertBody("{'account':1,'balance':150}");
+            node.call("GET /v1/ledger/accounts/1").assertAccount(1, 150);
             node.awaitBalance(4, 85);
             JsonNode shard = node.callUntil(
                             "GET /v1/shards/1",

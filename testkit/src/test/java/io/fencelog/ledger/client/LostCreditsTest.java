@@ -70,6 +70,20 @@ class LostCreditsTest {
         }
     }
 
+    @Test
+    void reportsAMissingCreditThatWasPostedInAnotherCurrency() throws Exception {
+        loseTransfer(0);
+        try (FencelogClient client = connectClient()) {
+            payAmount(client, 300);
+            LedgerAudit.postMissingCredit(client, new LedgerOperation.Credit(1, 2, PAYEE, 20, "JPY"))
+                    .join();
+
+            assertThat(LedgerAudit.run(client).join().violations())
+                    .containsExactly(
+                            "no credit is in transit, but the clearing accounts of currency JPY sum to -20; expected 0");
+        }
+    }
+
     private void loseTransfer(int shard) throws IOException, InterruptedException {
         int nodeId = cluster.awaitLeader(shard);
         Path dataDirectory = cluster.getConfig().getNode(nodeId).dataDirectory();

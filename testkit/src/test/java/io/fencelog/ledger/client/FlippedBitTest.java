@@ -63,7 +63,7 @@ class FlippedBitTest {
         FieldSupport fields = FieldSupport.extraction();
         Node node = fields.fieldValue("driver.node", Node.class, cluster.getService(nodeId));
         return fields.fieldValue(
-                "state.balances",
+                "state.books.unnamed.balances.table",
                 LongTable.class,
                 node.getReplicas().stream()
                         .filter(replica -> replica.getShard() == 1)

@@ -2,6 +2,7 @@ package io.fencelog.ledger.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.fencelog.client.FencelogClient;
 import io.fencelog.client.FencelogTransport;
@@ -12,6 +13,7 @@ import io.fencelog.ledger.CreditDecision;
 import io.fencelog.ledger.CreditMatch;
 import io.fencelog.ledger.LedgerOperation.Credit;
 import io.fencelog.ledger.LedgerStatus;
+import io.fencelog.ledger.Leg;
 import io.fencelog.ledger.MissingCredits;
 import io.fencelog.replica.dataloss.OrphanStatus;
 import io.fencelog.testkit.EmbeddedCluster;
@@ -593,7 +595,7 @@ class RepeatedRecoveryTest {
     @Test
     void matchContinuesAfterATrimPassesItsNextRead() {
         payTransfer("rent", PAYEE, 1250);
-        CreditCalls calls = new ClientCreditCalls(log);
+        CreditCalls calls = new ClientLedgerCalls(log);
         CreditCalls trimmingCalls = (CreditCalls) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {CreditCalls.class}, (proxy, method, arguments) -> {
                     if (method.getName().equals("read")) {
@@ -667,6 +669,92 @@ class RepeatedRecoveryTest {
         assertThatThrownBy(replays.transfer(creditId, PAYER, suspenseAccount, 1250)::join)
                 .hasMessageContaining("is no orphan");
         assertThat(getBalance(PAYER)).isEqualTo(3750);
+    }
+
+    @Test
+    void lostPaymentListsItsOtherLegsForRepair() throws Exception {
+        ledger.deposit("euros", PAYER, 1000, "EUR").join();
+        Copy payerCopy = copyShard(PAYER_SHARD);
+        long localPayee = 3;
+        List<Leg> legs = List.of(new Leg(PAYEE, 900), new Leg(localPayee, 30), new Leg(OTHER_PAYEE, 5));
+        ledger.postCredit(postLegs("order", legs)).join();
+        confirmCopies(payerCopy);
+        KeyedLedgerClient replays = new KeyedLedgerClient(log.withReplays());
+
+        assertThatThrownBy(replays.transfer("order", PAYER, legs, "EUR")::join).hasMessageContaining("HISTORY_LOST");
+        AuditReport report = runAudit();
+        assertThat(report.orphanedCredits())
+                .extracting(OrphanedCredit::legIndex, OrphanedCredit::currency, OrphanedCredit::idempotencyKey)
+                .containsExactly(tuple(0, "EUR", "order"), tuple(2, "EUR", "order"));
+        assertThat(report.missingLegs())
+                .extracting(MissingLeg::idempotencyKey, MissingLeg::legIndex, MissingLeg::disputed)
+                .containsExactly(tuple("order", 1, false));
+        for (int attempt = 0; attempt < 2; attempt++) {
+            for (OrphanedCredit orphan : report.orphanedCredits()) {
+                replays.transfer(
+                                orphan.requestId().toString(),
+                                PAYER,
+                                List.of(new Leg(SUSPENSE_ACCOUNT, orphan.amount())),
+                                "EUR")
+                        .join();
+            }
+            replays.transfer(report.missingLegs().get(0).repairKey(), PAYER, legs.subList(1, 2), "EUR")
+                    .join();
+        }
+        cluster.reconcileKeys();
+        LedgerAudit.acceptLosses(log).join();
+
+        assertThat(List.of(PAYER, PAYEE, localPayee, OTHER_PAYEE))
+                .map(this::getEuroBalance)
+                .containsExactly(65L, 900L, 30L, 5L);
+        assertThat(runAudit().violations()).isEmpty();
+    }
+
+    @Test
+    void legsThatThePayeeLostAreRebuiltFromTheRecord() throws Exception {
+        ledger.deposit("euros", PAYER, 1000, "EUR").join();
+        Copy payeeCopy = copyShard(PAYEE_SHARD);
+        ledger.postCredit(postLegs("order", List.of(new Leg(PAYEE, 7), new Leg(PAYER, 1), new Leg(PAYEE, 7))))
+                .join();
+        waitUntil(
+                "the acknowledgement",
+                () -> log.describeMessages(PAYER_SHARD).join().get(PAYEE_SHARD).acknowledgedCount() == 2);
+
+        restoreCopies(payeeCopy);
+
+        payTransfer("later", OTHER_PAYEE, 1);
+        assertThat(getEuroBalance(PAYEE)).isEqualTo(14);
+        assertThat(runAudit().violations()).isEmpty();
+    }
+
+    @Test
+    void displacedLegsWithEqualAmountsAreEachPaidOnceInTheirCurrency() throws Exception {
+        ledger.deposit("euros", PAYER, 1000, "EUR").join();
+        Copy original =
+                loseUndeliveredTransfers(() -> postLegs("order", List.of(new Leg(PAYEE, 7), new Leg(PAYEE, 7))));
+        payTransfer("other", OTHER_PAYEE, 3);
+
+        restoreCopies(original);
+
+        assertThat(runAudit().unpaidCredits())
+                .containsExactly(
+                        new AuditReport.UnpaidCredit(PAYER_SHARD, 1, PAYEE, 7, "EUR"),
+                        new AuditReport.UnpaidCredit(PAYER_SHARD, 2, PAYEE, 7, "EUR"));
+        assertThat(postMissing(1, PAYEE, 7)).isEqualTo(LedgerStatus.MALFORMED);
+        assertThat(List.of(1L, 1L, 2L))
+                .map(number -> LedgerAudit.postMissingCredit(log, new Credit(PAYER_SHARD, number, PAYEE, 7, "EUR"))
+                        .join())
+                .containsExactly(LedgerStatus.OK, LedgerStatus.ALREADY_CREDITED, LedgerStatus.OK);
+        assertThat(getEuroBalance(PAYEE)).isEqualTo(14);
+    }
+
+    private LedgerOutcome.Posted postLegs(String idempotencyKey, List<Leg> legs) {
+        return (LedgerOutcome.Posted)
+                ledger.transfer(idempotencyKey, PAYER, legs, "EUR").join();
+    }
+
+    private long getEuroBalance(long account) {
+        return ledger.getAccount(account, "EUR").join().balance();
     }
 
     private void createOrphan() throws Exception {

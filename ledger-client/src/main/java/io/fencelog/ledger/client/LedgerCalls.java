@@ -1,0 +1,61 @@
+package io.fencelog.ledger.client;
+
+import io.fencelog.api.ErrorCode;
+import io.fencelog.api.RequestId;
+import io.fencelog.api.Verdict;
+import io.fencelog.ledger.CreditCalls;
+import io.fencelog.protocol.Command;
+import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.MessageReplies;
+import io.fencelog.protocol.PairRanges;
+import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.Request;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** The calls of the audit and of a wait for a credit, which the Java client and a node's HTTP API share. Applications need not implement it. */
+public interface LedgerCalls extends CreditCalls {
+    int getShardCount();
+
+    /** Sends {@code request} to the leader of {@code shard}. A {@link Reply.Failure} fails the future. */
+    CompletableFuture<Reply> call(int shard, Request request);
+
+    /** Returns whether the {@code failure} of a {@link #call} is a refusal with {@code code}. */
+    boolean hasCode(Throwable failure, ErrorCode code);
+
+    /** Returns the generation to which the pair numbers of {@link #awaitDelivery} belong. */
+    long generation();
+
+    /** Returns the check that follows a wait if the source has lost history. It fails unless the awaited transfer has that pair number. */
+    Supplier<CompletableFuture<?>> transferCheck();
+
+    @Override
+    default CompletableFuture<Verdict> awaitDelivery(int sourceShard, int targetShard, long pairNumber) {
+        Request.AwaitDelivery request = new Request.AwaitDelivery(targetShard, pairNumber, generation());
+        return call(sourceShard, request)
+                .thenCompose(reply -> MessageReplies.hasSourceLostHistory(reply)
+                        ? transferCheck().get().thenApply(unused -> reply)
+                        : CompletableFuture.completedFuture(reply))
+                .thenApply(reply -> MessageReplies.decodeVerdict(request, reply));
+    }
+
+    @Override
+    default CompletableFuture<Predicate<RequestId>> fetchLostMessages(int sourceShard, int targetShard) {
+        return describePair(sourceShard, targetShard).thenApply(ranges -> ranges::hasLostMessage);
+    }
+
+    @Override
+    default RequestId getRequestId(int shard, byte[] recordKey, String idempotencyKey) {
+        return KeyId.of(recordKey, idempotencyKey).toRequestId(shard);
+    }
+
+    @Override
+    default CompletableFuture<byte[]> commitChange(int shard, byte[] change) {
+        return call(shard, new Command.ChangeMachine(change)).thenApply(reply -> ((Reply.Value) reply).bytes());
+    }
+
+    default CompletableFuture<PairRanges> describePair(int shard, int otherShard) {
+        return call(shard, new Request.DescribePair(otherShard)).thenApply(PairRanges::decode);
+    }
+}

@@ -1,0 +1,55 @@
+package io.fencelog.server.http;
+
+import io.fencelog.ledger.LedgerOperation;
+import io.fencelog.ledger.Leg;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Parses the operation in the body of a ledger's write. Every method throws {@link IllegalArgumentException} with the invalid field. */
+final class LedgerBodies {
+    private static final List<String> LEG_FIELDS = List.of("creditAccount", "amount");
+
+    private LedgerBodies() {}
+
+    static LedgerOperation parseDeposit(JsonBody body) {
+        return new LedgerOperation.Deposit(body.getLong("account", 0), body.getLong("amount", 1), findCurrency(body));
+    }
+
+    static LedgerOperation parseWithdrawal(JsonBody body) {
+        return new LedgerOperation.Withdrawal(
+                body.getLong("account", 0), body.getLong("amount", 1), findCurrency(body));
+    }
+
+    static LedgerOperation parseTransfer(JsonBody body) {
+        return LedgerOperation.createTransfer(body.getLong("debitAccount", 0), parseLegs(body), findCurrency(body));
+    }
+
+    static LedgerOperation parseSettings(JsonBody body) {
+        return new LedgerOperation.AccountSettings(
+                body.getLong("account", 0),
+                body.hasField("overdraftLimit") ? body.getLong("overdraftLimit", 0) : null,
+                body.hasField("frozen") ? body.isTrue("frozen") : null,
+                findCurrency(body));
+    }
+
+    static @Nullable String findCurrency(JsonBody body) {
+        return body.hasField("currency") ? body.getText("currency") : null;
+    }
+
+    private static List<Leg> parseLegs(JsonBody body) {
+        if (!body.hasField("legs")) {
+            return List.of(parseLeg(body));
+        }
+        if (LEG_FIELDS.stream().anyMatch(body::hasField)) {
+            throw new IllegalArgumentException(
+                    "the field legs replaces creditAccount and amount; expected only one of the two forms");
+        }
+        return body.getObjects("legs", LEG_FIELDS, Leg.MAX_COUNT).stream()
+                .map(LedgerBodies::parseLeg)
+                .toList();
+    }
+
+    private static Leg parseLeg(JsonBody body) {
+        return new Leg(body.getLong("creditAccount", 0), body.getLong("amount", 1));
+    }
+}

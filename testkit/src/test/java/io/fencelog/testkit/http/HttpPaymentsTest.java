@@ -1,0 +1,140 @@
+package io.fencelog.testkit.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencelog.testkit.EmbeddedCluster;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+
+/** Of two shards, the accounts 1 to 3 are on shard 1, and 4 to 7 on shard 0. Each test has its own currency and keys. */
+class HttpPaymentsTest {
+    private static EmbeddedCluster cluster;
+    private static JsonClient node;
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        cluster = EmbeddedCluster.builder().shards(2).stateMachine("ledger").start();
+        node = JsonClient.of(cluster, 1);
+    }
+
+    @AfterAll
+    static void closeCluster() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void paysAllLegsOrNoneAndAuditsTheirCurrency() throws InterruptedException {
+        String payment = "{'debitAccount':1,'currency':'EUR','waitForCredit':true,"
+                + "'legs':[{'creditAccount':4,'amount':%d},{'creditAccount':2,'amount':30}]}";
+        postResult("deposits", "eur-1", "{'account':1,'amount':1000,'currency':'EUR'}");
+
+        assertThat(postResult("transfers", "eur-2", payment.formatted(990))).isEqualTo("insufficient_funds");
+        JsonNode posted = node.withKeys("eur-3")
+                .callUntil(
+                        "POST /v1/ledger/transfers",
+                        payment.formatted(900),
+                        response -> response.body().path("credited").asBoolean(false))
+                .body();
+        assertThat(postResult("withdrawals", "eur-4", "{'account':4,'amount':100,'currency':'EUR'}"))
+                .isEqualTo("ok");
+
+        assertThat(posted.required("pairNumbers").toString()).matches("\\[[1-9][0-9]*,0]");
+        node.withKeys("eur-3")
+                .call("POST /v1/ledger/transfers", payment.formatted(901))
+                .assertError(409, "PAYLOAD_MISMATCH");
+        node.call("GET /v1/ledger/accounts/4?currency=EUR")
+                .assertBody(
+                        "{'account':4,'currency':'EUR','balance':800,'held':0,'available':800,'overdraftLimit':0,'frozen':false}");
+        JsonNode audit = node.call("GET /v1/ledger/audit").assertSuccess();
+        assertThat(audit.required("violations").values()).isEmpty();
+        assertThat(audit.required("currencies").toString())
+                .contains(
+                        "{'currency':'EUR','accountCount':3,'depositedAmount':900,'balanceSum':900,'uncreditedAmount':0}"
+                                .replace('\'', '"'));
+    }
+
+    @Test
+    void settingsAllowAnOverdraftAndFreezeTheAccount() throws InterruptedException {
+        String withdrawal = "{'account':3,'amount':40,'currency':'USD'}";
+        postResult("account-settings", "usd-1", "{'account':3,'overdraftLimit':100,'currency':'USD'}");
+        assertThat(postResult("withdrawals", "usd-2", withdrawal)).isEqualTo("ok");
+        postResult("account-settings", "usd-3", "{'account':3,'frozen':true}");
+
+        assertThat(postResult("withdrawals", "usd-4", withdrawal)).isEqualTo("account_frozen");
+        node.call("GET /v1/ledger/accounts/3?currency=USD")
+                .assertBody(
+                        "{'account':3,'currency':'USD','balance':-40,'held':0,'available':60,'overdraftLimit':100,'frozen':true}");
+    }
+
+    @Test
+    void oneLegIsTheSamePaymentInEitherForm() throws InterruptedException {
+        postResult("transfers", "one-leg", "{'debitAccount':5,'creditAccount':6,'amount':1}");
+
+        assertThat(post("transfers", "one-leg", "{'debitAccount':5,'legs':[{'creditAccount':6,'amount':1}]}")
+                        .assertSuccess()
+                        .required("duplicate")
+                        .asBoolean())
+                .isTrue();
+    }
+
+    @Test
+    void fullBatchHoldsTransfersWithFourLegs() throws InterruptedException {
+        String request =
+                "{'idempotencyKey':'batch-%d','debitAccount':7,'currency':'CHF','memo':'','waitForCredit':false,'legs':["
+                        + repeatLeg(4) + "]}";
+        String requests = IntStream.range(0, 1000).mapToObj(request::formatted).collect(Collectors.joining(","));
+
+        assertThat(node.call("POST /v1/ledger/transfers/batch", "{'requests':[" + requests + "]}")
+                        .assertSuccess()
+                        .required("responses")
+                        .size())
+                .isEqualTo(1000);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            transfers        | {'debitAccount':1,'legs':[]}                                        | legs length=0 is below the minimum of 1
+            transfers        | {'debitAccount':1,'legs':[SEVENTEEN_LEGS]}                          | legs length=17 exceeds the limit of 16
+            transfers        | {'debitAccount':1,'amount':1,'legs':[{'creditAccount':4,'amount':1}]} | legs replaces creditAccount and amount
+            transfers        | {'debitAccount':1,'legs':[{'creditAccount':4,'amount':1,'fee':1}]}  | unknown field "fee"
+            transfers        | {'debitAccount':1,'legs':[{'creditAccount':4,'amount':0}]}          | amount=0 is below the minimum of 1
+            transfers        | {'debitAccount':1,'legs':[{'creditAccount':4,'amount':'9223372036854775807'},{'creditAccount':4,'amount':1}]} | the sum of the amounts of legs exceeds
+            deposits         | {'account':1,'amount':1,'currency':'eur'}                           | currency="eur" is not 3 to 12 capital
+            withdrawals      | {'account':1,'amount':1,'currency':null}                            | currency=null is not a string
+            account-settings | {'account':1}                                                       | expected overdraftLimit, frozen or both
+            account-settings | {'account':1,'overdraftLimit':-1}                                   | overdraftLimit=-1 is below the minimum of 0
+            account-settings | {'account':1,'frozen':'yes'}                                        | is not true or false
+            """)
+    void invalidInputNamesItsCauseAndSettlesNothing(String path, String body, String expectedMessage)
+            throws InterruptedException {
+        JsonNode error = post(path, "invalid", body.replace("SEVENTEEN_LEGS", repeatLeg(17)))
+                .assertError(400, "INVALID_REQUEST");
+
+        assertThat(error.required("message").asString()).contains(expectedMessage);
+        node.call("GET /v1/ledger/accounts/1/postings/invalid").assertError(404, "NOT_FOUND");
+    }
+
+    private static String repeatLeg(int legCount) {
+        return String.join(",", Collections.nCopies(legCount, "{'creditAccount':4,'amount':1}"));
+    }
+
+    private static JsonClient.JsonResponse post(String path, String idempotencyKey, String body)
+            throws InterruptedException {
+        return node.withKeys(idempotencyKey).call("POST /v1/ledger/" + path, body);
+    }
+
+    private static String postResult(String path, String idempotencyKey, String body) throws InterruptedException {
+        return post(path, idempotencyKey, body)
+                .assertSuccess()
+                .required("result")
+                .asString();
+    }
+}
