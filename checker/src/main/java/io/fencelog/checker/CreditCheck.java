@@ -8,12 +8,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
 /**
- * Checks that each posted cross-shard transfer is credited once, to its payee, with its amount. It keeps four bytes per
+ * Checks that each posted cross-shard transfer is credited once, to its payee, with its amount and currency. It keeps four bytes per
  * transfer and per retained credit. Shards may be added concurrently.
  */
 final class CreditCheck {
     private final List<ShardCredits> shards;
     private final Violations violations;
+    private final BalanceKeys keys = new BalanceKeys();
     /** The shards for which the history holds every transfer from its start until the end of all shards' logs. */
     private final Set<Integer> completeShards = ConcurrentHashMap.newKeySet();
 
@@ -26,6 +27,10 @@ final class CreditCheck {
 
     int getShardCount() {
         return shards.size();
+    }
+
+    BalanceKeys getKeys() {
+        return keys;
     }
 
     ShardCredits getShard(int shard) {
@@ -43,8 +48,9 @@ final class CreditCheck {
             RequestState request = log.findRequest(offset);
             if (request != null && request.isCredit()) {
                 Operation credit = request.getOperation();
-                if (target.getPair((int) credit.counterparty()).addCredit(credit)) {
-                    target.addOwedAmount(credit.account(), -credit.amount());
+                long payeeKey = keys.getKey(credit.account(), credit.details().currency());
+                if (target.getPair((int) credit.counterparty()).addCredit(credit, payeeKey)) {
+                    target.addOwedAmount(payeeKey, -credit.amount());
                 }
             }
         }
@@ -59,11 +65,11 @@ final class CreditCheck {
         return Math.max(0, Math.min(unobservedCount, availableCount));
     }
 
-    void addTransfer(RequestState request, Operation transfer, int targetShard, long pairNumber) {
+    void addTransfer(RequestState request, long payeeKey, long amount, int targetShard, long pairNumber) {
         ShardCredits target = shards.get(targetShard);
         PairCredits pair = target.getPair(request.session.shard());
-        if (pair.addTransfer(pairNumber, transfer)) {
-            target.addOwedAmount(transfer.counterparty(), transfer.amount());
+        if (pair.addTransfer(pairNumber, payeeKey, amount)) {
+            target.addOwedAmount(payeeKey, amount);
         } else if (request.written && pair.isRecorded()) {
             violations.add(
                     Promise.LEDGER,
@@ -74,9 +80,9 @@ final class CreditCheck {
         }
     }
 
-    void addTransferWithoutResult(int sourceShard, int targetShard, long creditAccount) {
+    void addTransferWithoutResult(int sourceShard, int targetShard, long payeeKey) {
         shards.get(targetShard).getPair(sourceShard).addTransferWithoutResult();
-        shards.get(targetShard).addUncertainPayee(creditAccount);
+        shards.get(targetShard).addUncertainPayee(payeeKey);
     }
 
     long countCredits() {
@@ -90,7 +96,7 @@ final class CreditCheck {
                     for (int source = 0; source < shards.size(); source++) {
                         target.getPair(source).checkObservedCredits(completeShards.contains(source), violations);
                     }
-                    return target.checkOwedAmounts(violations);
+                    return target.checkOwedAmounts(keys, violations);
                 })
                 .sum();
     }

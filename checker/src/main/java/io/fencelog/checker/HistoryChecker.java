@@ -138,6 +138,7 @@ public final class HistoryChecker {
                 shard,
                 Event.FinalBalance.class,
                 balance -> readCheck.setTrimmedAmount(balance.account(), model.checkFinalBalance(balance))));
+        balanceCount.addAndGet(history.readEach(shard, Event.FinalCurrencyBalance.class, model::checkFinalBalance));
         readCheck.checkReads(violations);
         checkedBalanceCount.addAndGet(model.getCheckedBalanceCount());
 

@@ -6,7 +6,12 @@ import io.fencelog.checker.history.Event;
 import io.fencelog.checker.history.HistoryFileReader;
 import io.fencelog.checker.history.Operation;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32;
@@ -18,8 +23,8 @@ import org.agrona.collections.Long2LongHashMap;
  * {@link ShardCredits} checks.
  */
 final class LedgerModel {
-    /** No balance or pair number is negative. */
-    static final long UNKNOWN = -1;
+    /** Below every balance and pair number. */
+    static final long UNKNOWN = Long.MIN_VALUE;
 
     private final int shard;
     private final int shardCount;
@@ -27,7 +32,12 @@ final class LedgerModel {
     private final CreditCheck credits;
     private final long trimmedCreditCount;
     private final Violations violations;
+    private final BalanceKeys keys;
+    private final AccountSettings settings = new AccountSettings();
+
+    /** By {@link BalanceKeys}. */
     private final Long2LongHashMap balances = new Long2LongHashMap(UNKNOWN);
+
     private final long[] nextSentNumbers;
     private final long[] nextCreditNumbers;
     private long checkedBalanceCount;
@@ -42,6 +52,7 @@ final class LedgerModel {
         shardCount = credits.getShardCount();
         this.log = log;
         this.credits = credits;
+        keys = credits.getKeys();
         trimmedCreditCount = credits.addCredits(log);
         this.violations = violations;
         nextSentNumbers = new long[shardCount];
@@ -54,13 +65,14 @@ final class LedgerModel {
         if (log.countUnexplainedOffsets() > trimmedCreditCount) {
             return;
         }
-        history.readEach(shard, Event.InitialBalance.class, initial -> {
-            if (initial.balance() < 0) {
-                violations.add(Promise.LEDGER, "a balance is negative", initial);
-            } else {
-                balances.put(initial.account(), initial.balance());
-            }
-        });
+        history.readEach(
+                shard,
+                Event.InitialBalance.class,
+                initial -> loadBalance(initial.account(), initial.balance(), initial));
+        history.readEach(
+                shard,
+                Event.InitialCurrencyBalance.class,
+                initial -> loadBalance(keys.getKey(initial.account(), initial.currency()), initial.balance(), initial));
         log.getRequestsWithoutOffset().forEach(this::invalidateBalances);
         invalidateBalances(log.getStart().fromOffset(), log.getStart().toOffset());
     }
@@ -76,8 +88,8 @@ final class LedgerModel {
     void replayLog(BalanceListener listener) {
         for (RequestState request : log.getRequestsWithoutOffset()) {
             Operation operation = request.getOperation();
-            if (operation.kind() == Operation.Kind.TRANSFER) {
-                credits.addTransferWithoutResult(shard, getShard(operation.counterparty()), operation.counterparty());
+            for (Operation.Leg leg : operation.getLegs()) {
+                credits.addTransferWithoutResult(shard, getShard(leg.account()), getKey(leg.account(), operation));
             }
         }
         if (log.getUnobservedCount() > 0) {
@@ -97,13 +109,14 @@ final class LedgerModel {
             if (!expected.equals(actual)) {
                 violations.add(
                         Promise.LEDGER,
-                        "expected result=" + expected.result() + " pairNumber=" + expected.pairNumber(),
+                        "expected result=" + expected.result() + " pairNumber=" + expected.pairNumber()
+                                + (expected.pairNumbers().size() > 1 ? " of " + expected.pairNumbers() : ""),
                         request);
             }
             if (expected.result() == Result.OK) {
                 postOperation(request, operation, expected, listener);
             } else if (request.isCredit()) {
-                balances.remove(operation.account()); // A later debit pays a held credit.
+                balances.remove(getKey(operation)); // A later debit pays a held credit.
             }
             if (request.isCredit()) {
                 nextCreditNumbers[(int) operation.counterparty()] = operation.pairNumber() + 1;
@@ -114,23 +127,39 @@ final class LedgerModel {
 
     /** Returns the part of the balance that trimmed credits must explain, or {@link #UNKNOWN}. */
     long checkFinalBalance(Event.FinalBalance actual) {
-        long expected = balances.get(actual.account());
-        if (expected == UNKNOWN) {
-            return UNKNOWN;
-        }
-        if (hasTrimmedCredits()) {
-            credits.getShard(shard).addUnobservedAmount(actual.account(), actual.balance() - expected);
-            return Math.max(0, actual.balance() - expected);
-        }
-        checkedBalanceCount++;
-        if (expected != actual.balance()) {
-            violations.add(Promise.LEDGER, "expected final balance=" + expected, actual);
-        }
-        return 0;
+        return checkFinalBalance(actual.account(), actual.balance(), actual);
+    }
+
+    void checkFinalBalance(Event.FinalCurrencyBalance actual) {
+        checkFinalBalance(keys.getKey(actual.account(), actual.currency()), actual.balance(), actual);
     }
 
     boolean hasTrimmedCredits() {
         return trimmedCreditCount > 0;
+    }
+
+    private void loadBalance(long key, long balance, Event source) {
+        if (balance < 0) {
+            violations.add(Promise.LEDGER, "a balance is negative", source);
+        } else {
+            balances.put(key, balance);
+        }
+    }
+
+    private long checkFinalBalance(long key, long actual, Event source) {
+        long expected = balances.get(key);
+        if (expected == UNKNOWN) {
+            return UNKNOWN;
+        }
+        if (hasTrimmedCredits()) {
+            credits.getShard(shard).addUnobservedAmount(key, actual - expected);
+            return Math.max(0, actual - expected);
+        }
+        checkedBalanceCount++;
+        if (expected != actual) {
+            violations.add(Promise.LEDGER, "expected final balance=" + expected, source);
+        }
+        return 0;
     }
 
     private Answer computeAnswer(Operation operation, Answer actual) {
@@ -138,7 +167,10 @@ final class LedgerModel {
             return Answer.of(actual.offset(), Result.WRONG_SHARD, 0);
         }
         return switch (operation.kind()) {
-            case DEPOSIT -> Answer.of(actual.offset(), computeAddResult(operation.account(), operation, actual), 0);
+            case DEPOSIT ->
+                Answer.of(actual.offset(), computeAddResult(getKey(operation), operation.amount(), actual), 0);
+            case WITHDRAWAL -> Answer.of(actual.offset(), computeDebitResult(operation, actual), 0);
+            case SETTINGS -> Answer.of(actual.offset(), Result.OK, 0);
             case TRANSFER -> computeTransferAnswer(operation, actual);
             case CREDIT -> computeCreditAnswer(operation, actual);
             case CLIENT_CREDIT ->
@@ -147,24 +179,49 @@ final class LedgerModel {
         };
     }
 
+    private Result computeDebitResult(Operation debit, Answer actual) {
+        long key = getKey(debit);
+        long balance = balances.get(key);
+        boolean isKnown = balance != UNKNOWN && settings.isKnown(debit.account());
+        if (isKnown ? settings.isFrozen(debit.account(), key) : actual.result() == Result.ACCOUNT_FROZEN) {
+            return Result.ACCOUNT_FROZEN;
+        }
+        boolean wasRefused = actual.result() == Result.INSUFFICIENT_FUNDS;
+        boolean lacksFunds = isKnown ? balance < debit.amount() - settings.getOverdraftLimit(key) : wasRefused;
+        if (hasTrimmedCredits() && lacksFunds && !wasRefused) {
+            balances.remove(key); // Trimmed credits may have funded the debit.
+            return Result.OK;
+        }
+        return lacksFunds ? Result.INSUFFICIENT_FUNDS : Result.OK;
+    }
+
     private Answer computeTransferAnswer(Operation transfer, Answer actual) {
-        long balance = balances.get(transfer.account());
-        if (hasTrimmedCredits() && balance < transfer.amount() && actual.result() != Result.INSUFFICIENT_FUNDS) {
-            balances.remove(transfer.account()); // Trimmed credits may have funded the transfer.
-            balance = UNKNOWN;
+        Result result = computeDebitResult(transfer, actual);
+        List<Operation.Leg> legs = transfer.getLegs();
+        List<Long> pairNumbers = new ArrayList<>();
+        Map<Integer, Long> nextNumbers = new HashMap<>();
+        for (int index = 0; index < legs.size() && result == Result.OK; index++) {
+            long payee = legs.get(index).account();
+            int targetShard = getShard(payee);
+            if (targetShard != shard) {
+                long number = nextNumbers.getOrDefault(targetShard, nextSentNumbers[targetShard]);
+                if (number == UNKNOWN) {
+                    number = actual.pairNumbers().size() > pairNumbers.size()
+                            ? actual.pairNumbers().get(pairNumbers.size())
+                            : 1;
+                }
+                pairNumbers.add(number);
+                nextNumbers.put(targetShard, number + 1);
+            } else if (payee != transfer.account()) {
+                long amount = legs.stream()
+                        .filter(leg -> leg.account() == payee)
+                        .mapToLong(Operation.Leg::amount)
+                        .sum();
+                result = computeAddResult(getKey(payee, transfer), amount, actual);
+            }
         }
-        if (balance == UNKNOWN ? actual.result() == Result.INSUFFICIENT_FUNDS : balance < transfer.amount()) {
-            return Answer.of(actual.offset(), Result.INSUFFICIENT_FUNDS, 0);
-        }
-        int targetShard = getShard(transfer.counterparty());
-        if (targetShard != shard) {
-            long number = nextSentNumbers[targetShard];
-            return Answer.of(actual.offset(), Result.OK, number == UNKNOWN ? Math.max(1, actual.pairNumber()) : number);
-        }
-        Result result = transfer.account() == transfer.counterparty()
-                ? Result.OK
-                : computeAddResult(transfer.counterparty(), transfer, actual);
-        return Answer.of(actual.offset(), result, 0);
+        return new Answer(
+                Answer.State.COMMITTED, actual.offset(), result, result == Result.OK ? pairNumbers : List.of());
     }
 
     private Answer computeCreditAnswer(Operation credit, Answer actual) {
@@ -175,38 +232,48 @@ final class LedgerModel {
         if (nextNumber != UNKNOWN && credit.pairNumber() > nextNumber) {
             return Answer.of(actual.offset(), Result.CREDIT_OUT_OF_ORDER, nextNumber);
         }
-        return Answer.of(actual.offset(), computeAddResult(credit.account(), credit, actual), 0);
+        return Answer.of(actual.offset(), computeAddResult(getKey(credit), credit.amount(), actual), 0);
     }
 
-    private Result computeAddResult(long account, Operation operation, Answer actual) {
-        long balance = balances.get(account);
-        boolean overflows =
-                balance == UNKNOWN ? actual.result() == Result.OVERFLOW : balance > Long.MAX_VALUE - operation.amount();
+    private Result computeAddResult(long key, long amount, Answer actual) {
+        long balance = balances.get(key);
+        boolean overflows = balance == UNKNOWN ? actual.result() == Result.OVERFLOW : balance > Long.MAX_VALUE - amount;
         return overflows ? Result.OVERFLOW : Result.OK;
     }
 
     private void postOperation(RequestState request, Operation operation, Answer answer, BalanceListener listener) {
-        if (operation.kind() != Operation.Kind.TRANSFER) {
-            addAmount(operation.account(), operation.amount(), answer.offset(), listener);
-
-            return;
-        }
-        int targetShard = getShard(operation.counterparty());
-        if (targetShard != shard) {
-            addAmount(operation.account(), -operation.amount(), answer.offset(), listener);
-            nextSentNumbers[targetShard] = answer.pairNumber() + 1;
-            credits.addTransfer(request, operation, targetShard, answer.pairNumber());
-        } else if (operation.account() != operation.counterparty()) {
-            addAmount(operation.account(), -operation.amount(), answer.offset(), listener);
-            addAmount(operation.counterparty(), operation.amount(), answer.offset(), listener);
+        switch (operation.kind()) {
+            case TRANSFER -> postLegs(request, operation, answer, listener);
+            case SETTINGS -> settings.applyChange(getKey(operation), operation);
+            case WITHDRAWAL -> addAmount(getKey(operation), -operation.amount(), answer.offset(), listener);
+            default -> addAmount(getKey(operation), operation.amount(), answer.offset(), listener);
         }
     }
 
-    private void addAmount(long account, long amount, long offset, BalanceListener listener) {
-        long balance = balances.get(account);
+    /** Reports each balance once, because no read can see a part of the legs. */
+    private void postLegs(RequestState request, Operation transfer, Answer answer, BalanceListener listener) {
+        Map<Long, Long> changes = new HashMap<>();
+        Iterator<Long> pairNumbers = answer.pairNumbers().iterator();
+        changes.put(getKey(transfer), -transfer.amount());
+        for (Operation.Leg leg : transfer.getLegs()) {
+            long payeeKey = getKey(leg.account(), transfer);
+            int targetShard = getShard(leg.account());
+            if (targetShard == shard) {
+                changes.merge(payeeKey, leg.amount(), Long::sum);
+            } else {
+                long pairNumber = pairNumbers.next();
+                nextSentNumbers[targetShard] = pairNumber + 1;
+                credits.addTransfer(request, payeeKey, leg.amount(), targetShard, pairNumber);
+            }
+        }
+        changes.forEach((key, change) -> addAmount(key, change, answer.offset(), listener));
+    }
+
+    private void addAmount(long key, long amount, long offset, BalanceListener listener) {
+        long balance = balances.get(key);
         if (balance != UNKNOWN) {
-            balances.put(account, balance + amount);
-            listener.onBalance(account, offset, balance + amount);
+            balances.put(key, balance + amount);
+            listener.onBalance(key, offset, balance + amount);
         }
     }
 
@@ -219,10 +286,19 @@ final class LedgerModel {
 
     private void invalidateBalances(RequestState request) {
         Operation operation = request.getOperation();
-        balances.remove(operation.account());
-        if (operation.kind() == Operation.Kind.TRANSFER) {
-            balances.remove(operation.counterparty());
+        balances.remove(getKey(operation));
+        operation.getLegs().forEach(leg -> balances.remove(getKey(leg.account(), operation)));
+        if (operation.kind() == Operation.Kind.SETTINGS) {
+            settings.invalidateAccount(operation.account());
         }
+    }
+
+    private long getKey(Operation operation) {
+        return getKey(operation.account(), operation);
+    }
+
+    private long getKey(long account, Operation operation) {
+        return keys.getKey(account, operation.details().currency());
     }
 
     private void resetPairNumbers(long nextNumber) {

@@ -3,7 +3,8 @@ package io.fencelog.checker;
 import io.fencelog.checker.history.Event;
 import io.fencelog.checker.history.Operation;
 
-/** The transfers from one shard to another, and their credits. The source's thread adds the former, and the target's the latter. */
+/** The transfers from one shard to another, and their credits. The source's thread adds the former, and the target's the latter.
+ * Each leg counts as a transfer, and {@link BalanceKeys} names its payee. */
 final class PairCredits {
     private final Event.CreditRange range;
     private final NumberedHashes transfers = new NumberedHashes();
@@ -28,8 +29,8 @@ final class PairCredits {
     }
 
     /** Returns whether the transfer was credited during the history. */
-    boolean addTransfer(long pairNumber, Operation transfer) {
-        transfers.add(pairNumber, transfer.counterparty(), transfer.amount());
+    boolean addTransfer(long pairNumber, long payeeKey, long amount) {
+        transfers.add(pairNumber, payeeKey, amount);
         transferCount += isInRange(pairNumber) ? 1 : 0;
         return isInRange(pairNumber);
     }
@@ -39,8 +40,8 @@ final class PairCredits {
     }
 
     /** Returns whether the credit is within the recorded range. */
-    boolean addCredit(Operation credit) {
-        credits.add(credit.pairNumber(), credit.account(), credit.amount());
+    boolean addCredit(Operation credit, long payeeKey) {
+        credits.add(credit.pairNumber(), payeeKey, credit.amount());
         creditCount += isInRange(credit.pairNumber()) ? 1 : 0;
         return isInRange(credit.pairNumber());
     }

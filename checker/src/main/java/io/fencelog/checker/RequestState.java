@@ -3,6 +3,8 @@ package io.fencelog.checker;
 import io.fencelog.checker.history.Answer;
 import io.fencelog.checker.history.Operation;
 import io.fencelog.checker.history.RequestKey;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Everything that the history says about one request ID, in one flat object because a shard can have tens of millions. */
 final class RequestState {
@@ -26,7 +28,10 @@ final class RequestState {
     Answer.State state = Answer.State.UNKNOWN;
     long offset = Answer.NO_OFFSET;
     Answer.Result result = Answer.Result.NONE;
-    long resultPairNumber;
+    private long resultPairNumber;
+
+    /** Null unless the result has several. */
+    private @Nullable List<Long> resultPairNumbers;
 
     private Operation.Kind kind = Operation.Kind.MALFORMED;
     private long account;
@@ -34,6 +39,7 @@ final class RequestState {
     private long amount;
     private long pairNumber;
     private int checksum;
+    private Operation.Details details = Operation.Details.NONE;
 
     RequestState(Session session, long sequence) {
         this.session = session;
@@ -51,7 +57,7 @@ final class RequestState {
     }
 
     Operation getOperation() {
-        return new Operation(kind, account, counterparty, amount, pairNumber, checksum);
+        return new Operation(kind, account, counterparty, amount, pairNumber, checksum, details);
     }
 
     void setOperation(Operation operation) {
@@ -61,10 +67,12 @@ final class RequestState {
         amount = operation.amount();
         pairNumber = operation.pairNumber();
         checksum = operation.checksum();
+        details = operation.details();
     }
 
     Answer getAnswer() {
-        return new Answer(state, offset, result, resultPairNumber);
+        List<Long> singleNumber = resultPairNumber == 0 ? List.of() : List.of(resultPairNumber);
+        return new Answer(state, offset, result, resultPairNumbers == null ? singleNumber : resultPairNumbers);
     }
 
     void setAnswer(Answer answer) {
@@ -72,6 +80,7 @@ final class RequestState {
         offset = answer.offset();
         result = answer.result();
         resultPairNumber = answer.pairNumber();
+        resultPairNumbers = answer.pairNumbers().size() > 1 ? answer.pairNumbers() : null;
     }
 
     RequestKey getKey() {

@@ -12,6 +12,7 @@ import org.agrona.collections.LongHashSet;
 /**
  * The credits that one shard is owed. Those in its final log are compared with their transfers one by one. For the trimmed
  * ones, each payee's final balance must exceed what the observed records explain by exactly the sum of their transfers.
+ * An account is one of {@link BalanceKeys}.
  */
 final class ShardCredits {
     private final int shard;
@@ -66,7 +67,7 @@ final class ShardCredits {
     }
 
     /** Runs after every shard was replayed, and returns how many accounts of {@link #addUnobservedAmount} it checked. */
-    long checkOwedAmounts(Violations violations) {
+    long checkOwedAmounts(BalanceKeys keys, Violations violations) {
         if (!Stream.of(pairs).allMatch(PairCredits::hasAllTransfers)) {
             return 0;
         }
@@ -76,8 +77,8 @@ final class ShardCredits {
             if (owedAmount != 0) {
                 violations.add(
                         Promise.LEDGER,
-                        "the final balance of account=%d on shard=%d differs by %d from the sum of its transfers"
-                                .formatted(account, shard, -owedAmount));
+                        "the final balance of %s on shard=%d differs by %d from the sum of its transfers"
+                                .formatted(keys.describeKey(account), shard, -owedAmount));
             }
         });
         return comparedAccounts.size();

@@ -58,7 +58,11 @@ final class TestHistory {
 
     /** Appends a record to the final log of its shard, and returns the matching answer. */
     Answer appendRecord(RequestKey key, Operation operation, Result result, long pairNumber) {
-        Answer answer = Answer.of(endOffsets[key.shard()]++, result, pairNumber);
+        return appendRecord(key, operation, result, pairNumber == 0 ? List.of() : List.of(pairNumber));
+    }
+
+    Answer appendRecord(RequestKey key, Operation operation, Result result, List<Long> pairNumbers) {
+        Answer answer = new Answer(Answer.State.COMMITTED, endOffsets[key.shard()]++, result, pairNumbers);
         addEvents(new Event.Logged(key, operation, answer));
         return answer;
     }

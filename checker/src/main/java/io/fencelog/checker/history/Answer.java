@@ -1,20 +1,27 @@
 package io.fencelog.checker.history;
 
+import java.util.List;
+
 /**
  * What a reply or the log says about a request.
  *
  * @param offset {@link #NO_OFFSET} unless the request is committed and its details are retained
- * @param pairNumber the number in the ledger's result, or 0
+ * @param pairNumbers the numbers in the ledger's result that are not 0
  */
-public record Answer(State state, long offset, Result result, long pairNumber) {
+public record Answer(State state, long offset, Result result, List<Long> pairNumbers) {
     public static final long NO_OFFSET = -1;
-    public static final Answer UNKNOWN = new Answer(State.UNKNOWN, NO_OFFSET, Result.NONE, 0);
-    public static final Answer NEVER = new Answer(State.NEVER, NO_OFFSET, Result.NONE, 0);
-    public static final Answer DETAILS_TRIMMED = new Answer(State.COMMITTED, NO_OFFSET, Result.NONE, 0);
+    public static final Answer UNKNOWN = new Answer(State.UNKNOWN, NO_OFFSET, Result.NONE, List.of());
+    public static final Answer NEVER = new Answer(State.NEVER, NO_OFFSET, Result.NONE, List.of());
+    public static final Answer DETAILS_TRIMMED = new Answer(State.COMMITTED, NO_OFFSET, Result.NONE, List.of());
 
-    /** Returns the answer for a committed request with details. */
+    /** Returns the answer for a committed request with details, and with no number if {@code pairNumber} is 0. */
     public static Answer of(long offset, Result result, long pairNumber) {
-        return new Answer(State.COMMITTED, offset, result, pairNumber);
+        return new Answer(State.COMMITTED, offset, result, pairNumber == 0 ? List.of() : List.of(pairNumber));
+    }
+
+    /** Returns the first of {@code pairNumbers}, or 0. */
+    public long pairNumber() {
+        return pairNumbers.isEmpty() ? 0 : pairNumbers.get(0);
     }
 
     /** The two verdicts, and the absence of one. */
@@ -33,6 +40,7 @@ public record Answer(State state, long offset, Result result, long pairNumber) {
         MALFORMED,
         WRONG_SHARD,
         ALREADY_CREDITED,
-        CREDIT_OUT_OF_ORDER
+        CREDIT_OUT_OF_ORDER,
+        ACCOUNT_FROZEN
     }
 }

@@ -50,11 +50,17 @@ public sealed interface Event {
     /** A record of the final log. */
     record Logged(RequestKey request, Operation operation, Answer answer) implements RequestEvent {}
 
-    /** A balance before the first write. An account without one is not checked. */
+    /** A balance before the first write, of an account without settings. An account without one is not checked. */
     record InitialBalance(int shard, long account, long balance) implements Event {}
 
     /** A balance after the last write. */
     record FinalBalance(int shard, long account, long balance) implements Event {}
+
+    /** As {@link InitialBalance}, in a named currency. */
+    record InitialCurrencyBalance(int shard, long account, String currency, long balance) implements Event {}
+
+    /** As {@link FinalBalance}, in a named currency. */
+    record FinalCurrencyBalance(int shard, long account, String currency, long balance) implements Event {}
 
     /** The voters of a shard, and its end offset before and after the initial balances were read. */
     record ShardStart(int shard, List<Integer> nodeIds, long fromOffset, long toOffset) implements Event {}

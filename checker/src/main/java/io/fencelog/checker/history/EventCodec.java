@@ -113,7 +113,21 @@ record EventCodec<E extends Event>(
             new EventCodec<>(
                     Event.AuditViolation.class,
                     (event, out) -> out.put(event.message()),
-                    in -> new Event.AuditViolation(in.getText())));
+                    in -> new Event.AuditViolation(in.getText())),
+            new EventCodec<>(
+                    Event.InitialCurrencyBalance.class,
+                    (event, out) -> out.put(event.shard())
+                            .put(event.account())
+                            .put(event.currency())
+                            .put(event.balance()),
+                    in -> new Event.InitialCurrencyBalance(in.getInt(), in.getLong(), in.getText(), in.getLong())),
+            new EventCodec<>(
+                    Event.FinalCurrencyBalance.class,
+                    (event, out) -> out.put(event.shard())
+                            .put(event.account())
+                            .put(event.currency())
+                            .put(event.balance()),
+                    in -> new Event.FinalCurrencyBalance(in.getInt(), in.getLong(), in.getText(), in.getLong())));
 
     static int getTypeCode(Class<? extends Event> type) {
         int code = 0;

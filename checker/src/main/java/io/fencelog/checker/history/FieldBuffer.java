@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Encodes the fields of events. A number is a zigzag LEB128 varint; an enum constant is its declaration index. */
 final class FieldBuffer {
@@ -11,6 +12,9 @@ final class FieldBuffer {
     private static final List<Answer.State> STATES = List.of(Answer.State.values());
     private static final List<Answer.Result> RESULTS = List.of(Answer.Result.values());
     private static final List<FaultEffect> EFFECTS = List.of(FaultEffect.values());
+
+    /** Set beside the kind of an operation whose details follow its other fields. */
+    private static final int DETAILS_FLAG = 1 << 5;
 
     private final ByteBuffer bytes;
 
@@ -58,13 +62,30 @@ final class FieldBuffer {
     }
 
     FieldBuffer put(Operation operation) {
-        put(KINDS.indexOf(operation.kind())).put(operation.account()).put(operation.counterparty());
-        return put(operation.amount()).put(operation.pairNumber()).put(operation.checksum());
+        Operation.Details details = operation.details();
+        boolean hasDetails = !details.equals(Operation.Details.NONE);
+        put(KINDS.indexOf(operation.kind()) | (hasDetails ? DETAILS_FLAG : 0))
+                .put(operation.account())
+                .put(operation.counterparty());
+        put(operation.amount()).put(operation.pairNumber()).put(operation.checksum());
+        if (hasDetails) {
+            put(details.currency()).put(details.legs().size());
+            details.legs().forEach(leg -> put(leg.account()).put(leg.amount()));
+        }
+        return this;
     }
 
     FieldBuffer put(Answer answer) {
         put(STATES.indexOf(answer.state())).put(answer.offset());
-        return put(RESULTS.indexOf(answer.result())).put(answer.pairNumber());
+        put(RESULTS.indexOf(answer.result()));
+        List<Long> numbers = answer.pairNumbers();
+        if (numbers.size() <= 1) {
+            return put(answer.pairNumber());
+        }
+        // No pair number is negative, so a negated count introduces several.
+        put(-numbers.size());
+        numbers.forEach(this::put);
+        return this;
     }
 
     long getLong() {
@@ -105,10 +126,36 @@ final class FieldBuffer {
     }
 
     Operation getOperation() {
-        return new Operation(KINDS.get(getInt()), getLong(), getLong(), getLong(), getLong(), getInt());
+        int kindAndFlag = getInt();
+        return new Operation(
+                KINDS.get(kindAndFlag & ~DETAILS_FLAG),
+                getLong(),
+                getLong(),
+                getLong(),
+                getLong(),
+                getInt(),
+                (kindAndFlag & DETAILS_FLAG) == 0 ? Operation.Details.NONE : getDetails());
+    }
+
+    private Operation.Details getDetails() {
+        return new Operation.Details(
+                getText(),
+                IntStream.range(0, getInt())
+                        .mapToObj(index -> new Operation.Leg(getLong(), getLong()))
+                        .toList());
     }
 
     Answer getAnswer() {
-        return new Answer(STATES.get(getInt()), getLong(), RESULTS.get(getInt()), getLong());
+        return new Answer(STATES.get(getInt()), getLong(), RESULTS.get(getInt()), getPairNumbers());
+    }
+
+    private List<Long> getPairNumbers() {
+        long numberOrCount = getLong();
+        if (numberOrCount < 0) {
+            return LongStream.range(0, -numberOrCount)
+                    .mapToObj(index -> getLong())
+                    .toList();
+        }
+        return numberOrCount == 0 ? List.of() : List.of(numberOrCount);
     }
 }

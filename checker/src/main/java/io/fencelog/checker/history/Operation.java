@@ -1,14 +1,33 @@
 package io.fencelog.checker.history;
 
+import java.util.List;
+
 /**
  * The contents of a ledger record.
  *
- * @param account the debited account of a transfer, otherwise the credited account
- * @param counterparty the credited account of a transfer, or the source shard of a credit
+ * @param account the account whose shard has the record
+ * @param counterparty the first credited account of a transfer, the source shard of a credit, or 1 to freeze and 0 to unfreeze
+ * @param amount the total, or an overdraft limit
  * @param pairNumber the number that a credit carries, otherwise 0
  * @param checksum of the record's key and whole payload
  */
-public record Operation(Kind kind, long account, long counterparty, long amount, long pairNumber, int checksum) {
+public record Operation(
+        Kind kind, long account, long counterparty, long amount, long pairNumber, int checksum, Details details) {
+    /** In place of a setting that keeps its value. */
+    public static final long UNCHANGED = -1;
+
+    /** Creates an operation with at most one leg in the unnamed currency. */
+    public Operation(Kind kind, long account, long counterparty, long amount, long pairNumber, int checksum) {
+        this(kind, account, counterparty, amount, pairNumber, checksum, Details.NONE);
+    }
+
+    /** Returns the legs of a transfer, and none for any other kind. */
+    public List<Leg> getLegs() {
+        return kind == Kind.TRANSFER && details.legs().isEmpty()
+                ? List.of(new Leg(counterparty, amount))
+                : details.legs();
+    }
+
     /** The ledger's operations, and a payload that is none of them. */
     public enum Kind {
         DEPOSIT,
@@ -17,6 +36,21 @@ public record Operation(Kind kind, long account, long counterparty, long amount,
         CREDIT,
         MALFORMED,
         /** A credit that a client appended, which must move no money. */
-        CLIENT_CREDIT
+        CLIENT_CREDIT,
+        WITHDRAWAL,
+        SETTINGS
+    }
+
+    /** One payee of a transfer. */
+    public record Leg(long account, long amount) {}
+
+    /**
+     * What most operations lack.
+     *
+     * @param currency empty for the unnamed one
+     * @param legs empty unless there are several
+     */
+    public record Details(String currency, List<Leg> legs) {
+        public static final Details NONE = new Details("", List.of());
     }
 }

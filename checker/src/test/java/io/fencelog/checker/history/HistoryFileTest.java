@@ -35,7 +35,20 @@ class HistoryFileTest {
                 new Event.NodeRead(1, 2, 3, 4, true),
                 new Event.Delivery(key, 1, 2, 3, -4),
                 new Event.SubscriptionEnd(1, 2, 3),
-                new Event.Logged(key, operation, answer),
+                new Event.Logged(
+                        key,
+                        new Operation(
+                                Operation.Kind.TRANSFER,
+                                1,
+                                2,
+                                7,
+                                0,
+                                0,
+                                new Operation.Details(
+                                        "EUR", List.of(new Operation.Leg(2, 3), new Operation.Leg(5, 4)))),
+                        new Answer(Answer.State.COMMITTED, 8, Answer.Result.OK, List.of(6L, 1L))),
+                new Event.InitialCurrencyBalance(1, 2, "EUR", 3),
+                new Event.FinalCurrencyBalance(1, 2, "EUR", -4),
                 new Event.InitialBalance(1, 2, 3),
                 new Event.FinalBalance(1, 2, 4),
                 new Event.ShardStart(1, List.of(2, 3), 4, 5),

@@ -2,7 +2,6 @@ package io.fencelog.harness.bench.context;
 
 import io.fencelog.api.Committed;
 import io.fencelog.api.LogRecord;
-import io.fencelog.api.MessageStream;
 import io.fencelog.api.Never;
 import io.fencelog.api.Outcome;
 import io.fencelog.api.RequestId;
@@ -12,7 +11,6 @@ import io.fencelog.checker.history.HistoryFileWriter;
 import io.fencelog.checker.history.Operation;
 import io.fencelog.checker.history.RequestKey;
 import io.fencelog.harness.bench.workload.Transfer;
-import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.ledger.LedgerResult;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -103,7 +101,11 @@ public final class Recorder {
 
     private static Answer toAnswer(long offset, byte[] resultBytes) {
         LedgerResult result = LedgerResult.decode(resultBytes);
-        return Answer.of(offset, Answer.Result.valueOf(result.status().name()), result.pairNumber());
+        return new Answer(
+                Answer.State.COMMITTED,
+                offset,
+                Answer.Result.valueOf(result.status().name()),
+                result.pairNumbers().stream().filter(number -> number != 0).toList());
     }
 
     private static Operation toOperation(Transfer transfer) {
@@ -118,34 +120,7 @@ public final class Recorder {
 
     private static Operation toOperation(LogRecord record) {
         int checksum = computeChecksum(record.key(), record.payload());
-        LedgerOperation operation;
-        try {
-            operation = LedgerOperation.decode(record.payload());
-        } catch (IllegalArgumentException e) {
-            return new Operation(Operation.Kind.MALFORMED, 0, 0, 0, 0, checksum);
-        }
-        if (operation instanceof LedgerOperation.Transfer transfer) {
-            return new Operation(
-                    Operation.Kind.TRANSFER,
-                    transfer.debitAccount(),
-                    transfer.creditAccount(),
-                    transfer.amount(),
-                    0,
-                    checksum);
-        }
-        if (operation instanceof LedgerOperation.Credit credit) {
-            return new Operation(
-                    MessageStream.isStreamEpoch(record.requestId().epoch())
-                            ? Operation.Kind.CREDIT
-                            : Operation.Kind.CLIENT_CREDIT,
-                    credit.account(),
-                    credit.sourceShard(),
-                    credit.amount(),
-                    credit.pairNumber(),
-                    checksum);
-        }
-        LedgerOperation.Deposit deposit = (LedgerOperation.Deposit) operation;
-        return new Operation(Operation.Kind.DEPOSIT, deposit.account(), 0, deposit.amount(), 0, checksum);
+        return RecordedOperations.decodeRecord(record, checksum);
     }
 
     private static int computeChecksum(byte[] key, byte[] payload) {
