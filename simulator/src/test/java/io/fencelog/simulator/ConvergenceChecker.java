@@ -3,6 +3,7 @@ package io.fencelog.simulator;
 import io.fencelog.ledger.LedgerQuery;
 import io.fencelog.ledger.LedgerTotals;
 import io.fencelog.protocol.AppliedEntry;
+import io.fencelog.replica.state.ShardState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -28,8 +29,10 @@ final class ConvergenceChecker {
             checkTimestamp(shard);
             for (int nodeId : cluster.getMetadata().getPlacement(shard)) {
                 SimulatedNode node = cluster.getNode(nodeId);
-                byte[] totals = node.findReplica(shard).orElseThrow().getState().query(LedgerQuery.encodeTotals());
-                cluster.getHistory(shard).getLedger().checkTotals(LedgerTotals.decode(totals));
+                ShardState state = node.findReplica(shard).orElseThrow().getState();
+                LedgerModel ledger = cluster.getHistory(shard).getLedger();
+                ledger.checkTotals(LedgerTotals.decode(state.query(LedgerQuery.encodeTotals())));
+                ledger.checkAccounts(state::query);
                 scans.add(new RecordScan(node.getProcess(), shard));
             }
         }

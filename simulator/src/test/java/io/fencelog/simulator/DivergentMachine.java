@@ -21,6 +21,7 @@ final class DivergentMachine implements InvocationHandler {
 
     private final StateMachine delegate;
     private final Runnable applyListener;
+    private Release release = Release.CURRENT;
     private long hashError;
     private boolean invertsTransfers;
     private boolean corrupted;
@@ -34,12 +35,13 @@ final class DivergentMachine implements InvocationHandler {
     }
 
     static StateMachine wrap(StateMachine delegate, Runnable applyListener) {
-        return wrap(delegate, applyListener, false);
+        return wrap(delegate, applyListener, false, Release.CURRENT);
     }
 
-    static StateMachine wrap(StateMachine delegate, Runnable applyListener, boolean invertsTransfers) {
+    static StateMachine wrap(StateMachine delegate, Runnable applyListener, boolean invertsTransfers, Release release) {
         DivergentMachine handler = new DivergentMachine(delegate, applyListener);
         handler.invertsTransfers = invertsTransfers;
+        handler.release = release;
         return (StateMachine) Proxy.newProxyInstance(
                 StateMachine.class.getClassLoader(), delegate.getClass().getInterfaces(), handler);
     }
@@ -88,6 +90,9 @@ final class DivergentMachine implements InvocationHandler {
             applyListener.run();
             FanOut.sendMessage((RecordView) arguments[0]);
         }
+        if (release != Release.CURRENT && method.getName().equals("getSupportedVersion")) {
+            return 1;
+        }
         if (failsRecovery && method.getName().equals("recoverMessages")) {
             throw new IllegalStateException("injected failure of recoverMessages");
         }
@@ -121,16 +126,18 @@ final class DivergentMachine implements InvocationHandler {
     }
 
     private LongTable getBalances() {
-        return (LongTable) readField(readField(delegate, "state"), "balances");
-    }
-
-    private static Object readField(Object owner, String name) {
         try {
-            Field field = owner.getClass().getDeclaredField(name);
-            field.setAccessible(true);
-            return field.get(owner);
+            Object owner = delegate;
+            for (String name : List.of("state", "books", "unnamed", "balances")) {
+                Field field = owner.getClass().getDeclaredField(name);
+                field.setAccessible(true);
+                owner = field.get(owner);
+            }
+            Method method = owner.getClass().getDeclaredMethod("allocateTable");
+            method.setAccessible(true);
+            return (LongTable) method.invoke(owner);
         } catch (ReflectiveOperationException exception) {
-            throw new LinkageError(owner.getClass() + " has no field " + name, exception);
+            throw new LinkageError("cannot reach the balances of " + delegate.getClass(), exception);
         }
     }
 

@@ -3,11 +3,14 @@ package io.fencelog.simulator;
 import io.fencelog.api.LogRecord;
 import io.fencelog.api.MessageStream;
 import io.fencelog.api.RequestId;
+import io.fencelog.ledger.AccountState;
 import io.fencelog.ledger.Accounts;
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.ledger.LedgerQuery;
 import io.fencelog.ledger.LedgerResult;
+import io.fencelog.ledger.LedgerStatus;
 import io.fencelog.ledger.LedgerTotals;
+import io.fencelog.ledger.Leg;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Request;
 import java.util.ArrayList;
@@ -16,16 +19,23 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
-/** The balances of one shard after each record, computed without the production ledger. */
+/** The accounts of one shard after each record, computed without the production ledger. */
 final class LedgerModel {
     static final int ACCOUNTS_PER_SHARD = 4;
 
-    private final long[] accounts;
+    /** The currencies that simulations use. Null is the unnamed one. */
+    static final List<@Nullable String> CURRENCIES = Arrays.asList(null, "EUR", "JPY");
 
-    /** By end offset: the balances of {@link #accounts}. */
+    private final long[] accounts;
+    private final Map<AccountKey, Account> accountsByKey = new HashMap<>();
+
+    /** By end offset: the balances of {@link #accounts} in the unnamed currency. */
     private final List<long[]> balanceHistory = new ArrayList<>();
 
     private final int shard;
@@ -42,6 +52,14 @@ final class LedgerModel {
 
     /** The credit that the transfer at {@code transferOffset} needs. */
     record OwedCredit(long transferOffset, LedgerOperation.Credit credit) {}
+
+    private record AccountKey(long account, @Nullable String currency) {}
+
+    private static final class Account {
+        long balance;
+        long overdraftLimit;
+        boolean frozen;
+    }
 
     LedgerModel(int shard, int shardCount) {
         this.shard = shard;
@@ -79,42 +97,46 @@ final class LedgerModel {
         return new Request.Query(LedgerQuery.encodeBalances(accounts));
     }
 
-    /** Applies a committed record, and checks that the ledger posted it exactly if the funds sufficed. */
+    /** Applies a committed record, and checks its result. */
     void applyRecord(LogRecord record) {
-        long[] balances = balanceHistory.get(balanceHistory.size() - 1).clone();
+        LedgerResult actual = LedgerResult.decode(record.result());
         LedgerOperation operation = LedgerOperation.decode(record.payload());
-        int keyIndex = Arrays.binarySearch(accounts, operation.getKeyAccount());
-        boolean posted = true;
-        if (operation instanceof LedgerOperation.Deposit deposit) {
-            balances[keyIndex] += deposit.amount();
-            depositedAmount += deposit.amount();
-        } else if (operation instanceof LedgerOperation.Transfer transfer && balances[keyIndex] >= transfer.amount()) {
-            balances[keyIndex] -= transfer.amount();
-            int creditIndex = Arrays.binarySearch(accounts, transfer.creditAccount());
-            if (creditIndex >= 0) {
-                balances[creditIndex] += transfer.amount();
-            } else {
-                sentToOtherShardsAmount += transfer.amount();
-                List<OwedCredit> owed = getOwedCredits(Accounts.getShard(transfer.creditAccount(), shardCount));
-                owed.add(new OwedCredit(
-                        record.offset(),
-                        new LedgerOperation.Credit(
-                                shard, owed.size() + 1L, transfer.creditAccount(), transfer.amount())));
-            }
-        } else if (operation instanceof LedgerOperation.Credit credit && isPayable(record, credit)) {
-            getPaidCredits(credit.sourceShard()).add(credit);
-            balances[keyIndex] += operation.amount();
-            sentToOtherShardsAmount -= operation.amount();
+        boolean isExpected;
+        Object expected;
+        if (operation instanceof LedgerOperation.Credit credit) {
+            boolean posted = applyCredit(record, credit);
+            isExpected = actual.isPosted() == posted;
+            expected = "posted=" + posted;
         } else {
-            posted = false;
+            LedgerStatus status = applyOperation(record, operation);
+            isExpected = actual.status() == status;
+            expected = status;
         }
-        if (LedgerResult.decode(record.result()).isPosted() != posted) {
+        if (!isExpected) {
             throw new Violation(
-                    "ledger-result",
-                    "requestId=" + record.requestId() + " has " + LedgerResult.decode(record.result())
-                            + "; expected posted=" + posted);
+                    "ledger-result", "requestId=" + record.requestId() + " has " + actual + "; expected " + expected);
         }
-        balanceHistory.add(balances);
+        balanceHistory.add(Arrays.stream(accounts)
+                .map(account -> findAccount(account, null).balance)
+                .toArray());
+    }
+
+    /** Checks every account of a replica that has applied every record. */
+    void checkAccounts(UnaryOperator<byte[]> query) {
+        for (long number : accounts) {
+            for (String currency : CURRENCIES) {
+                Account account = findAccount(number, currency);
+                AccountState expected = new AccountState(
+                        account.balance, 0, getAvailable(account), account.overdraftLimit, isFrozen(number, currency));
+                AccountState actual = AccountState.decode(query.apply(LedgerQuery.encodeAccount(number, currency)));
+                if (!actual.equals(expected)) {
+                    throw new Violation(
+                            "ledger-account",
+                            "account=%d in currency=%s is %s; expected %s"
+                                    .formatted(number, currency, actual, expected));
+                }
+            }
+        }
     }
 
     /** Checks that {@code balances} were current at some time since the shard had {@code fromEndOffset} records. */
@@ -145,6 +167,66 @@ final class LedgerModel {
         return MessageStream.of(id)
                 .filter(stream -> stream.sourceShard() == shard)
                 .isPresent();
+    }
+
+    private LedgerStatus applyOperation(LogRecord record, LedgerOperation operation) {
+        Account account = findAccount(operation.getKeyAccount(), operation.currency());
+        if (operation instanceof LedgerOperation.Deposit) {
+            account.balance += operation.amount();
+            depositedAmount += operation.amount();
+        } else if (operation instanceof LedgerOperation.AccountSettings settings) {
+            account.overdraftLimit = Objects.requireNonNullElse(settings.overdraftLimit(), account.overdraftLimit);
+            account.frozen = Objects.requireNonNullElse(settings.frozen(), account.frozen);
+        } else if (isFrozen(operation.getKeyAccount(), operation.currency())) {
+            return LedgerStatus.ACCOUNT_FROZEN;
+        } else if (getAvailable(account) < operation.amount()) {
+            return LedgerStatus.INSUFFICIENT_FUNDS;
+        } else if (operation instanceof LedgerOperation.Payment payment) {
+            postLegs(record.offset(), payment);
+        } else {
+            account.balance -= operation.amount();
+            depositedAmount -= operation.amount();
+        }
+        return LedgerStatus.OK;
+    }
+
+    private void postLegs(long offset, LedgerOperation.Payment payment) {
+        for (Leg leg : payment.legs()) {
+            findAccount(payment.debitAccount(), payment.currency()).balance -= leg.amount();
+            int destination = Accounts.getShard(leg.creditAccount(), shardCount);
+            if (destination == shard) {
+                findAccount(leg.creditAccount(), payment.currency()).balance += leg.amount();
+            } else {
+                sentToOtherShardsAmount += leg.amount();
+                List<OwedCredit> owed = getOwedCredits(destination);
+                owed.add(new OwedCredit(
+                        offset,
+                        new LedgerOperation.Credit(
+                                shard, owed.size() + 1L, leg.creditAccount(), leg.amount(), payment.currency())));
+            }
+        }
+    }
+
+    private boolean applyCredit(LogRecord record, LedgerOperation.Credit credit) {
+        boolean posted = isPayable(record, credit);
+        if (posted) {
+            getPaidCredits(credit.sourceShard()).add(credit);
+            findAccount(credit.account(), credit.currency()).balance += credit.amount();
+            sentToOtherShardsAmount -= credit.amount();
+        }
+        return posted;
+    }
+
+    private Account findAccount(long account, @Nullable String currency) {
+        return accountsByKey.computeIfAbsent(new AccountKey(account, currency), unused -> new Account());
+    }
+
+    private boolean isFrozen(long account, @Nullable String currency) {
+        return findAccount(account, currency).frozen || findAccount(account, null).frozen;
+    }
+
+    private static long getAvailable(Account account) {
+        return account.balance + account.overdraftLimit;
     }
 
     private boolean isPayable(LogRecord record, LedgerOperation.Credit credit) {

@@ -81,7 +81,8 @@ final class NodeProcess {
                 admission,
                 machine.clock,
                 context.random().split(),
-                () -> DivergentMachine.wrap(new LedgerStateMachine(), this::chargeStep, machine.invertsTransfers),
+                () -> DivergentMachine.wrap(
+                        new LedgerStateMachine(), this::chargeStep, machine.invertsTransfers, cluster.installedRelease),
                 context.coverage(),
                 new CallLimits.Reads(8192, 4 << 20),
                 metadata -> {

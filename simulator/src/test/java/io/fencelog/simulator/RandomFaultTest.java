@@ -13,6 +13,7 @@ class RandomFaultTest {
     /** A snapshot pin expires only a few times per 1,000 seeds. */
     private static final int FIXED_SEED_COUNT = 2000;
 
+    private static final int LEDGER_SEED_COUNT = 100;
     private static final int CHAOS_SEED_COUNT = 50;
     private static final int GENERATIONS_SEED_COUNT = 60;
     private static final int ROLLBACK_SEED_COUNT = 100;
@@ -38,6 +39,12 @@ class RandomFaultTest {
     @Test
     void rollbacksLoseNothingOrAreReported() {
         assertThat(countPeerRecoveries(SeedRunner.Mix.ROLLBACK, ROLLBACK_SEED_COUNT))
+                .isPositive();
+    }
+
+    @Test
+    void everyLedgerOperationSurvivesFaultsAndRestores() {
+        assertThat(countPeerRecoveries(SeedRunner.Mix.LEDGER, LEDGER_SEED_COUNT))
                 .isPositive();
     }
 

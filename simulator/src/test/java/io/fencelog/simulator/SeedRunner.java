@@ -30,7 +30,9 @@ public final class SeedRunner {
         /** A {@link ChaosSchedule} under a {@link StallChecker}. */
         CHAOS,
         /** {@link RollbackFaults} in odd seeds, and a {@link ForkedHistory} in even ones. */
-        ROLLBACK;
+        ROLLBACK,
+        /** As {@link #DEFAULT}, with every operation of {@link LedgerWorkload}. */
+        LEDGER;
 
         String getName() {
             return name().toLowerCase(Locale.ROOT);
@@ -67,7 +69,8 @@ public final class SeedRunner {
         try {
             SplittableRandom random = new SplittableRandom(seed);
             Simulation simulation = switch (mix) {
-                case DEFAULT -> simulateDefault(random, selectFoundingRelease(seed));
+                case DEFAULT -> simulateDefault(random, selectFoundingRelease(seed), false);
+                case LEDGER -> simulateDefault(random, Release.CURRENT, true);
                 case GENERATIONS -> GenerationSchedule.simulate(random);
                 case CHAOS -> simulateChaos(random);
                 case ROLLBACK -> seed % 2 == 1 ? simulateRollbacks(random) : simulateFork(random);
@@ -139,12 +142,16 @@ public final class SeedRunner {
         return simulation;
     }
 
-    private static Simulation simulateDefault(SplittableRandom random, Release foundingRelease) {
+    private static Simulation simulateDefault(
+            SplittableRandom random, Release foundingRelease, boolean usesAllOperations) {
         Profile profile = Profile.draw(random);
         Simulation simulation = new Simulation(profile, random, foundingRelease);
         Upgrade upgrade = new Upgrade(simulation);
         EventQueue events = simulation.context.events();
         Workload workload = new Workload(simulation.context, simulation.cluster, random.nextBoolean());
+        if (usesAllOperations) {
+            workload.useAllOperations();
+        }
         FaultSchedule faults = new FaultSchedule(simulation, workload);
         BackupSchedule backups = random.nextInt(3) == 0 ? new BackupSchedule(simulation) : null;
         events.runFor(random.nextLong(600));

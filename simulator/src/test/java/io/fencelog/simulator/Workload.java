@@ -35,6 +35,7 @@ final class Workload {
     private final boolean trimsRecords;
     private final KeyedCaller keyedCaller;
     private boolean running = true;
+    private @Nullable LedgerWorkload allOperations;
 
     Workload(SimulationContext context, SimulatedCluster cluster, boolean trimsRecords) {
         this.context = context;
@@ -72,6 +73,11 @@ final class Workload {
         return engines;
     }
 
+    /** Requires that every node runs the current release. */
+    void useAllOperations() {
+        allOperations = new LedgerWorkload(context, () -> drawAccount(drawShard()));
+    }
+
     /** Starts no more requests. Those in progress continue. */
     void stop() {
         running = false;
@@ -106,6 +112,9 @@ final class Workload {
 
     private Payment drawPayment(int shard) {
         long account = drawAccount(shard);
+        if (allOperations != null) {
+            return Payment.create(context, allOperations.drawOperation(account), 0);
+        }
         long creditAccount = drawAccount(drawShard());
         long amount = 1L + random.nextInt(MAX_AMOUNT);
         LedgerOperation operation = account == creditAccount || context.drawChance(0.2)
