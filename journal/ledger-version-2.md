@@ -1,0 +1,88 @@
+# The ledger's machine version 2
+
+## The problem
+
+Used as a payments team would use it, the log held and the ledger did not. A payment of 990 with a fee of 30, on a balance of 1,000, paid the payee and
+refused the fee. Holds built from an escrow account captured another hold's money. A euro account paid a yen account one to one. No account could be frozen,
+overdrawn or withdrawn from. A statement meant scanning a shard, and consumers got base64.
+
+Four rules limit every design:
+
+- A credit cannot be refused, so each decision belongs to the payer's shard, in one record. There is no two-phase commit.
+- `recoverMessages` rebuilds the credits from a record and its result alone.
+- `apply` cannot look up an idempotency key or read an earlier record.
+- A Java client of 0.5.0 decodes only results of 1 or 9 bytes with a code up to 7, and takes a credit's whole tail as a request ID.
+
+This entry designs the version as a whole. [docs/ledger.md](../docs/ledger.md) has what is built, with its encodings.
+
+## Records, results and credits
+
+Every record starts with a type, an account and an amount, so the checks of the record key, the shard and the prefetch stay generic.
+An operation that version 1 has keeps its bytes: a transfer with one leg in the unnamed currency is type 2 however the caller spells it. Otherwise a retry through a
+newer client would get `PAYLOAD_MISMATCH`. The rules see that transfer as a payment with one leg, so one method posts all payments.
+
+A result has one pair number per leg, so that of one leg has the old 9 bytes. A plain transfer can meet a frozen account, and an old client would throw for code 8 and lose
+a verdict that it had received. That refusal is therefore stored as `insufficient_funds` followed by -8.
+
+A plain transfer keeps its credit. Any other payment sends one credit of type 6 per leg, with the currency, the leg's index and count, the idempotency key and any `holdKey`.
+
+| Option for legs | Verdict |
+| --- | --- |
+| One credit per leg | Chosen. A record of the payee's shard has one payee as its key, and every repair works per pair number as before |
+| One credit per destination shard | Fewer messages only if two payees share a shard, which is one case in 40, and a credit would have no single record key |
+| Every credit carries all legs | The audit could name a missing leg's payee and amount, but 16 legs would send 4 KiB, and each payee's shard would learn the other payees |
+
+`CreditMatcher` matched a credit with its transfer by request ID, and now also by leg: two legs may have the same payee and amount.
+One orphaned leg makes the key `HISTORY_LOST`. The audit lists the other legs, each with the key of its repair. It reads all pairs of the source for that,
+since a leg on a pair whose loss is already accepted would otherwise look unpaid. No marker connects a repair with a credit that a second recovery brings back;
+the audit then reports that credit as an orphan.
+
+## When a shard has version 2
+
+A shard raises its machine version about a second after it has heard from all members. Until then a new operation would commit as `malformed`, and that verdict is final.
+A new cluster would show that in its first second, and for as long as one node had never started. Refusing such records before the append covers only keyed ones.
+The ledger ships with the server, so `MigrationHooks.getMinimumVersion` ties version 2 to replicated format 5, which a leader logs before it serves.
+No log of 0.5.0 has that format. A part of the state that is unused is absent from the hash and the snapshot, so such a log also replays to its old hashes.
+
+## Currencies
+
+| Option | Verdict |
+| --- | --- |
+| Bits of the account number | Existing numbers use all 63, so it would be a choice at `init` |
+| One table with 128-bit keys | 24 bytes per slot in place of 16, for every account of a user who names a currency |
+| One `LongTable` per currency, allocated at its first write | Chosen. An account costs the same in any currency. A currency costs at least one page of 16 KiB per shard, which the state limit counts |
+
+A name of 12 characters is a number below 37^12, which fits 63 bits. Settings and held amounts are further tables, so a ledger without them pays a null check.
+
+Clearing accounts per pair and currency would grow with the product of the two. The pair's totals instead add up all currencies, as checksums, and their hash covers the currency.
+So every audit rule stays exact under load. Each currency has three sums per shard, and the unnamed one is the remainder, which adds no write to a plain transfer.
+A credit from `post-missing` is in no hash; a wrong currency there shows once no credit is in transit.
+
+Freezing without a currency covers all currencies. The alternative, in which it covers only the unnamed one, lets a frozen customer spend euros.
+
+The audit over HTTP is the Java client's code, on an interface that the gateway implements too. `AuditReport` is in the documented package `ledger.client`, and two modules
+cannot share a package, so the server depends on `ledger-client`, whose tests against a cluster moved to `testkit`.
+
+## Holds
+
+A hold is state of the payer's shard under the request ID of its idempotency key, which has 115 bits. Offsets cannot name it, because a recovery reuses them.
+A capture is a payment with a `holdKey`, so its record has all that `recoverMessages` needs. It ends the hold and releases the rest.
+A capture compares the hold's deadline with its own logged time. The leader logs a bounded sweep when a deadline has passed, which also serves an idle shard. Nothing expires on a closed shard,
+whose captures may still be replayed. A void of an unknown hold must keep a delayed hold from appearing later. A tombstone would stay for good, so the leader first resolves `holdKey`.
+
+## Statements
+
+A balance stores the offset of its last entry, and each entry the previous offset and the new balance. The newest 50 entries are then 50 reads by offset, however long the log is.
+
+- The links are no part of the result: an old client could not decode it, and the key index would store it for good. They follow the last result of an applied entry,
+  where `AppliedRecordCursor` of 0.5.0 never reads, and count in the hash of the results. A record has one link for each local balance that it changes, so at most 17.
+- The last offset needs 8 more bytes per account. A second `LongTable` would double the 24 to 29 bytes and the cache misses; a third value in each slot adds half. That is 36 to 44 bytes,
+  or up to 530 MB for 12 million accounts, against a state limit of about 570 MB in the default heap. Measure it first.
+- A held credit that a later debit pays changes the balance without a record. That debit's link needs one more item per paid credit, or the shard sends itself a message for each.
+- A balance from before the upgrade has no last offset, and a link below the trim offset ends the chain. The reply says which.
+
+## The feed
+
+A cursor holds each shard's generation and next offset. Decoding is `LedgerFields`, moved to `ledger-client` beside the audit, so that HTTP, the command line and a connector share it.
+The credit of a plain transfer has no room for the payment's key. The feed reads it from the transfer's record, by the credit's source shard and `transferOffset`, in one page per source.
+An expiry has no record; a consumer has each hold's deadline from its event.
