@@ -8,6 +8,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Why settling a request takes two fences](term-fence-and-sessions.md)
 - [Idempotency keys and their index](idempotency-keys.md)
 - [Spellings of an idempotency key](key-spellings.md)
+- [A keyed append names its sender](keyed-sender.md)
 - [Delayed changes without a request ID](delayed-changes.md)
 - [A read without a generation](reader-generations.md)
 - [Tables for balances and sessions](state-tables.md)
@@ -61,11 +62,13 @@ Each entry records one design decision: the problem, the options with their numb
 - [Bounding the messages of one entry](message-fan-out.md)
 - [Credits as messages, and an exact audit](ledger-credits.md)
 - [Posting cross-shard credits](ledger-relay.md)
+- [The ledger's machine version 2](ledger-version-2.md)
 
 ## Backup, and recovery from a lost majority
 
 - [Backup and restore](backup.md)
 - [Verifying that a backup restores, and is whole](backup-verification.md)
+- [A continuous archive in an object store](continuous-archive.md)
 - [Generations](generations.md)
 - [What a generation keeps](kept-prefix.md)
 - [Uncommitted tails of a lost history](forked-tails.md)
@@ -111,6 +114,7 @@ Each entry records one design decision: the problem, the options with their numb
 
 - [Baseline](baseline.md)
 - [The load generator and the checker](bench.md)
+- [Where the time goes in 0.5.0, and how bench measures it](time-breakdown.md)
 - [Keeping the generator out of the measurement](generator-overhead.md)
 - [Capacity and overload](capacity.md)
 - [The cost of a transfer with many clients](call-cost.md)

@@ -30,7 +30,11 @@ public final class SeedRunner {
         /** A {@link ChaosSchedule} under a {@link StallChecker}. */
         CHAOS,
         /** {@link RollbackFaults} in odd seeds, and a {@link ForkedHistory} in even ones. */
-        ROLLBACK;
+        ROLLBACK,
+        /** An {@link ArchiveSchedule}. */
+        ARCHIVE,
+        /** As {@link #DEFAULT}, with every operation of {@link LedgerWorkload}. */
+        LEDGER;
 
         String getName() {
             return name().toLowerCase(Locale.ROOT);
@@ -52,7 +56,8 @@ public final class SeedRunner {
                 .filter(value -> value.getName().equals(mixName))
                 .findFirst();
         if (mix.isEmpty()) {
-            System.err.println("MIX=" + mixName + " is invalid; expected default, chaos, generations or rollback");
+            System.err.println(
+                    "MIX=" + mixName + " is invalid; expected default, archive, chaos, generations or rollback");
             System.exit(2);
         }
         ExecutorService executor = Executors.newFixedThreadPool(Integer.parseInt(arguments[2]));
@@ -67,8 +72,10 @@ public final class SeedRunner {
         try {
             SplittableRandom random = new SplittableRandom(seed);
             Simulation simulation = switch (mix) {
-                case DEFAULT -> simulateDefault(random, selectFoundingRelease(seed));
+                case DEFAULT -> simulateDefault(random, selectFoundingRelease(seed), false);
+                case LEDGER -> simulateDefault(random, Release.CURRENT, true);
                 case GENERATIONS -> GenerationSchedule.simulate(random);
+                case ARCHIVE -> ArchiveSchedule.simulate(random);
                 case CHAOS -> simulateChaos(random);
                 case ROLLBACK -> seed % 2 == 1 ? simulateRollbacks(random) : simulateFork(random);
             };
@@ -139,12 +146,16 @@ public final class SeedRunner {
         return simulation;
     }
 
-    private static Simulation simulateDefault(SplittableRandom random, Release foundingRelease) {
+    private static Simulation simulateDefault(
+            SplittableRandom random, Release foundingRelease, boolean usesAllOperations) {
         Profile profile = Profile.draw(random);
         Simulation simulation = new Simulation(profile, random, foundingRelease);
         Upgrade upgrade = new Upgrade(simulation);
         EventQueue events = simulation.context.events();
         Workload workload = new Workload(simulation.context, simulation.cluster, random.nextBoolean());
+        if (usesAllOperations) {
+            workload.useAllOperations();
+        }
         FaultSchedule faults = new FaultSchedule(simulation, workload);
         BackupSchedule backups = random.nextInt(3) == 0 ? new BackupSchedule(simulation) : null;
         events.runFor(random.nextLong(600));

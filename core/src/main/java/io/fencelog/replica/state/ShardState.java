@@ -88,7 +88,7 @@ public final class ShardState {
         MigrationHooks migration = MigrationHooks.of(machine);
         messages = new ShardMessages(shard, shardCount, machine);
         Outbox outbox = messages.getOutbox();
-        versions = new Versions(machine.getSupportedVersion(), this::notifySections);
+        versions = new Versions(machine.getSupportedVersion(), migration, this::notifySections);
         position = new LogPosition(versions);
         retention = new Retention(migration.getInitialConsumers());
         keySection = new KeySection(keys, versions, position);
@@ -257,6 +257,11 @@ public final class ShardState {
     /** See {@link GenerationHistory#findLoss}. A leader calls it before it looks up a verdict. */
     public Reply.@Nullable Failure findLoss(SessionId session, long firstSequence, int count) {
         return generations.findLoss(session, firstSequence, count);
+    }
+
+    /** Returns {@code FENCED} if {@code session} was closed or superseded here, or predates a loss of history; otherwise null. */
+    public Reply.@Nullable Failure findFence(SessionId session) {
+        return getSessions().findFence(session);
     }
 
     /** Returns why a reader whose last page had {@code generation} cannot continue at {@code offset}, or null. */

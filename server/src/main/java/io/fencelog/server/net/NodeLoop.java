@@ -26,6 +26,7 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
     private Runnable nodeFlush = () -> {};
     private Runnable deferredWork = () -> {};
     private final SpinPolicy spinPolicy = new SpinPolicy();
+    private final LoopTimes times = new LoopTimes(spinPolicy);
     private boolean polling;
     private volatile boolean halted;
 
@@ -94,6 +95,10 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
         fatalErrorHandler.accept(cause);
     }
 
+    public LoopTimes getTimes() {
+        return times;
+    }
+
     public boolean isHalted() {
         return halted;
     }
@@ -106,6 +111,12 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
 
     void scheduleFlush(Connection connection) {
         connectionsToFlush.add(connection);
+    }
+
+    @Override
+    protected void run() {
+        times.attachThread();
+        super.run();
     }
 
     @Override
@@ -128,12 +139,18 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
 
     private void flushIteration() {
         nodeFlush.run();
-        while (!connectionsToFlush.isEmpty()) {
-            connectionsToFlush.remove().flush();
+        if (!connectionsToFlush.isEmpty()) {
+            times.runFlush(this::flushConnections);
         }
         deferredWork.run();
         if (!connectionsToFlush.isEmpty()) {
             wakeUp();
+        }
+    }
+
+    private void flushConnections() {
+        while (!connectionsToFlush.isEmpty()) {
+            connectionsToFlush.remove().flush();
         }
     }
 
