@@ -109,7 +109,7 @@ public final class KeyIndex {
      */
     public void storeKeysAhead(KeyChunk chunk, Consumer<Boolean> callback) {
         aheadEndOrdinal = Math.max(aheadEndOrdinal, chunk.start().endOrdinal());
-        runs.startJob(keyCount, chunk.start().endOrdinal(), 0)
+        runs.startJob(keyCount, chunk.start().endOrdinal())
                 .runStep(
                         writer -> KeyTransfer.writeChunk(chunk, writer),
                         progress -> callback.accept(progress == RunJob.Progress.PUBLISHED));

@@ -110,7 +110,7 @@ final class RunSet {
         for (KeyRun run : List.copyOf(runs)) {
             if (run.fromOrdinal >= ordinal) {
                 runs.remove(run);
-                searcher.closeFile(run, () -> context.deleter.deleteLater(run.name));
+                node.searcher.closeFile(run.name, () -> context.deleter.deleteLater(run.name));
             }
         }
         version++;
