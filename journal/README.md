@@ -119,6 +119,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Capacity and overload](capacity.md)
 - [The cost of a transfer with many clients](call-cost.md)
 - [The cost of idempotency keys and TLS under load](keyed-load.md)
+- [Two filters per replica instead of one per run](key-filters.md)
 - [The slowest commits at peak](tail-latency.md)
 - [Reads, Resolves, subscribers and HTTP beside peak writes](other-paths.md)
 - [Scale](scale.md)
