@@ -50,7 +50,8 @@ final class FilterPlanner {
         MemoryFilter filter = filters.getMemoryFilter();
         List<KeyRun> uncoveredRuns = selectRuns(runs, coverage -> coverage == Coverage.NONE);
         boolean mustShrink = filter.blockCount > shareBlocks && availableBlocks < shareBlocks;
-        if (!mustShrink && filter.keyCount + countKeys(uncoveredRuns) <= filter.getCapacity()) {
+        long recentKeyCount = filter.keyCount + countKeys(uncoveredRuns);
+        if (!mustShrink && recentKeyCount <= filter.getCapacity()) {
             if (!uncoveredRuns.isEmpty()) {
                 return new FilterFill(context, runs, filter, false, uncoveredRuns);
             }
@@ -66,7 +67,7 @@ final class FilterPlanner {
         // Replaced disk filters stay until a save, so they must not accumulate.
         return filters.needsSave()
                 ? planSave(runs)
-                : FilterSpill.create(context, runs, filters.getDiskFilter(), recentRuns, drawSeed());
+                : FilterSpill.create(context, runs, filters.getDiskFilter(), recentRuns, recentKeyCount, drawSeed());
     }
 
     private FilterJob planNewFilter(RunSet runs, List<KeyRun> sources, int availableBlocks) {

@@ -36,26 +36,40 @@ final class FilterSpill extends FilterWrite {
             @Nullable DiskFilter previous,
             List<KeyRun> sources,
             long seed,
-            int blockCount) {
+            int blockCount,
+            long keyCount) {
         super(context, runs, FileName.Kind.DISK_FILTER, blockCount);
         this.previous = previous;
         this.seed = seed;
         coveredRuns = List.copyOf(runs.getRuns());
-        keyCount = countUntimedKeys(sources) + (previous == null ? 0 : previous.keyCount());
+        this.keyCount = keyCount;
         sources.stream()
                 .filter(run -> run.footer.untimedCount() > 0)
                 .forEach(run -> cursors.add(new RunCursor(context.disk, runs, run)));
     }
 
-    /** {@code previous} holds the keys of all runs except {@code newRuns}. */
+    /** {@code previous} holds all keys except {@code maxNewCount} or fewer, which are in {@code newRuns}. */
     static FilterSpill create(
-            StorageContext context, RunSet runs, @Nullable DiskFilter previous, List<KeyRun> newRuns, long newSeed) {
-        long totalCount = countUntimedKeys(runs.getRuns());
-        if (previous != null && previous.keyCount() + countUntimedKeys(newRuns) <= previous.getCapacity()) {
-            return new FilterSpill(context, runs, previous, newRuns, previous.seed(), previous.blockCount());
+            StorageContext context,
+            RunSet runs,
+            @Nullable DiskFilter previous,
+            List<KeyRun> newRuns,
+            long maxNewCount,
+            long newSeed) {
+        long newCount = Math.min(maxNewCount, countUntimedKeys(newRuns));
+        if (previous != null && previous.keyCount() + newCount <= previous.getCapacity()) {
+            return new FilterSpill(
+                    context,
+                    runs,
+                    previous,
+                    newRuns,
+                    previous.seed(),
+                    previous.blockCount(),
+                    previous.keyCount() + newCount);
         }
+        long totalCount = countUntimedKeys(runs.getRuns());
         int blockCount = KeyFilter.countBlocks((long) (GROWTH * totalCount), DiskFilter.BITS_PER_KEY);
-        return new FilterSpill(context, runs, null, runs.getRuns(), newSeed, blockCount);
+        return new FilterSpill(context, runs, null, runs.getRuns(), newSeed, blockCount, totalCount);
     }
 
     @Override

@@ -5,52 +5,63 @@ import java.io.IOException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Entries with consecutive ordinals that are in no run yet. Once no more are added, any thread may call {@link #writeTo}. */
+/**
+ * Entries with consecutive ordinals that are in no run yet. They fill chunks of equal size, so that growth copies nothing. An entry's
+ * address is its chunk's number times that size, plus its index there. Once no more are added, any thread may call {@link #writeTo}.
+ */
 final class MemoryTable {
-    private static final int INITIAL_BYTES = 2048;
+    /** Holds the longest entry. */
+    private static final int MIN_CHUNK_BYTES = 2048;
+
+    private static final int CHUNKS_PER_FULL_TABLE = 128;
+    private static final int MIN_SLOT_COUNT = 4;
 
     final long fromOrdinal;
 
     private final long seed;
-    private byte[] entries = new byte[INITIAL_BYTES];
-    private int length;
+    private final int chunkShift;
+    private byte[][] chunks = new byte[1][];
+
+    /** The address after the last entry of each chunk. */
+    private int[] chunkEnds = new int[1];
+
+    private int chunkCount;
+    private int entryBytes;
     private int entryCount;
     private long maxTimeMillis;
 
-    /** Open addressing; a slot holds an entry's index plus one. Lookups fill it, so followers have none. */
+    /** Open addressing; a slot holds an entry's address plus one. The first lookup creates them, so followers have none. */
     private int[] slots = new int[0];
 
-    private int hashedLength;
-
-    MemoryTable(long fromOrdinal, long seed) {
+    MemoryTable(long fromOrdinal, long seed, long maxTableBytes) {
         this.fromOrdinal = fromOrdinal;
         this.seed = seed;
+        chunkShift = Long.numberOfTrailingZeros(
+                Long.highestOneBit(Math.max(MIN_CHUNK_BYTES, maxTableBytes / CHUNKS_PER_FULL_TABLE)));
     }
 
     void addEntry(KeyId id, KeyLookup.Settled verdict) {
-        int endIndex = length + KeyEntries.computeLength(verdict);
-        if (endIndex > entries.length) {
-            entries = Arrays.copyOf(entries, endIndex + endIndex / 2);
+        int length = KeyEntries.computeLength(verdict);
+        if (chunkCount == 0 || chunkEnds[chunkCount - 1] + length > chunkCount << chunkShift) {
+            addChunk();
         }
-        KeyEntries.putEntry(entries, length, id, getEndOrdinal(), verdict);
-        length = endIndex;
+        int address = chunkEnds[chunkCount - 1];
+        KeyEntries.putEntry(getChunk(address), getIndex(address), id, getEndOrdinal(), verdict);
+        chunkEnds[chunkCount - 1] += length;
+        entryBytes += length;
         entryCount++;
         maxTimeMillis = Math.max(maxTimeMillis, id.timeMillis());
+        if (2 * entryCount < slots.length) {
+            slots[findSlot(id)] = address + 1;
+        }
     }
 
     KeyLookup.@Nullable Settled findVerdict(KeyId id) {
         if (2 * entryCount >= slots.length) {
-            slots = new int[4 * Integer.highestOneBit(entryCount + 1)];
-            hashedLength = 0;
+            createSlots();
         }
-        for (; hashedLength < length; hashedLength += KeyEntries.getLength(entries, hashedLength)) {
-            slots[findSlot(entries, hashedLength)] = hashedLength + 1;
-        }
-        int slot = (int) KeyEntries.hashId(id, seed) & (slots.length - 1);
-        while (slots[slot] != 0 && !KeyEntries.hasId(entries, slots[slot] - 1, id)) {
-            slot = (slot + 1) & (slots.length - 1);
-        }
-        return slots[slot] == 0 ? null : KeyEntries.decodeVerdict(entries, slots[slot] - 1);
+        int address = slots[findSlot(id)] - 1;
+        return address < 0 ? null : KeyEntries.decodeVerdict(getChunk(address), getIndex(address));
     }
 
     long getEndOrdinal() {
@@ -62,40 +73,42 @@ final class MemoryTable {
     }
 
     int getEntryBytes() {
-        return length;
+        return entryBytes;
     }
 
     long getHeapBytes() {
-        return entries.length + (long) Integer.BYTES * slots.length;
+        return ((long) chunkCount << chunkShift) + (long) Integer.BYTES * slots.length;
     }
 
     /** Also adds the keys to {@code filter}. Of the entries with one ID, only that with the highest ordinal is written. */
     void writeTo(RunWriter writer, @Nullable MemoryFilter filter) throws IOException {
         long[] order = new long[entryCount];
         for (int position = 1; position < entryCount; position++) {
-            order[position] = order[position - 1] + KeyEntries.getLength(entries, (int) order[position - 1]);
+            order[position] = findNextAddress((int) order[position - 1]);
         }
         sortEntries(order, 0, entryCount, 0);
         for (int position = 0; position < entryCount; position++) {
-            int index = (int) order[position];
-            if (position + 1 == entryCount
-                    || KeyEntries.compareIds(entries, index, entries, (int) order[position + 1]) != 0) {
-                writer.addEntry(entries, index);
+            int address = (int) order[position];
+            if (position + 1 == entryCount || !haveSameId(address, (int) order[position + 1])) {
+                writer.addEntry(getChunk(address), getIndex(address));
             }
         }
-        for (int index = 0; filter != null && index < length; index += KeyEntries.getLength(entries, index)) {
-            filter.addEntry(entries, index);
+        // A loop of its own lets the cache misses of the filter's blocks overlap.
+        for (int position = 0; filter != null && position < entryCount; position++) {
+            int address = (int) order[position];
+            filter.addEntry(getChunk(address), getIndex(address));
         }
     }
 
-    /** Sorts a range whose IDs are equal before {@code digitIndex}. Each element holds a digit above an entry's index. */
+    /** Sorts a range whose IDs are equal before {@code digitIndex}. Each element holds a digit above an entry's address. */
     private void sortEntries(long[] order, int from, int end, int digitIndex) {
         if (end - from < 2 || digitIndex == KeyEntries.DIGIT_COUNT) {
             return;
         }
         for (int position = from; position < end; position++) {
-            int index = (int) order[position];
-            order[position] = ((long) KeyEntries.getDigit(entries, index, digitIndex) << Integer.SIZE) | index;
+            int address = (int) order[position];
+            long digit = KeyEntries.getDigit(getChunk(address), getIndex(address), digitIndex);
+            order[position] = (digit << Integer.SIZE) | address;
         }
         Arrays.sort(order, from, end);
         for (int start = from, position = from + 1; position <= end; position++) {
@@ -106,11 +119,48 @@ final class MemoryTable {
         }
     }
 
-    private int findSlot(byte[] array, int index) {
-        int slot = (int) KeyEntries.hashId(array, index, seed) & (slots.length - 1);
-        while (slots[slot] != 0 && KeyEntries.compareIds(entries, slots[slot] - 1, array, index) != 0) {
+    private void addChunk() {
+        if (chunkCount == chunks.length) {
+            chunks = Arrays.copyOf(chunks, 2 * chunkCount);
+            chunkEnds = Arrays.copyOf(chunkEnds, 2 * chunkCount);
+        }
+        chunks[chunkCount] = new byte[1 << chunkShift];
+        chunkEnds[chunkCount] = chunkCount << chunkShift;
+        chunkCount++;
+    }
+
+    /** Adds the entries in order, so that the last one of an ID keeps its slot. */
+    private void createSlots() {
+        slots = new int[Math.max(MIN_SLOT_COUNT, 8 * Integer.highestOneBit(entryCount))];
+        for (int position = 0, address = 0; position < entryCount; position++, address = findNextAddress(address)) {
+            slots[findSlot(KeyEntries.decodeId(getChunk(address), getIndex(address)))] = address + 1;
+        }
+    }
+
+    /** Returns the slot of {@code id}, or the free one that it would get. */
+    private int findSlot(KeyId id) {
+        int slot = (int) KeyEntries.hashId(id, seed) & (slots.length - 1);
+        while (slots[slot] != 0 && !KeyEntries.hasId(getChunk(slots[slot] - 1), getIndex(slots[slot] - 1), id)) {
             slot = (slot + 1) & (slots.length - 1);
         }
         return slot;
+    }
+
+    private int findNextAddress(int address) {
+        int chunk = address >>> chunkShift;
+        int endAddress = address + KeyEntries.getLength(getChunk(address), getIndex(address));
+        return endAddress == chunkEnds[chunk] ? (chunk + 1) << chunkShift : endAddress;
+    }
+
+    private boolean haveSameId(int left, int right) {
+        return KeyEntries.compareIds(getChunk(left), getIndex(left), getChunk(right), getIndex(right)) == 0;
+    }
+
+    private byte[] getChunk(int address) {
+        return chunks[address >>> chunkShift];
+    }
+
+    private int getIndex(int address) {
+        return address & ((1 << chunkShift) - 1);
     }
 }

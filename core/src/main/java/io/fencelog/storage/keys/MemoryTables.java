@@ -37,7 +37,7 @@ final class MemoryTables {
     /** Returns whether the active table is full. */
     boolean addEntry(long ordinal, KeyId id, KeyLookup.Settled verdict) {
         if (active == null) {
-            active = new MemoryTable(ordinal, node.seed);
+            active = new MemoryTable(ordinal, node.seed, node.maxTableBytes);
             tables.add(active);
         }
         active.addEntry(id, verdict);
