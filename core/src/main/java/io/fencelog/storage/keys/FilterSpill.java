@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +20,13 @@ import org.jspecify.annotations.Nullable;
  * unless their keys exceed its capacity. It then reads all runs into a larger one.
  */
 final class FilterSpill extends FilterWrite {
-    /** The capacity of a new filter, relative to its keys. Each key is read {@code GROWTH / (GROWTH - 1)} times for such filters. */
-    private static final double GROWTH = 1.5;
+    /**
+     * The capacity of a new filter, relative to its keys. Each key is read about three times for such filters. The factor is random, or
+     * all replicas of a node would read their runs at the same time.
+     */
+    private static final double MIN_GROWTH = 1.3;
+
+    private static final double MAX_GROWTH = 1.7;
 
     private final List<KeyRun> coveredRuns;
     private final @Nullable DiskFilter previous;
@@ -68,7 +74,8 @@ final class FilterSpill extends FilterWrite {
                     previous.keyCount() + newCount);
         }
         long totalCount = countUntimedKeys(runs.getRuns());
-        int blockCount = KeyFilter.countBlocks((long) (GROWTH * totalCount), DiskFilter.BITS_PER_KEY);
+        double growth = new SplittableRandom(newSeed).nextDouble(MIN_GROWTH, MAX_GROWTH);
+        int blockCount = KeyFilter.countBlocks((long) (growth * totalCount), DiskFilter.BITS_PER_KEY);
         return new FilterSpill(context, runs, null, runs.getRuns(), newSeed, blockCount, totalCount);
     }
 
