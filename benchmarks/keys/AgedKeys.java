@@ -115,9 +115,9 @@ public final class AgedKeys {
         }
         store.getKeyIndex().recover(0);
         store.getKeyIndex().finishReplay();
-        if (base.index() == 0) {
-            // A snapshot needs an entry, and the first one is committed on every replica.
-            store.appendApplied(applyEntry(tail.get(0)));
+        // Only a format with keys stores their count. The founding entries raise it, and are committed on every replica.
+        for (int position = 0; !state.hasKeys(); position++) {
+            store.appendApplied(applyEntry(tail.get(position)));
         }
     }
 
