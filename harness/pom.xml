@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>io.fencelog</groupId>
+      <artifactId>fencelog-s3</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.fencelog</groupId>
       <artifactId>fencelog-server</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -1,5 +1,6 @@
 package io.fencelog.cli;
 
+import io.fencelog.s3.StoreLocations;
 import io.fencelog.server.ServerProcess;
 import io.fencelog.server.config.ClusterConfig;
 import io.fencelog.server.config.NodeConfig;
@@ -24,7 +25,7 @@ final class ServerCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        ServerProcess.run(configFile, this::selectNode);
+        ServerProcess.run(configFile, this::selectNode, StoreLocations::openStore);
         return ExitCodes.SUCCESS;
     }
 

@@ -22,8 +22,8 @@ class ArchitectureTest {
     /** A layer depends only on layers after it. */
     private static final List<String> LAYERS = List.of(
             "cli",
-            "s3",
             "harness",
+            "s3",
             "checker",
             "testkit",
             "server",

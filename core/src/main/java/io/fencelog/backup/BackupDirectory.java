@@ -6,7 +6,6 @@ import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.objects.DirectoryStore;
 import io.fencelog.storage.objects.ObjectStore;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -28,11 +27,11 @@ public final class BackupDirectory {
     /** The highest number of a backup that was completed, whether or not its manifest is present; 0 if none. */
     final long latestNumber;
 
-    private final BackupFile instanceFile;
+    final BackupInstance instance;
+
     private final List<BackupFile> files = new ArrayList<>();
     private final NavigableMap<Long, BackupFile> manifests = new TreeMap<>();
     private final Map<ShardGeneration, ShardFiles> filesByShard = new ConcurrentHashMap<>();
-    private String owner = BackupCheckpoints.NO_OWNER;
 
     /** Receives the parts of a file in order. A {@link DamagedFileException} is reported as damage to that file. */
     @FunctionalInterface
@@ -46,9 +45,9 @@ public final class BackupDirectory {
      */
     private BackupDirectory(ObjectStore store, boolean listsAllManifests) throws IOException {
         this.store = store;
-        files.addAll(listFiles(store, Kind.INSTANCE, Kind.COMPLETION));
-        instanceFile = findInstanceFile();
-        readFrames(instanceFile, frame -> owner = new String(frame, StandardCharsets.US_ASCII));
+        instance = BackupInstance.read(store);
+        files.add(instance.file());
+        files.addAll(listFiles(store, Kind.COMPLETION));
         List<BackupFile> latestManifests =
                 listsAllManifests ? List.of() : listManifestsFrom(findMaxNumber(files, Kind.COMPLETION));
         files.addAll(latestManifests.isEmpty() ? listFiles(store, Kind.MANIFEST) : latestManifests);
@@ -99,18 +98,6 @@ public final class BackupDirectory {
                 .mapToLong(BackupFile::getNumber)
                 .max()
                 .orElse(0);
-    }
-
-    private BackupFile findInstanceFile() {
-        List<BackupFile> instanceFiles =
-                files.stream().filter(file -> file.kind() == Kind.INSTANCE).toList();
-        if (instanceFiles.size() != 1) {
-            throw createFailure(
-                    instanceFiles.isEmpty()
-                            ? "holds no backup: it has no file named instance_*"
-                            : "mixes the files of several backup directories: " + instanceFiles);
-        }
-        return instanceFiles.get(0);
     }
 
     private List<BackupFile> listManifestsFrom(long firstNumber) throws IOException {
@@ -202,7 +189,7 @@ public final class BackupDirectory {
 
     /** Returns the name of the checkpoint that keeps the records which this directory lacks. */
     public String getConsumerName() {
-        return BackupCheckpoints.formatName(owner, instanceFile.fields().get(1));
+        return instance.getConsumerName();
     }
 
     /** Omits the files with fixed names, which are small. */
@@ -274,16 +261,16 @@ public final class BackupDirectory {
     }
 
     /** Returns false if {@code file} is missing. */
-    boolean tryOpenFile(BackupFile file, int prefetchBytes, Visitor<BackupFileReader> visitor) throws IOException {
+    boolean tryOpenFile(BackupFile file, int rangeBytes, Visitor<BackupFileReader> visitor) throws IOException {
         try {
-            BackupFileReader reader = BackupFileReader.open(store, file, prefetchBytes);
+            BackupFileReader reader = BackupFileReader.open(store, file, rangeBytes);
             if (reader != null) {
                 reader.checkHeader(getInstanceId());
                 visitor.visit(reader);
             }
             return reader != null;
         } catch (DamagedFileException e) {
-            throw new BackupException(formatFinding("is damaged: file=%s: %s".formatted(file, e.getMessage())), e);
+            throw BackupException.ofDamage(store, file, e);
         }
     }
 
@@ -302,6 +289,6 @@ public final class BackupDirectory {
     }
 
     long getInstanceId() {
-        return instanceFile.fields().get(0);
+        return instance.getInstanceId();
     }
 }

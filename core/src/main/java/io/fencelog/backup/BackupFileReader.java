@@ -18,11 +18,17 @@ final class BackupFileReader {
     private final long objectBytes;
     private final long contentBytes;
     private final CRC32C checksum = new CRC32C();
+    private final boolean readsWholeFile;
+    private final int rangeBytes;
     private ByteBuffer buffer;
     private long position;
     private long verifiedChecksum;
 
-    private BackupFileReader(ObjectStore store, BackupFile file, ObjectStore.Range firstRange) {
+    private BackupFileReader(
+            ObjectStore store, BackupFile file, long position, int rangeBytes, ObjectStore.Range firstRange) {
+        this.position = position;
+        this.rangeBytes = rangeBytes;
+        readsWholeFile = position == 0;
         this.store = store;
         this.file = file;
         objectBytes = firstRange.objectBytes();
@@ -30,10 +36,20 @@ final class BackupFileReader {
         buffer = ByteBuffer.wrap(firstRange.bytes());
     }
 
-    /** Reads up to {@code prefetchBytes}. Returns null if the file is missing. */
-    static @Nullable BackupFileReader open(ObjectStore store, BackupFile file, int prefetchBytes) throws IOException {
-        ObjectStore.Range firstRange = store.readRange(file.toString(), 0, prefetchBytes);
-        return firstRange == null ? null : new BackupFileReader(store, file, firstRange);
+    /** Reads {@code rangeBytes} at a time. Returns null if the file is missing. */
+    static @Nullable BackupFileReader open(ObjectStore store, BackupFile file, int rangeBytes) throws IOException {
+        return openAt(store, file, 0, rangeBytes);
+    }
+
+    /** {@code position} is 0 or the start of a frame. In the latter case, neither the header nor the file's checksum is checked. */
+    static @Nullable BackupFileReader openAt(ObjectStore store, BackupFile file, long position, int rangeBytes)
+            throws IOException {
+        ObjectStore.Range firstRange = store.readRange(file.toString(), position, rangeBytes);
+        return firstRange == null ? null : new BackupFileReader(store, file, position, rangeBytes, firstRange);
+    }
+
+    long getPosition() {
+        return position;
     }
 
     BackupFile getFile() {
@@ -84,7 +100,7 @@ final class BackupFileReader {
     }
 
     private void checkChecksumAtEnd() throws IOException {
-        if (hasFrame()) {
+        if (hasFrame() || !readsWholeFile) {
             return;
         }
         verifiedChecksum = BackupFile.finishChecksum(checksum, file.fields());
@@ -121,7 +137,7 @@ final class BackupFileReader {
     }
 
     private byte[] readNextRange() throws IOException {
-        ObjectStore.Range range = store.readRange(file.toString(), position, RANGE_BYTES);
+        ObjectStore.Range range = store.readRange(file.toString(), position, rangeBytes);
         if (range == null || range.bytes().length == 0) {
             throw new DamagedFileException("it was deleted or truncated during the read at position=" + position);
         }

@@ -1,6 +1,7 @@
 package io.fencelog.backup;
 
 import io.fencelog.api.internal.Futures;
+import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.objects.ObjectStore;
 import io.fencelog.storage.objects.StoreRefusedException;
@@ -101,30 +102,38 @@ public final class BackupFollower {
     }
 
     private CompletableFuture<Void> runRound() {
-        try {
-            return continuesStandby() ? CompletableFuture.completedFuture(null) : takeBackup(openTarget());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        BackupTarget current = target;
+        if (current != null) {
+            return takeBackup(current);
         }
+        // A new cluster may have chosen its instance ID since the connection was made.
+        return continuesStandby()
+                ? CompletableFuture.completedFuture(null)
+                : source.readMetadata().thenApply(this::openTarget).thenCompose(this::takeBackup);
     }
 
-    private boolean continuesStandby() throws IOException {
+    private boolean continuesStandby() {
         if (standbyNumber != null) {
-            long number = BackupDirectory.findMaxNumber(
-                    BackupDirectory.listFiles(store, BackupFile.Kind.COMPLETION), BackupFile.Kind.COMPLETION);
-            standbyNumber = number > standbyNumber ? number : null;
+            try {
+                long number = BackupDirectory.findMaxNumber(
+                        BackupDirectory.listFiles(store, BackupFile.Kind.COMPLETION), BackupFile.Kind.COMPLETION);
+                standbyNumber = number > standbyNumber ? number : null;
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
         }
         return standbyNumber != null;
     }
 
-    private BackupTarget openTarget() throws IOException {
-        BackupTarget current = target;
-        if (current == null) {
-            current = BackupTarget.open(source, store, options.owner(), true);
-            target = current;
+    private BackupTarget openTarget(ClusterMetadata metadata) {
+        try {
+            BackupTarget opened = BackupTarget.open(source, metadata, store, options.owner(), true);
+            target = opened;
             hasOpenedTarget = true;
+            return opened;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
-        return current;
     }
 
     private CompletableFuture<Void> takeBackup(BackupTarget current) {

@@ -52,7 +52,11 @@ public final class BackupJob {
 
     /** The caller holds the writer's lock of {@code store} until the job has ended. */
     public BackupJob(BackupSource source, ObjectStore store, BackupOptions options) throws IOException {
-        this(source, BackupTarget.open(source, store, options.owner(), false), options, new FetchWindow(source.time()));
+        this(
+                source,
+                BackupTarget.open(source, source.metadata(), store, options.owner(), false),
+                options,
+                new FetchWindow(source.time()));
     }
 
     BackupJob(BackupSource source, BackupTarget target, BackupOptions options, FetchWindow fetchWindow) {

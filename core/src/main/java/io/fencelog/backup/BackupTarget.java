@@ -4,6 +4,7 @@ import io.fencelog.api.ErrorCode;
 import io.fencelog.api.FencelogException;
 import io.fencelog.backup.BackupFile.Kind;
 import io.fencelog.protocol.ClusterIdentity;
+import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.LittleEndian;
 import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.objects.ObjectStore;
@@ -60,9 +61,10 @@ final class BackupTarget {
     }
 
     /** The caller holds the writer's lock of {@code store}. An empty one gets a random directory ID and {@code newOwner}. */
-    static BackupTarget open(BackupSource source, ObjectStore store, String newOwner, boolean isFollowing)
+    static BackupTarget open(
+            BackupSource source, ClusterMetadata metadata, ObjectStore store, String newOwner, boolean isFollowing)
             throws IOException {
-        long instanceId = ClusterIdentity.of(source.metadata()).instanceId();
+        long instanceId = ClusterIdentity.of(metadata).instanceId();
         if (instanceId == 0) {
             throw new FencelogException(
                     ErrorCode.UNAVAILABLE,
@@ -80,11 +82,7 @@ final class BackupTarget {
             writeInstanceFile(store, instanceId, newDirectoryId, newOwner.getBytes(StandardCharsets.US_ASCII));
         }
         BackupDirectory directory = BackupDirectory.open(store, false);
-        if (directory.getInstanceId() != instanceId) {
-            throw directory.createFailure(
-                    "belongs to another cluster: it has instanceId=%016x, and the cluster has %016x; use another directory"
-                            .formatted(directory.getInstanceId(), instanceId));
-        }
+        directory.instance.checkCluster(store, instanceId);
         if (!isNew) {
             store.prepareWrites(false);
         }

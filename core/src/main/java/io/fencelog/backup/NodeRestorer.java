@@ -93,6 +93,12 @@ public final class NodeRestorer {
             settings.put(ClusterMetadata.getGenerationKey(shard), generation);
         }
         settings.put(ClusterMetadata.RESTORED_BACKUP_KEY, backup.checksum);
+        manifest.metadata().settings().forEach((key, value) -> {
+            if (key.startsWith(ClusterMetadata.SOURCE_KEY_PREFIX)) {
+                settings.put(key, value);
+            }
+        });
+        settings.put(ClusterMetadata.getSourceKey(backup.directory.getInstanceId()), previous);
         return settings;
     }
 }

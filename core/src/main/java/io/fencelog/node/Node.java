@@ -203,7 +203,8 @@ public final class Node {
                 seedMetadata.shardCount(),
                 admission::getMemoryUsage,
                 environment.storage()::getWalBacklogBytes);
-        callHandler = new CallHandler(context, callScheduler, router, shardCalls, generations::forceRecovery);
+        callHandler = new CallHandler(
+                context, callScheduler, router, shardCalls, environment.archive(), generations::forceRecovery);
         growthChecks = new GrowthChecks(replicas, stateLimit, shardCalls);
         delivery = new MessageDelivery(new NodeDeliveryHost(context, peers, stateLimit, directory));
         reconciler = new MembershipReconciler(context, peers, leaderPolicy);
@@ -212,7 +213,8 @@ public final class Node {
         metadataSync = new MetadataSync(context, seedMetadata.nodes());
         raftDispatcher = new RaftDispatcher(
                 replicas, peers, positions, enrollment, directory, forwarder, reconciler, metadataSync);
-        maintenance = new ShardMaintenance(context, metadataReads, peers, divergence, machineVersion);
+        maintenance =
+                new ShardMaintenance(context, metadataReads, peers, divergence, environment.archive(), machineVersion);
         snapshots = new SnapshotScheduler(context, environment.loaderThreadCount());
         statusCollector = new StatusCollector(
                 context, peers, stateLimit, clusterClock, divergence, enrollment, health, environment.admission());

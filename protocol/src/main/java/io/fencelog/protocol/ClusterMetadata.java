@@ -1,5 +1,6 @@
 package io.fencelog.protocol;
 
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -30,6 +31,9 @@ public record ClusterMetadata(
     /** A reserved key of {@link #settings}: the checksum of the backup from which the cluster was restored, if any. */
     public static final String RESTORED_BACKUP_KEY = "restoredBackup";
 
+    /** With an instance ID appended, a reserved key of {@link #settings}: the last generation that a restore took over from that cluster. */
+    public static final String SOURCE_KEY_PREFIX = "source.";
+
     /** A reserved key of {@link #settings}: the time at which {@link Setting#KEY_RETENTION_MILLIS} last changed from 0. */
     public static final String KEY_CLOCK_START_KEY = "keyClockStartMillis";
 
@@ -41,6 +45,10 @@ public record ClusterMetadata(
 
     /** In place of a shard, names the generation that all shards of a restored cluster start. */
     public static final int RESTORED_SHARDS = -2;
+
+    public static String getSourceKey(long instanceId) {
+        return SOURCE_KEY_PREFIX + HexFormat.of().toHexDigits(instanceId);
+    }
 
     public List<Integer> getPlacement(int shard) {
         return placement.getOrDefault(shard, List.of());

@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
  *
  * @param keyPrefix empty, or ends with one slash
  */
-public record S3Location(String bucket, String keyPrefix) {
+record S3Location(String bucket, String keyPrefix) {
     private static final Pattern SYNTAX =
             Pattern.compile("(?i:s3)://([A-Za-z0-9][A-Za-z0-9._-]{1,253}[A-Za-z0-9])(?:/+(\\P{Cntrl}*?)/*)?");
 
@@ -17,7 +17,7 @@ public record S3Location(String bucket, String keyPrefix) {
     private static final int MAX_PREFIX_BYTES = 800;
 
     /** Throws {@link IllegalArgumentException} with the cause if {@code text} is no such location. */
-    public static S3Location parse(String text) {
+    static S3Location parse(String text) {
         Matcher matcher = SYNTAX.matcher(text);
         if (!matcher.matches()) {
             throw new IllegalArgumentException("location=" + text + " does not have the form s3://BUCKET/PREFIX");

@@ -6,9 +6,9 @@ import io.fencelog.storage.objects.StoreRefusedException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -19,13 +19,15 @@ import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Error;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** The objects directly under one prefix of an S3 bucket. */
-public final class S3Store implements ObjectStore {
+final class S3Store implements ObjectStore {
     /** S3 allows 10,000 parts of 5 MiB to 5 GiB, so an object may have 625 GiB. */
     private static final int PART_BYTES = 64 << 20;
 
@@ -50,30 +52,30 @@ public final class S3Store implements ObjectStore {
                         .build());
     }
 
-    /** Takes the credentials, the region and the endpoint from the SDK's standard sources. */
-    public static S3Store open(S3Location location, boolean usesPathStyle) throws IOException {
+    /** Credentials, region and endpoint come from the SDK's standard sources. */
+    static ObjectStore open(S3Location location, boolean usesPathStyle) throws IOException {
         return new S3Store(S3Client.builder().forcePathStyle(usesPathStyle), location, PART_BYTES);
     }
 
     @Override
-    public List<String> listNames(List<String> prefixes) throws IOException {
-        List<String> names = new ArrayList<>();
+    public void visitNames(List<String> prefixes, Consumer<String> visitor) throws IOException {
         for (String prefix : prefixes) {
-            names.addAll(S3Requests.send(
-                    "list " + location,
-                    () -> client
-                            .listObjectsV2Paginator(request -> request.bucket(location.bucket())
-                                    .prefix(location.keyPrefix() + prefix)
-                                    .delimiter("/"))
-                            .contents()
-                            .stream()
-                            .map(object ->
-                                    object.key().substring(location.keyPrefix().length()))
-                            .toList()));
+            ListObjectsV2Request request = ListObjectsV2Request.builder()
+                    .bucket(location.bucket())
+                    .prefix(location.keyPrefix() + prefix)
+                    .delimiter("/")
+                    .build();
+            S3Requests.send("list " + location, () -> {
+                for (S3Object object : client.listObjectsV2Paginator(request).contents()) {
+                    String name = object.key().substring(location.keyPrefix().length());
+                    // A console creates an object with the name of the prefix itself.
+                    if (!name.isEmpty() && !name.equals(PROBE_NAME)) {
+                        visitor.accept(name);
+                    }
+                }
+                return request;
+            });
         }
-        // A console creates an object with the name of the prefix itself.
-        names.removeIf(name -> name.isEmpty() || name.equals(PROBE_NAME));
-        return names;
     }
 
     @Override

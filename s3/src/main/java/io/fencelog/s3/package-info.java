@@ -1,4 +1,4 @@
-/** The object store for {@code s3://} locations. Only this package uses the AWS SDK, and only the command line depends on it. */
+/** The object store for {@code s3://} locations. Only this package uses the AWS SDK, and no library for clients or tests depends on it. */
 @NullMarked
 package io.fencelog.s3;
 

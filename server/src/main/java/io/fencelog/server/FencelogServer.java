@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -128,6 +129,10 @@ public final class FencelogServer implements AutoCloseable {
         }
         resources.push(() -> loop.join().stop());
 
+        CompletableFuture<Optional<ServerArchive>> archive =
+                threads.startStep("start-archive", () -> ServerArchive.open(config, options, threads, loop.join()));
+        resources.push(() -> closeIfStarted(archive.thenApply(Optional::orElseThrow)));
+
         TlsContexts tls = ListenerSecurity.loadTls(node, threads);
         AuditLog auditLog = new AuditLog(node.dataDirectory(), threads.createSerialExecutor("audit"));
         NodeRuntime runtime = new NodeRuntime(
@@ -157,7 +162,15 @@ public final class FencelogServer implements AutoCloseable {
                     "node {} has read its write-ahead log, and is loading replicaCount={}",
                     node.id(),
                     openedStorage.getShards().size());
-            runtime.startNode(openedStorage, stateMachines, metrics, recoveryExecutor, threadCount);
+            runtime.startNode(
+                    openedStorage,
+                    stateMachines,
+                    metrics,
+                    BackgroundThreads.awaitResult(archive)
+                            .map(ServerArchive::archive)
+                            .orElse(null),
+                    recoveryExecutor,
+                    threadCount);
         } finally {
             recoveryExecutor.shutdown();
         }

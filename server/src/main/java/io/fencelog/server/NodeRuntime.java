@@ -3,6 +3,7 @@ package io.fencelog.server;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.StateMachine;
 import io.fencelog.node.Node;
+import io.fencelog.node.call.Archive;
 import io.fencelog.node.enrollment.PeerAdmission;
 import io.fencelog.node.flow.CallLimits;
 import io.fencelog.node.membership.NodeObservation;
@@ -134,6 +135,7 @@ final class NodeRuntime implements NodeService {
             Storage storage,
             Supplier<StateMachine> stateMachines,
             ReplicaMetrics metrics,
+            @Nullable Archive archive,
             Executor recoveryExecutor,
             int recoveryThreadCount)
             throws IOException {
@@ -154,6 +156,7 @@ final class NodeRuntime implements NodeService {
                 stateMachines,
                 metrics,
                 new CallLimits.Reads(config.getLimit(Limit.MAX_READS_IN_FLIGHT), config.getLimit(Limit.MAX_READ_BYTES)),
+                archive,
                 this::onMetadata,
                 ReplicatedFormat.CURRENT);
 

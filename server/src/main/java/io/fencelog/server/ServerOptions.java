@@ -1,6 +1,7 @@
 package io.fencelog.server;
 
 import io.fencelog.protocol.Reply;
+import io.fencelog.storage.objects.StoreOpener;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -10,5 +11,11 @@ import java.util.function.Predicate;
  * @param heapBytes the memory budget from which buffers and caches are sized
  * @param fatalErrorHandler called from any thread when the node can no longer be trusted; it must stop the node
  * @param replyFilter called on the event loop; a reply to a socket client that it does not accept is dropped
+ * @param stores opens the configuration's archives
  */
-public record ServerOptions(long heapBytes, Consumer<Throwable> fatalErrorHandler, Predicate<Reply> replyFilter) {}
+public record ServerOptions(
+        long heapBytes, Consumer<Throwable> fatalErrorHandler, Predicate<Reply> replyFilter, StoreOpener stores) {
+    public ServerOptions(long heapBytes, Consumer<Throwable> fatalErrorHandler, Predicate<Reply> replyFilter) {
+        this(heapBytes, fatalErrorHandler, replyFilter, StoreOpener.DIRECTORIES);
+    }
+}

@@ -8,6 +8,7 @@ import io.fencelog.server.config.ClusterConfig;
 import io.fencelog.server.config.ConfigFile;
 import io.fencelog.server.config.NodeConfig;
 import io.fencelog.server.security.NativeCryptography;
+import io.fencelog.storage.objects.StoreOpener;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -27,7 +28,8 @@ public final class ServerProcess {
     private ServerProcess() {}
 
     /** Starts the node and blocks. SIGTERM and SIGINT stop it gracefully; a fatal error halts the JVM with status 1. */
-    public static void run(Path configFile, Function<ClusterConfig, NodeConfig> nodeSelector) throws IOException {
+    public static void run(Path configFile, Function<ClusterConfig, NodeConfig> nodeSelector, StoreOpener stores)
+            throws IOException {
         // Loading the classes of the logging backend takes as long as parsing the configuration.
         CompletableFuture<Void> logging = CompletableFuture.runAsync(
                 LoggerFactory::getILoggerFactory, task -> new Thread(task, "start-logging").start());
@@ -41,7 +43,7 @@ public final class ServerProcess {
 
         Thread.setDefaultUncaughtExceptionHandler((thread, cause) -> haltProcess(cause));
         ServerOptions options =
-                new ServerOptions(Runtime.getRuntime().maxMemory(), ServerProcess::haltProcess, reply -> true);
+                new ServerOptions(Runtime.getRuntime().maxMemory(), ServerProcess::haltProcess, reply -> true, stores);
         FencelogServer server = FencelogServer.start(config, node, options);
         // Recovery has used every processor; from here on, latency matters more.
         int localNodeCount = (int) config.nodes().stream()

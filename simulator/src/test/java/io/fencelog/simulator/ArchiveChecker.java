@@ -1,6 +1,7 @@
 package io.fencelog.simulator;
 
 import io.fencelog.api.LogRecord;
+import io.fencelog.api.RecordPage;
 import io.fencelog.backup.Backup;
 import io.fencelog.backup.BackupCheckpoints;
 import io.fencelog.backup.BackupDirectory;
@@ -8,8 +9,12 @@ import io.fencelog.backup.BackupInventory;
 import io.fencelog.backup.BackupManifest;
 import io.fencelog.backup.BackupPruner;
 import io.fencelog.backup.BackupVerifier;
+import io.fencelog.client.core.ClientOptions;
 import io.fencelog.ledger.LedgerStateMachine;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.FailureDetails;
+import io.fencelog.protocol.RecordPages;
+import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.storage.objects.ObjectStore;
 import java.io.IOException;
@@ -21,6 +26,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +79,50 @@ final class ArchiveChecker {
         }
     }
 
+    /** Restarts every node of {@code target} with {@code stores} as its archives. From now on, no record may be missing. */
+    void configureNodes(Simulation target, List<ObjectStore> stores) {
+        target.cluster.archiveStores = stores;
+        target.cluster.getNodes().forEach(node -> node.crash(SimulatedNode.CrashMode.KILL));
+        target.healAll();
+        for (int shard = 0; shard < simulation.cluster.getMetadata().shardCount(); shard++) {
+            firstOwedOffsets.putIfAbsent(shard, getTrimOffset(shard));
+        }
+    }
+
+    /** Reads {@code shard} through the nodes of {@code target}. It continues where a refusal tells it to. */
+    static List<LogRecord> readThroughNodes(Simulation target, int shard, long generation) {
+        ClientProcess client = new ClientProcess(target.context, target.cluster, ClientOptions.DEFAULT);
+        List<LogRecord> records = new ArrayList<>();
+        long offset = 0;
+        for (long endOffset = Long.MAX_VALUE; offset < endOffset; ) {
+            int maxRecords = target.context.random().nextInt(1, 200);
+            CompletableFuture<Reply> reply = new CompletableFuture<>();
+            client.core.call(shard, new Request.Read(offset, maxRecords, 1 << 20, 0, generation), reply::complete);
+            target.pollUntil("call-answered", reply::isDone);
+            if (reply.join() instanceof Reply.Entries entries) {
+                RecordPage page = RecordPages.decodePage(shard, offset, maxRecords, entries);
+                records.addAll(page.records());
+                offset = page.nextOffset();
+                endOffset = Math.min(endOffset, entries.endOffset());
+            } else if (((Reply.Failure) reply.join()).details() instanceof FailureDetails.RetainedRecords retained
+                    && retained.firstRetainedOffset() > offset) {
+                offset = retained.firstRetainedOffset();
+            } else {
+                throw new Violation("archive-readable", "offset=%d got %s".formatted(offset, reply.join()));
+            }
+        }
+        client.kill();
+        return records;
+    }
+
+    /** Requires {@link #configureNodes}. */
+    void checkReadsThroughNodes() {
+        for (int shard = 0; shard < simulation.cluster.getMetadata().shardCount(); shard++) {
+            long endOffset = simulation.cluster.getHistory(shard).getEndOffset();
+            checkRecords(readThroughNodes(simulation, shard, 0), shard, endOffset);
+        }
+    }
+
     BackupPruner.Result prune(MemoryBucket.Faults faults, long keepMillis, boolean deletesRecords) throws IOException {
         long keepSinceMillis = new SimulatedClock(simulation.context.events()).getWallMillis() - keepMillis;
         if (deletesRecords) {
@@ -112,15 +162,18 @@ final class ArchiveChecker {
     private void checkTrimmedRecords(Backup backup, int shard) throws IOException {
         List<LogRecord> records = new ArrayList<>();
         backup.readRecords(shard, 0, Long.MAX_VALUE, records::addAll);
+        checkRecords(records, shard, backup.getManifest().cuts().get(shard).endOffset());
+    }
+
+    private void checkRecords(List<LogRecord> records, int shard, long endOffset) {
         Set<Long> offsets = new HashSet<>();
         records.forEach(record -> offsets.add(record.offset()));
         BackupChecker.checkEqual("archive-holds-each-record-once", records.size(), offsets.size());
         RecordHistory history = simulation.cluster.getHistory(shard);
+        records.forEach(record -> history.checkCommitted(record.requestId(), record.offset(), record.result()));
         BackupChecker.checkEqual(
                 "archive-holds-trimmed-records",
-                LongStream.range(
-                                firstOwedOffsets.get(shard),
-                                backup.getManifest().cuts().get(shard).endOffset())
+                LongStream.range(firstOwedOffsets.get(shard), endOffset)
                         .filter(offset -> !offsets.contains(offset)
                                 && history.getRecord(offset).timestampMillis() >= prunedBeforeMillis)
                         .boxed()

@@ -342,14 +342,14 @@ class ArchiveScenarioTest extends MessageScenario {
         crashNodes(List.of(5));
         long survivingOffset = getEndOffset();
         commitPayments(5);
-        awaitBackups(first, 2);
+        first.awaitBackups(2);
         long generation = recoverFromLastNode();
 
         simulation.pollUntil("follower-ends", first.result::isDone);
         assertThatThrownBy(first.result::join).hasCauseInstanceOf(HistoryLostException.class);
         long lastLostNumber =
                 checker.openDirectory().readLatestBackup().getManifest().number();
-        awaitBackups(startFollower(generation), 5);
+        startFollower(generation).awaitBackups(5);
         List<Long> offsets = readRecords(checker.openDirectory().readLatestBackup()).stream()
                 .map(LogRecord::offset)
                 .toList();
@@ -369,17 +369,17 @@ class ArchiveScenarioTest extends MessageScenario {
 
     private int countRequestsOfBackups(FollowerProcess follower) {
         AtomicInteger requestCount = new AtomicInteger();
-        awaitBackups(follower, 1);
+        follower.awaitBackups(1);
         follower.faults = (operation, name) -> {
             requestCount.incrementAndGet();
             return Outcome.SUCCESS;
         };
-        awaitBackups(follower, 10);
+        follower.awaitBackups(10);
         return requestCount.get();
     }
 
     private int countRequestsOfRestart(FollowerProcess previous) {
-        awaitBackups(previous, 1);
+        previous.awaitBackups(1);
         events.runFor(20);
         previous.machine.kill();
         AtomicInteger requestCount = new AtomicInteger();
@@ -388,14 +388,14 @@ class ArchiveScenarioTest extends MessageScenario {
             requestCount.incrementAndGet();
             return Outcome.SUCCESS;
         };
-        awaitBackups(follower, 1);
+        follower.awaitBackups(1);
         return requestCount.get();
     }
 
     /** Commits payments, waits until a backup has released them, and trims them. */
     private void archivePayments(FollowerProcess follower, int count) {
         commitPayments(count);
-        awaitBackups(follower, 2);
+        follower.awaitBackups(2);
         trimBefore(getEndOffset());
     }
 
@@ -406,14 +406,6 @@ class ArchiveScenarioTest extends MessageScenario {
                 || checker.bucket.listNames("tail_0_").size() < 2) {
             archivePayments(follower, 1);
         }
-    }
-
-    private void awaitBackups(FollowerProcess follower, int count) {
-        int expectedCount = follower.manifests.size() + count;
-        simulation.waitUntil("archive-continues", () -> {
-            follower.result.getNow(null);
-            return follower.manifests.size() >= expectedCount;
-        });
     }
 
     private FollowerProcess startFollower() {

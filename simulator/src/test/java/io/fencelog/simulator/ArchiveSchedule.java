@@ -1,6 +1,7 @@
 package io.fencelog.simulator;
 
 import io.fencelog.backup.Backup;
+import io.fencelog.backup.BackupCheckpoints;
 import io.fencelog.backup.BackupDirectory;
 import io.fencelog.backup.BackupException;
 import io.fencelog.backup.BackupOptions;
@@ -19,7 +20,7 @@ import java.util.SplittableRandom;
 
 /**
  * Runs one to three followers and prunes on one bucket, beside node faults and frequent trims. Requests to the bucket fail in
- * every way, and a follower may be killed at any of them.
+ * every way, and a follower may be killed at any of them. In half of the seeds the nodes read that bucket, and an operator deletes its checkpoint.
  */
 final class ArchiveSchedule {
     private static final List<Outcome> FAULTY_OUTCOMES =
@@ -34,6 +35,7 @@ final class ArchiveSchedule {
     private final List<FollowerProcess> followers = new ArrayList<>();
     private final int followerCount;
     private final double faultProbability;
+    private final boolean isReadByNodes;
     private long outageEndMillis;
     private boolean injectsFaults = true;
 
@@ -47,15 +49,19 @@ final class ArchiveSchedule {
         followOptions = new FollowOptions(random.nextInt(20, 300), random.nextInt(2, 12), random.nextInt(8192));
         followerCount = random.nextInt(1, 4);
         faultProbability = random.nextDouble(0.03);
+        isReadByNodes = random.nextBoolean();
+        if (isReadByNodes) {
+            checker.configureNodes(simulation, List.of(checker.bucket.connect(this::drawOutcome)));
+        }
     }
 
     static Simulation simulate(SplittableRandom random) {
         Simulation simulation = new Simulation(Profile.draw(random), random);
-        Workload workload = new Workload(simulation.context, simulation.cluster, random.nextBoolean());
         simulation.pollUntil(
                 "instance-founded",
                 () -> ClusterIdentity.of(simulation.cluster.getMetadata()).instanceId() != 0);
         ArchiveSchedule schedule = new ArchiveSchedule(simulation);
+        Workload workload = new Workload(simulation.context, simulation.cluster, random.nextBoolean());
         simulation
                 .context
                 .events()
@@ -80,7 +86,9 @@ final class ArchiveSchedule {
         int shard = context.random().nextInt(context.profile().shardCount());
         operator.core.call(
                 shard, new Command.Trim(simulation.cluster.getHistory(shard).getEndOffset()), reply -> {});
-        if (context.drawChance(0.02)) {
+        if (isReadByNodes && context.drawChance(0.1)) {
+            deleteCheckpoint(shard);
+        } else if (context.drawChance(0.02)) {
             outageEndMillis = context.events().getNowMillis() + context.drawDelay(500);
         } else if (context.drawChance(0.03)) {
             context.drawElement(followers).machine.blockExecutor(context.drawDelay(1000));
@@ -88,6 +96,15 @@ final class ArchiveSchedule {
                 && !checker.bucket.listNames("manifest_").isEmpty()) {
             pruneWithFaults();
         }
+    }
+
+    private void deleteCheckpoint(int shard) {
+        simulation.cluster.getLog(shard).getState().describe().checkpoints().keySet().stream()
+                .filter(BackupCheckpoints::isBackupName)
+                .forEach(consumer -> operator.core.call(
+                        shard,
+                        new Command.SetCheckpoint(consumer, Command.SetCheckpoint.DELETE, Long.MAX_VALUE, 0),
+                        reply -> {}));
     }
 
     private void startFollower() {
@@ -139,6 +156,9 @@ final class ArchiveSchedule {
         };
         checker.prune(slowRequests, context.drawDelay(2000), context.drawChance(0.5));
         checker.checkArchive(checker.bucket.connect(slowRequests));
+        if (isReadByNodes) {
+            checker.checkReadsThroughNodes();
+        }
         simulation.checkPaymentsSettle(workload);
         awaitNewBackup();
         followers.forEach(follower -> follower.machine.kill());

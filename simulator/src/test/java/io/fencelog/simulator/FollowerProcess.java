@@ -21,9 +21,11 @@ final class FollowerProcess implements BackupFollower.Listener {
     MemoryBucket.Faults faults = MemoryBucket.Faults.NONE;
     ToLongBiFunction<Integer, Request> callDelays = (shard, request) -> 0;
 
+    private final Simulation simulation;
     private final ArchiveChecker checker;
 
     FollowerProcess(Simulation simulation, ArchiveChecker checker, BackupOptions options, FollowOptions followOptions) {
+        this.simulation = simulation;
         this.checker = checker;
         machine = new BackupMachine(simulation);
         machine.setCallDelays((shard, request) -> {
@@ -40,6 +42,15 @@ final class FollowerProcess implements BackupFollower.Listener {
                         millis -> task -> machine.scheduleTask(millis, task),
                         this)
                 .start();
+    }
+
+    /** The second backup from now has every record that is committed now. */
+    void awaitBackups(int count) {
+        int expectedCount = manifests.size() + count;
+        simulation.waitUntil("archive-continues", () -> {
+            result.getNow(null);
+            return manifests.size() >= expectedCount;
+        });
     }
 
     @Override

@@ -6,11 +6,11 @@ import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -88,8 +88,7 @@ final class MemoryBucket {
         }
 
         @Override
-        public List<String> listNames(List<String> prefixes) throws IOException {
-            List<String> names = new ArrayList<>();
+        public void visitNames(List<String> prefixes, Consumer<String> visitor) throws IOException {
             for (String prefix : prefixes) {
                 List<String> page = List.of();
                 do {
@@ -101,10 +100,9 @@ final class MemoryBucket {
                                     .takeWhile(name -> name.startsWith(prefix))
                                     .limit(PAGE_SIZE)
                                     .toList());
-                    names.addAll(page);
+                    page.forEach(visitor);
                 } while (page.size() == PAGE_SIZE);
             }
-            return names;
         }
 
         @Override

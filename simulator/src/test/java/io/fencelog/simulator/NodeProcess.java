@@ -1,5 +1,6 @@
 package io.fencelog.simulator;
 
+import io.fencelog.backup.NodeArchive;
 import io.fencelog.ledger.LedgerStateMachine;
 import io.fencelog.node.Node;
 import io.fencelog.node.enrollment.PeerAdmission;
@@ -31,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One boot of a node: the production {@link Node} and {@link DiskStorage}, on simulated threads and sockets. */
 final class NodeProcess {
+    private static final int ARCHIVE_CACHE_BYTES = 16 << 10;
+    private static final int ARCHIVE_DELAY_MILLIS = 10;
     private static final int LOOP_DELAY_MICROS = 30;
     private static final int DECODED_CALLS_PER_STEP = 4;
     private static final int AWAITED_APPLY_MICROS = 500;
@@ -87,6 +90,7 @@ final class NodeProcess {
                         new LedgerStateMachine(), this::chargeStep, machine.invertsTransfers, cluster.installedRelease),
                 context.coverage(),
                 new CallLimits.Reads(8192, 4 << 20),
+                cluster.archiveStores.isEmpty() ? null : createArchive(),
                 metadata -> {
                     sockets.addAddresses(metadata);
                     admission.updateMetadata(metadata);
@@ -101,6 +105,14 @@ final class NodeProcess {
         }
         context.events().scheduleMicros(context.drawDelay(LOOP_DELAY_MICROS), this::resumeThreads);
         context.events().repeatWhile(this::isAlive, () -> Node.TICK_MILLIS, this::queueTick);
+    }
+
+    private NodeArchive createArchive() {
+        return new NodeArchive(
+                cluster.archiveStores,
+                ARCHIVE_CACHE_BYTES,
+                task -> context.events().scheduleMillis(context.drawDelay(ARCHIVE_DELAY_MILLIS), task),
+                millis -> task -> context.events().scheduleMillis(millis, () -> eventLoop.execute(task)));
     }
 
     static boolean hasApplyWorkers(int nodeId) {

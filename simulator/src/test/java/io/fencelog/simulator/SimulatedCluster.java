@@ -10,6 +10,7 @@ import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Setting;
 import io.fencelog.replica.Replica;
+import io.fencelog.storage.objects.ObjectStore;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -35,6 +36,9 @@ final class SimulatedCluster {
 
     /** The processor time of one message or applied record in a node. */
     int stepMicros;
+
+    /** The archive and the source archives of the nodes that start from now on; empty for none. */
+    List<ObjectStore> archiveStores = List.of();
 
     /** The processor time of one call or reply in a client. */
     int clientStepMicros;

@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Passes the calls of clients and peers through the {@link CallScheduler}, and sends their replies. */
 public final class CallHandler {
@@ -40,6 +41,7 @@ public final class CallHandler {
     private final ReplicaMetrics metrics;
     private final CallRouter router;
     private final ShardCalls shardCalls;
+    private final @Nullable ArchivedCalls archivedCalls;
     private final RecoveryHandler recoveryHandler;
     /** The peers that wait for replies, with their number of calls. They get heartbeats meanwhile. */
     private final SortedMap<Integer, Integer> waitingPeers = new TreeMap<>();
@@ -57,6 +59,7 @@ public final class CallHandler {
             CallScheduler scheduler,
             CallRouter router,
             ShardCalls shardCalls,
+            @Nullable Archive archive,
             RecoveryHandler recoveryHandler) {
         this.recoveryHandler = recoveryHandler;
         this.shardCalls = shardCalls;
@@ -66,6 +69,7 @@ public final class CallHandler {
         network = context.network();
         metrics = context.metrics();
         this.router = router;
+        archivedCalls = archive == null ? null : new ArchivedCalls(archive, router, metadataStore);
     }
 
     public void onClientCall(ClientConnection connection, Message.Call call) {
@@ -110,6 +114,8 @@ public final class CallHandler {
             }
         } else if (request instanceof Request.ForceRecovery recovery) {
             recoveryHandler.forceRecovery(shard, recovery, callback);
+        } else if (archivedCalls != null && !forwarded) {
+            archivedCalls.route(shard, request, callerCheck, callback);
         } else {
             router.route(shard, request, forwarded, callerCheck, callback);
         }

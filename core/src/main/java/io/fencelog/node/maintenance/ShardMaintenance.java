@@ -1,5 +1,6 @@
 package io.fencelog.node.maintenance;
 
+import io.fencelog.node.call.Archive;
 import io.fencelog.node.core.MetadataReads;
 import io.fencelog.node.core.MetadataStore;
 import io.fencelog.node.core.NodeContext;
@@ -13,6 +14,7 @@ import io.fencelog.protocol.Setting;
 import io.fencelog.replica.Replica;
 import io.fencelog.storage.ShardStore;
 import io.fencelog.storage.Storage;
+import org.jspecify.annotations.Nullable;
 
 /** Proposes the periodic commands of the shards that this node leads: retention, hash checks and version changes. */
 public final class ShardMaintenance {
@@ -29,6 +31,7 @@ public final class ShardMaintenance {
     private final PeerTable peers;
     private final DivergenceDetector divergence;
     private final Storage storage;
+    private final @Nullable Archive archive;
     private final int machineVersion;
     private final CheckpointExpiry checkpointExpiry = new CheckpointExpiry();
     private long runCount;
@@ -38,7 +41,9 @@ public final class ShardMaintenance {
             MetadataReads metadataReads,
             PeerTable peers,
             DivergenceDetector divergence,
+            @Nullable Archive archive,
             int machineVersion) {
+        this.archive = archive;
         localNodeId = context.nodeId();
         metadataStore = context.metadataStore();
         this.metadataReads = metadataReads;
@@ -78,7 +83,9 @@ public final class ShardMaintenance {
     private void enforceRetention(Replica replica) {
         long retentionBytes = metadataStore.getMetadata().getSetting(Setting.RETENTION_BYTES);
         ShardStore store = storage.getShards().get(replica.getShard());
-        long offset = retentionBytes == 0 || store == null ? 0 : store.findRetentionOffset(retentionBytes);
+        long offset = retentionBytes == 0 || store == null
+                ? 0
+                : Math.min(store.findRetentionOffset(retentionBytes), findArchivedOffset(replica));
         long trimOffset = replica.getState().getTrimOffset();
         // A blocked trim would be logged every second, until no disk reserve is left. That test visits every pair.
         if (offset > trimOffset
@@ -98,6 +105,15 @@ public final class ShardMaintenance {
                 }
             });
         }
+    }
+
+    /** A trim stays below the checkpoint as it was read, because someone may delete that before the trim is applied. */
+    private long findArchivedOffset(Replica replica) {
+        return archive == null
+                ? Long.MAX_VALUE
+                : archive.findCheckpoint(
+                                metadataStore.getMetadata(), replica.getState().describe())
+                        .orElse(0);
     }
 
     private void raiseMachineVersion(Replica replica) {

@@ -1,6 +1,7 @@
 package io.fencelog.node.startup;
 
 import io.fencelog.api.StateMachine;
+import io.fencelog.node.call.Archive;
 import io.fencelog.node.enrollment.PeerAdmission;
 import io.fencelog.node.flow.CallLimits;
 import io.fencelog.protocol.ClusterMetadata;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param loaderThreadCount how many replicas load in parallel at a start
  * @param random seeded differently on each boot
  * @param stateMachines creates the state machine of a data shard; called from any thread
+ * @param archive null if the cluster keeps no trimmed records for its readers
  * @param metadataListener receives the node's metadata during construction and after each change
  * @param formatVersion the replicated format to which a leader raises its shard; a lower one produces an earlier release's log
  */
@@ -35,5 +37,6 @@ public record NodeEnvironment(
         Supplier<StateMachine> stateMachines,
         ReplicaMetrics metrics,
         CallLimits.Reads readLimits,
+        @Nullable Archive archive,
         Consumer<ClusterMetadata> metadataListener,
         int formatVersion) {}

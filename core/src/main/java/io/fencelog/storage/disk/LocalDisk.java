@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /** A directory of the local file system. */
 public final class LocalDisk implements Disk {
-    private static final String LOCK_FILE = "lock";
+    public static final String LOCK_FILE = "lock";
     private static final Set<PosixFilePermission> FILE_PERMISSIONS = PosixFilePermissions.fromString("rw-------");
     private static final Set<PosixFilePermission> DIRECTORY_PERMISSIONS = PosixFilePermissions.fromString("rwx------");
     private static final OpenOption DIRECT = loadDirectOption();

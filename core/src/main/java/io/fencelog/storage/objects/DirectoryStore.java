@@ -7,11 +7,17 @@ import io.fencelog.storage.disk.LocalDisk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystemException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +32,7 @@ public final class DirectoryStore implements ObjectStore {
 
     private final Disk disk;
     private final Locker locker;
+    private final Lister lister;
     private final AtomicLong startedCount = new AtomicLong();
 
     @FunctionalInterface
@@ -33,25 +40,47 @@ public final class DirectoryStore implements ObjectStore {
         Closeable acquireLock(Role role) throws IOException;
     }
 
+    @FunctionalInterface
+    private interface Lister {
+        void visitFiles(Predicate<String> filter, Consumer<String> visitor) throws IOException;
+    }
+
     /** Touches nothing; {@link #acquireLock} creates a missing directory. */
     public DirectoryStore(Path directory) {
         disk = new LocalDisk(directory);
         locker = role ->
                 new LocalDisk(role == Role.WRITER ? directory : directory.resolve(PRUNER_DIRECTORY)).acquireFileLock();
+        lister = (filter, visitor) -> visitFiles(directory, filter, visitor);
     }
 
     /** Both roles share the lock of {@code disk}. */
     public DirectoryStore(Disk disk) {
         this.disk = disk;
         locker = role -> disk.lock();
+        lister = (filter, visitor) -> disk.listFiles().stream().filter(filter).forEach(visitor);
+    }
+
+    /** Unlike {@link LocalDisk#listFiles}, this keeps no names, and examines only the files that pass {@code filter}. */
+    private static void visitFiles(Path directory, Predicate<String> filter, Consumer<String> visitor)
+            throws IOException {
+        try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory)) {
+            for (Path path : paths) {
+                String name = path.getFileName().toString();
+                if (filter.test(name) && !name.equals(LocalDisk.LOCK_FILE) && !Files.isDirectory(path)) {
+                    visitor.accept(name);
+                }
+            }
+        } catch (DirectoryIteratorException e) {
+            throw e.getCause();
+        }
     }
 
     @Override
-    public List<String> listNames(List<String> prefixes) throws IOException {
-        return disk.listFiles().stream()
-                .filter(name -> prefixes.stream().anyMatch(name::startsWith)
-                        && !PARTIAL_NAME.matcher(name).matches())
-                .toList();
+    public void visitNames(List<String> prefixes, Consumer<String> visitor) throws IOException {
+        lister.visitFiles(
+                name -> prefixes.stream().anyMatch(name::startsWith)
+                        && !PARTIAL_NAME.matcher(name).matches(),
+                visitor);
     }
 
     @Override
@@ -105,9 +134,9 @@ public final class DirectoryStore implements ObjectStore {
         if (isEmpty) {
             disk.restrictAccess(List.of());
         }
-        deleteObjects(disk.listFiles().stream()
-                .filter(PARTIAL_NAME.asMatchPredicate())
-                .toList());
+        List<String> partialNames = new ArrayList<>();
+        lister.visitFiles(PARTIAL_NAME.asMatchPredicate(), partialNames::add);
+        deleteObjects(partialNames);
         disk.syncDirectory();
     }
 

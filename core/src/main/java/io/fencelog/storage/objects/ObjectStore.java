@@ -2,7 +2,9 @@ package io.fencelog.storage.objects;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,10 +22,16 @@ public interface ObjectStore extends Closeable {
     }
 
     /**
-     * Returns the names that start with one of {@code prefixes}. A listing is not atomic: it may or may not include an object
+     * Visits the names that start with one of {@code prefixes}. A listing is not atomic: it may or may not include an object
      * that is created or deleted while it runs.
      */
-    List<String> listNames(List<String> prefixes) throws IOException;
+    void visitNames(List<String> prefixes, Consumer<String> visitor) throws IOException;
+
+    default List<String> listNames(List<String> prefixes) throws IOException {
+        List<String> names = new ArrayList<>();
+        visitNames(prefixes, names::add);
+        return names;
+    }
 
     /** Reads from {@code position} up to {@code maxBytes} or the end. Returns null if the object is missing. */
     @Nullable

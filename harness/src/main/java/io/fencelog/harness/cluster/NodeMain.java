@@ -1,5 +1,6 @@
 package io.fencelog.harness.cluster;
 
+import io.fencelog.s3.StoreLocations;
 import io.fencelog.server.ServerProcess;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -11,7 +12,10 @@ public final class NodeMain {
     /** Takes the node's directory, the configuration file and the node ID. */
     public static void main(String[] arguments) {
         try {
-            ServerProcess.run(Path.of(arguments[1]), config -> config.getNode(Integer.parseInt(arguments[2])));
+            ServerProcess.run(
+                    Path.of(arguments[1]),
+                    config -> config.getNode(Integer.parseInt(arguments[2])),
+                    StoreLocations::openStore);
         } catch (IOException | IllegalArgumentException e) {
             System.err.println("error: " + e.getMessage());
             System.exit(1);

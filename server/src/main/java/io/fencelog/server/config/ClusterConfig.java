@@ -33,6 +33,7 @@ public record ClusterConfig(
         int replicas,
         String stateMachine,
         @Nullable Path stateMachineJar,
+        @Nullable ArchiveConfig archive,
         List<NodeConfig> nodes,
         boolean insecure,
         boolean faultInjection,
@@ -61,7 +62,7 @@ public record ClusterConfig(
     public static ClusterConfig of(
             String clusterId, int shards, int replicas, String stateMachine, List<NodeConfig> nodes) {
         return new ClusterConfig(
-                clusterId, shards, replicas, stateMachine, null, nodes, false, false, Map.of(), Map.of());
+                clusterId, shards, replicas, stateMachine, null, null, nodes, false, false, Map.of(), Map.of());
     }
 
     public NodeConfig getNode(int id) {
@@ -125,6 +126,10 @@ public record ClusterConfig(
         return copyWith(copy -> copy.stateMachineJar = stateMachineJar);
     }
 
+    public ClusterConfig withArchive(@Nullable ArchiveConfig archive) {
+        return copyWith(copy -> copy.archive = archive);
+    }
+
     public ClusterConfig withNodes(List<NodeConfig> nodes) {
         return copyWith(copy -> copy.nodes = nodes);
     }
@@ -154,6 +159,7 @@ public record ClusterConfig(
                 replicas,
                 stateMachine,
                 copy.stateMachineJar,
+                copy.archive,
                 copy.nodes,
                 copy.insecure,
                 copy.faultInjection,
@@ -186,6 +192,9 @@ public record ClusterConfig(
         @Nullable
         Path stateMachineJar;
 
+        @Nullable
+        ArchiveConfig archive;
+
         List<NodeConfig> nodes;
         boolean insecure;
         boolean faultInjection;
@@ -194,6 +203,7 @@ public record ClusterConfig(
 
         MutableFields(ClusterConfig config) {
             stateMachineJar = config.stateMachineJar;
+            archive = config.archive;
             nodes = config.nodes;
             insecure = config.insecure;
             faultInjection = config.faultInjection;

@@ -1,6 +1,7 @@
 package io.fencelog.server.config;
 
 import io.fencelog.protocol.transport.TlsFiles;
+import io.fencelog.storage.objects.StoreOpener;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.CharacterCodingException;
@@ -33,6 +34,9 @@ public final class ConfigFile {
             "replicas",
             "stateMachine",
             "stateMachineJar",
+            "archive",
+            "sourceArchives",
+            "s3PathStyle",
             "nodes",
             "tls",
             "insecure",
@@ -91,6 +95,7 @@ public final class ConfigFile {
                 root.getInt("replicas"),
                 root.getText("stateMachine"),
                 root.hasKey("stateMachineJar") ? readPath(root, "stateMachineJar") : null,
+                readArchive(root),
                 root.getSections("nodes", NODE_KEYS).stream()
                         .map(node -> node.construct(() -> readNode(node, sharedTls.orElse(null))))
                         .toList(),
@@ -98,6 +103,25 @@ public final class ConfigFile {
                 root.getBoolean("faultInjection"),
                 readNumbers(root, "limits", Limit.values(), Long::intValue),
                 readNumbers(root, "tuning", TuningKey.values(), Function.identity()));
+    }
+
+    private @Nullable ArchiveConfig readArchive(YamlSection root) {
+        if (!root.hasKey("archive")) {
+            if (root.hasKey("sourceArchives")) {
+                throw new IllegalArgumentException("sourceArchives requires archive");
+            }
+            return null;
+        }
+        return new ArchiveConfig(
+                resolveLocation("archive", root.getText("archive")),
+                root.getTexts("sourceArchives").stream()
+                        .map(text -> resolveLocation("sourceArchives", text))
+                        .toList(),
+                root.getBoolean("s3PathStyle"));
+    }
+
+    private String resolveLocation(String key, String text) {
+        return StoreOpener.isUrl(text) ? text : resolvePath(key, text).toString();
     }
 
     private NodeConfig readNode(YamlSection node, @Nullable TlsFiles sharedTls) {
@@ -130,7 +154,10 @@ public final class ConfigFile {
     }
 
     private Path readPath(YamlSection section, String key) {
-        String text = section.getText(key);
+        return resolvePath(key, section.getText(key));
+    }
+
+    private Path resolvePath(String key, String text) {
         if (text.isBlank() || text.startsWith("~")) {
             throw new IllegalArgumentException(
                     "%s=\"%s\" must be an absolute path or relative to this file".formatted(key, text));
@@ -161,6 +188,14 @@ public final class ConfigFile {
         root.put("stateMachine", config.stateMachine());
         if (config.stateMachineJar() != null) {
             root.put("stateMachineJar", formatPath(config.stateMachineJar()));
+        }
+        ArchiveConfig archive = config.archive();
+        if (archive != null) {
+            root.put("archive", formatLocation(archive.location()));
+            root.put(
+                    "sourceArchives",
+                    archive.sourceLocations().stream().map(this::formatLocation).toList());
+            root.put("s3PathStyle", archive.usesS3PathStyle());
         }
         root.put("insecure", config.insecure());
         root.put("faultInjection", config.faultInjection());
@@ -208,6 +243,10 @@ public final class ConfigFile {
         section.put("httpPort", endpoints.httpPort());
         section.put("peerPort", endpoints.peerPort());
         return section;
+    }
+
+    private String formatLocation(String location) {
+        return StoreOpener.isUrl(location) ? location : formatPath(Path.of(location));
     }
 
     private String formatPath(Path path) {

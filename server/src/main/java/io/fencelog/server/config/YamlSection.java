@@ -80,11 +80,15 @@ final class YamlSection {
         return Optional.ofNullable(values.get(key)).map(value -> new YamlSection(value, allowedKeys));
     }
 
+    /** Returns an empty list if {@code key} is absent. */
+    List<String> getTexts(String key) {
+        return hasKey(key)
+                ? getList(key).stream().map(node -> toText(key, node)).toList()
+                : List.of();
+    }
+
     List<YamlSection> getSections(String key, List<String> allowedKeys) {
-        if (!(getValue(key) instanceof SequenceNode sequence)) {
-            throw createError(getValue(key), key + " must be a list");
-        }
-        return sequence.getValue().stream()
+        return getList(key).stream()
                 .map(item -> new YamlSection(item, allowedKeys))
                 .toList();
     }
@@ -98,6 +102,13 @@ final class YamlSection {
         } catch (IllegalArgumentException e) {
             throw new LocatedException("section at line " + getLine(mapping) + ": " + e.getMessage());
         }
+    }
+
+    private List<Node> getList(String key) {
+        if (!(getValue(key) instanceof SequenceNode sequence)) {
+            throw createError(getValue(key), key + " must be a list");
+        }
+        return sequence.getValue();
     }
 
     private Node getValue(String key) {

@@ -1,0 +1,30 @@
+# Reading trimmed records from the archive
+
+With an [archive](continuous-archive.md), a short retention bounds the disks, but a reader that was behind got `OFFSET_TRIMMED`, and had to switch to `backup read`.
+
+## Where the read continues
+
+| Option | Judgement |
+| --- | --- |
+| In the Java client, and in the HTTP gateway | Two implementations, the SDK in the client, and every reader needs the bucket's credentials, which bypasses the roles |
+| In the leader's `RecordReader` | A slow store would hold the leader's page reads, and a forwarded call times out |
+| **On the node that received the call, after the leader's refusal** | Built. Authorization, the linearizable check of the reader's position and the page limits have all run. `replica/` is unchanged, and old clients gain it too. It costs one more round trip, for the end offset |
+
+## Which generation
+
+Recoveries and restores reuse offsets. `backup read` follows the manifests to learn what survived, but a node would have to read and refresh that chain, and a prune shortens it.
+The shard already knows each earlier generation's surviving offset, and tells any reader. So the node takes the file of the latest generation that has the offset, and if that is not the current one, asks the shard as a reader of that generation would.
+No manifest is read. A trimmed record was covered by a checkpoint of some generation in the shard's history, so a file of such a generation has it.
+
+The source of a restore may start generations later, under numbers that the restored cluster uses too. So a restore stores the source's instance ID and last generation in the metadata, and later restores carry those on.
+
+## Finding a file
+
+Names have unpadded numbers, so a listing is not in the order of offsets. Keeping all names would grow the heap by about 6 MB a day at 150,000/s, by calculation. A node instead streams one shard's listing,
+and keeps the 512 files from the requested offset on. Memory is constant, but a seek takes one request for each 1,000 files of the shard: 60 to 170 for each archived year.
+
+The same growth remains in the follower's start, `restore`, `verify` and `prune`, which list all files and hold their names. Catalog objects, each with the names of 1,024 merged files of a shard, would bound all of these. They are not built.
+
+## Trims
+
+The checkpoint alone protects records only while it exists. So a node with an archive reads it before each trim, refuses without it, and limits the trim to the offset that it has read. A deletion between that read and the apply is then harmless, and no apply rule or format changed.
