@@ -22,7 +22,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.node.ObjectNode;
 
-@Command(name = "ledger", description = "Moves money and reads balances. Amounts are positive integers in minor units.")
+@Command(
+        name = "ledger",
+        description = "Moves money and reads balances. Amounts are positive integers in minor units.",
+        subcommands = LedgerReplayCommand.class)
 final class LedgerCommand {
     private static final String LEGS_LABEL = "CREDIT_ACCOUNT AMOUNT...";
     private static final String LEGS_DESCRIPTION =

@@ -6,6 +6,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tools.jackson.core.JacksonException;
@@ -45,13 +46,23 @@ final class JsonBody {
 
     /** Parses an object that has no field outside {@code knownFields}. An empty body is an empty object. */
     static JsonBody parse(JsonMapper parser, byte[] bytes, List<String> knownFields) {
-        JsonNode root;
+        return ofObject("body", parseTree(parser, bytes), knownFields);
+    }
+
+    /** For an object whose known fields depend on its text field {@code typeField}. */
+    static JsonBody parse(
+            JsonMapper parser, byte[] bytes, String typeField, Function<String, List<String>> knownFields) {
+        JsonNode root = parseTree(parser, bytes);
+        return ofObject(
+                "body", root, root.isObject() ? knownFields.apply(new JsonBody(root).getText(typeField)) : List.of());
+    }
+
+    private static JsonNode parseTree(JsonMapper parser, byte[] bytes) {
         try {
-            root = bytes.length == 0 ? parser.createObjectNode() : parser.readTree(bytes);
+            return bytes.length == 0 ? parser.createObjectNode() : parser.readTree(bytes);
         } catch (JacksonException e) {
             throw new IllegalArgumentException("body is not valid JSON: " + e.getOriginalMessage(), e);
         }
-        return ofObject("body", root, knownFields);
     }
 
     private static JsonBody ofObject(String objectName, JsonNode root, List<String> knownFields) {

@@ -54,6 +54,14 @@ final class LedgerRoutes {
                     "idempotencyKey"),
             Route.of("GET /v1/ledger/accounts/{account}/postings/{idempotencyKey}", LedgerRoutes::lookUpPosting));
 
+    /** The handler of a write. {@link PaymentLines} uses its parser too. */
+    record Write(Function<JsonBody, LedgerOperation> parser) implements Route.Handler {
+        @Override
+        public CompletableFuture<Response> handle(Exchange exchange) {
+            return postOperation(exchange, parser.apply(exchange.body()));
+        }
+    }
+
     private LedgerRoutes() {}
 
     /** Returns the route of a write, whose body has {@code operationFields} besides the fields that every write takes. */
@@ -61,7 +69,7 @@ final class LedgerRoutes {
             String name, Function<JsonBody, LedgerOperation> parser, String... operationFields) {
         return Route.of(
                 "POST /v1/ledger/" + name + "?replay",
-                exchange -> postOperation(exchange, parser.apply(exchange.body())),
+                new Write(parser),
                 Stream.of(List.of("requestId", "idempotencyKey"), List.of(operationFields), List.of("currency", "memo"))
                         .flatMap(List::stream)
                         .toArray(String[]::new));

@@ -1,0 +1,75 @@
+package io.fencelog.server.http;
+
+import io.fencelog.api.Limits;
+import io.fencelog.ledger.LedgerOperation;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Parses a line of a file of payments: the body of a ledger's HTTP write, with its {@code operation} and {@code idempotencyKey}. */
+public final class PaymentLines {
+    private static final String RESOLVE = "resolve";
+    private static final int MAX_DEPTH = 4;
+    private static final JsonMapper PARSER = JsonBody.createParser(MAX_DEPTH);
+    private static final String TYPE_FIELD = "operation";
+    private static final byte[] NO_MEMO = {};
+
+    /** A replay has no session, and waits for no credit. */
+    private static final Set<String> HTTP_ONLY_FIELDS = Set.of("requestId", "waitForCredit");
+
+    /** By the singular of the last segment of their path. */
+    private static final Map<String, Route> WRITES_BY_OPERATION = LedgerRoutes.ROUTES.stream()
+            .filter(route -> route.handler() instanceof LedgerRoutes.Write)
+            .collect(Collectors.toMap(PaymentLines::toOperationName, route -> route));
+
+    private PaymentLines() {}
+
+    /** {@code operation} is null for a Resolve. */
+    public record Line(
+            String idempotencyKey, long account, @Nullable LedgerOperation operation, byte[] memo) {}
+
+    /** Throws {@link IllegalArgumentException} with the invalid field. */
+    public static Line parseLine(byte[] text) {
+        JsonBody body = JsonBody.parse(PARSER, text, TYPE_FIELD, PaymentLines::listFields);
+        String name = body.getText(TYPE_FIELD);
+        String idempotencyKey = body.getText("idempotencyKey");
+        Limits.checkIdempotencyKey(idempotencyKey);
+        if (name.equals(RESOLVE)) {
+            return new Line(idempotencyKey, body.getLong("account", 0), null, NO_MEMO);
+        }
+        LedgerOperation operation =
+                ((LedgerRoutes.Write) findWrite(name).handler()).parser().apply(body);
+        byte[] memo = body.hasField("memo") ? body.getBytes("memo") : NO_MEMO;
+        // Encoding checks the size of the memo.
+        operation.encode(memo);
+        return new Line(idempotencyKey, operation.getKeyAccount(), operation, memo);
+    }
+
+    private static List<String> listFields(String name) {
+        List<String> fields = name.equals(RESOLVE)
+                ? List.of("idempotencyKey", "account")
+                : findWrite(name).bodyFields();
+        return Stream.concat(Stream.of(TYPE_FIELD), fields.stream())
+                .filter(field -> !HTTP_ONLY_FIELDS.contains(field))
+                .toList();
+    }
+
+    private static Route findWrite(String name) {
+        Route write = WRITES_BY_OPERATION.get(name);
+        if (write == null) {
+            throw new IllegalArgumentException("unknown operation \"%s\"; expected %s or one of %s"
+                    .formatted(ApiException.abbreviate(name), RESOLVE, new TreeSet<>(WRITES_BY_OPERATION.keySet())));
+        }
+        return write;
+    }
+
+    private static String toOperationName(Route write) {
+        String segment = write.segments().get(write.segments().size() - 1);
+        return segment.equals("account-settings") ? "account_settings" : segment.substring(0, segment.length() - 1);
+    }
+}
