@@ -151,7 +151,7 @@ final class ArchiveReader {
     }
 
     private synchronized void rememberListing(ArchiveListing listing) {
-        listings.removeIf(other -> other == listing);
+        listings.remove(listing);
         listings.addFirst(listing);
         if (listings.size() > MAX_LISTINGS) {
             listings.removeLast();
