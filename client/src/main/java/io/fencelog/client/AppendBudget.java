@@ -2,21 +2,28 @@ package io.fencelog.client;
 
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.FencelogException;
+import io.fencelog.client.core.Backlogs;
+import io.fencelog.client.core.ShardBacklog;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Counts the memory of sent, unsettled appends. The limit is checked before a sequence is taken, so a refusal leaves no
+ * Admits appends by their memory and by their shard's backlog. Both are checked before a sequence is taken, so a refusal leaves no
  * gap. A prepared request is charged only when it is sent, so one that the application drops leaks nothing.
  */
 final class AppendBudget {
     static final int RECORD_OVERHEAD_BYTES = 256;
 
     private final long maxBytes;
+    private final Backlogs backlogs;
     private final AtomicLong usedBytes = new AtomicLong();
+    private final LongAdder refusedCount = new LongAdder();
 
-    AppendBudget(long maxBytes) {
+    AppendBudget(long maxBytes, Backlogs backlogs) {
         this.maxBytes = maxBytes;
+        this.backlogs = backlogs;
     }
 
     static long computeCharge(int recordBytes) {
@@ -29,33 +36,47 @@ final class AppendBudget {
                 .sum();
     }
 
-    /** Throws {@link IllegalArgumentException} for a batch that would not fit even into the empty buffer. */
-    void checkBatchCapacity(List<BatchRecord> records) {
+    /** Like {@link #checkCapacity}, for all {@code records} or none. {@code shards} has the shard of each. */
+    void checkBatchCapacity(List<BatchRecord> records, int[] shards) {
         long chargeBytes = computeCharge(records);
         if (chargeBytes > maxBytes) {
             throw new IllegalArgumentException(
                     "a batch that takes " + chargeBytes + " bytes exceeds maxBufferedBytes=" + maxBytes + "; split it");
         }
-        checkCapacity(chargeBytes);
+        String reason = findMemoryRefusal(chargeBytes);
+        for (int index = 0; reason == null && index < shards.length; index++) {
+            reason = findBacklogRefusal(shards[index]);
+        }
+        if (reason != null) {
+            throw createRefusal(reason, shards);
+        }
     }
 
     /** Throws {@code OVERLOADED}, or {@link IllegalArgumentException} if {@code chargeBytes} exceeds even the empty buffer. */
-    void checkCapacity(long chargeBytes) {
+    void checkCapacity(int shard, long chargeBytes) {
         if (chargeBytes > maxBytes) {
             throw new IllegalArgumentException("a record that takes " + chargeBytes + " bytes exceeds maxBufferedBytes="
                     + maxBytes + "; raise that limit");
         }
-        long used = usedBytes.get();
-        if (chargeBytes > maxBytes - used) {
-            throw new BufferFullException("a request that takes " + chargeBytes + " bytes and " + used
-                    + " bytes of unsettled appends exceed maxBufferedBytes=" + maxBytes
-                    + "; no request ID was used");
+        String reason = findMemoryRefusal(chargeBytes);
+        reason = reason == null ? findBacklogRefusal(shard) : reason;
+        if (reason != null) {
+            throw createRefusal(reason, shard);
         }
     }
 
     /** Returns how many appends the used memory can hold. */
     long getMaxAppendCount() {
         return usedBytes.get() / RECORD_OVERHEAD_BYTES;
+    }
+
+    ShardBacklog getBacklog(int shard) {
+        return backlogs.getBacklog(shard);
+    }
+
+    AppendBacklog describeBacklog() {
+        return new AppendBacklog(
+                backlogs.getPendingCount(), usedBytes.get(), refusedCount.sum(), backlogs.listOverloadedShards());
     }
 
     void charge(long chargeBytes) {
@@ -66,11 +87,35 @@ final class AppendBudget {
         usedBytes.addAndGet(-chargeBytes);
     }
 
+    private @Nullable String findMemoryRefusal(long chargeBytes) {
+        long used = usedBytes.get();
+        return chargeBytes <= maxBytes - used
+                ? null
+                : "a request that takes " + chargeBytes + " bytes and " + used
+                        + " bytes of unsettled appends exceed maxBufferedBytes=" + maxBytes;
+    }
+
+    private @Nullable String findBacklogRefusal(int shard) {
+        ShardBacklog backlog = getBacklog(shard);
+        return backlog.isFull()
+                ? "shard=" + shard + " commits appends more slowly than this process sends them, and has pendingCount="
+                        + backlog.getPendingCount()
+                : null;
+    }
+
+    private FencelogException createRefusal(String reason, int... shards) {
+        refusedCount.add(shards.length);
+        for (int shard : shards) {
+            getBacklog(shard).addRefusal();
+        }
+        return new RefusalException(reason + "; no request ID was used");
+    }
+
     /** Has no stack trace, which would make a refusal cost more than an append while the application is overloaded. */
-    private static final class BufferFullException extends FencelogException {
+    private static final class RefusalException extends FencelogException {
         private static final long serialVersionUID = 1;
 
-        BufferFullException(String message) {
+        RefusalException(String message) {
             super(ErrorCode.OVERLOADED, message);
         }
 

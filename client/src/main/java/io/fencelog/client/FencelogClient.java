@@ -11,6 +11,7 @@ import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -60,16 +61,17 @@ public final class FencelogClient extends LogOperations implements AutoCloseable
      * An exception means that no request ID was used.
      *
      * @throws IllegalArgumentException if the key or the payload exceeds its limit
-     * @throws io.fencelog.api.FencelogException {@code OVERLOADED} if the buffer is full, or {@code FENCED}
+     * @throws io.fencelog.api.FencelogException {@code OVERLOADED} if the buffer is full or the shard is overloaded, or {@code FENCED}
      * @throws IllegalStateException if the client is closed
      */
     public PreparedAppend prepare(byte[] key, byte[] payload) {
         Limits.checkRecord(key.length, payload.length);
         checkWritable();
-        loop.getBudget().checkCapacity(AppendBudget.computeCharge(key.length + payload.length));
         byte[] keyCopy = key.clone();
+        int shard = Sharding.getShard(keyCopy, shardCount);
+        loop.getBudget().checkCapacity(shard, AppendBudget.computeCharge(key.length + payload.length));
         byte[] payloadCopy = payload.clone();
-        RequestId id = epoch.allocateRequestId(Sharding.getShard(keyCopy, shardCount));
+        RequestId id = epoch.allocateRequestId(shard);
         return new PreparedAppend(this, epoch, id, keyCopy, payloadCopy);
     }
 
@@ -95,13 +97,15 @@ public final class FencelogClient extends LogOperations implements AutoCloseable
             Limits.checkRecord(record.key().length, record.payload().length);
         }
         checkWritable();
-        loop.getBudget().checkBatchCapacity(records);
+        int[] shards = records.stream()
+                .mapToInt(record -> Sharding.getShard(record.key(), shardCount))
+                .toArray();
+        loop.getBudget().checkBatchCapacity(records, shards);
         for (BatchRecord record : records) {
             copies.add(new BatchRecord(record.key().clone(), record.payload().clone()));
         }
-        List<RequestId> ids = copies.stream()
-                .map(record -> epoch.allocateRequestId(Sharding.getShard(record.key(), shardCount)))
-                .toList();
+        List<RequestId> ids =
+                Arrays.stream(shards).mapToObj(epoch::allocateRequestId).toList();
         return new PreparedBatch<>(this, epoch, ids, copies, decoder);
     }
 

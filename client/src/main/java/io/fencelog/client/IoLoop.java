@@ -60,12 +60,12 @@ final class IoLoop {
         this.config = config;
         Executor executor = config.callbackExecutor();
         configuredExecutor = executor == null ? null : new ConfiguredExecutor(executor);
-        budget = new AppendBudget(config.maxBufferedBytes());
 
         thread = new DefaultThreadFactory("fencelog-client", true).newThread(this::run);
         callbackPools = new CallbackPools(thread);
         eventLoop = new ManualIoEventLoop(thread, NioIoHandler.newFactory());
         network = new SocketNetwork(eventLoop, config);
+        budget = new AppendBudget(config.maxBufferedBytes(), network.getCore().getBacklogs());
     }
 
     /** Blocks until a server has sent the cluster's metadata. */

@@ -6,6 +6,7 @@ import io.fencelog.api.Outcome;
 import io.fencelog.api.RequestId;
 import io.fencelog.api.Verdict;
 import io.fencelog.client.core.Replies;
+import io.fencelog.client.core.ShardBacklog;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Reply;
@@ -26,21 +27,21 @@ final class KeyedCalls {
         }
         AppendBudget budget = log.loop.getBudget();
         long chargeBytes = AppendBudget.computeCharge(append.getPayloadBytes()) + CALL_OVERHEAD_BYTES;
-        budget.checkCapacity(chargeBytes);
+        budget.checkCapacity(id.shard(), chargeBytes);
         budget.charge(chargeBytes);
+        ShardBacklog backlog = budget.getBacklog(id.shard());
+        backlog.addAppend();
         long startMillis = TimeSource.SYSTEM.getMonotonicMillis();
         return PendingCall.startUnlimited(
                 log.loop,
                 log.createOutcomeExecutor(),
-                (core, call) -> log.sendKeyedAppend(
-                        core,
-                        id.shard(),
-                        append,
-                        startMillis,
-                        reply -> call.completeWith(() -> {
-                            budget.release(chargeBytes);
-                            return toOutcome(id, reply);
-                        })));
+                (core, call) -> log.sendKeyedAppend(core, id.shard(), append, startMillis, reply -> {
+                    backlog.removeAppend();
+                    call.completeWith(() -> {
+                        budget.release(chargeBytes);
+                        return toOutcome(id, reply);
+                    });
+                }));
     }
 
     /** A call ends with {@code DISK_FULL} only if each of its attempts was refused with that code. */

@@ -65,6 +65,11 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
         return getMetadata().shardCount();
     }
 
+    /** Returns the current backlog of the appends that share these connections. */
+    public final AppendBacklog getBacklog() {
+        return loop.getBudget().describeBacklog();
+    }
+
     /** Returns a view of the same connections whose reads neither wait for a client's session nor fail when it has ended. */
     public final LogOperations withoutSession() {
         return new FencelogTransport(loop, false, sendsReplays);
@@ -101,7 +106,7 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
      * just send it again. The future fails with {@code PAYLOAD_MISMATCH} if the first record had another payload.
      *
      * @param idempotencyKey 1 to 255 printable ASCII characters
-     * @throws FencelogException {@code OVERLOADED} if the buffer is full
+     * @throws FencelogException {@code OVERLOADED} if the buffer is full or the shard is overloaded; nothing was sent
      */
     public final CompletableFuture<Outcome> append(byte[] key, byte[] payload, String idempotencyKey) {
         KeyId id = KeyId.of(key, idempotencyKey);

@@ -7,6 +7,7 @@ import io.fencelog.client.core.AppendListener;
 import io.fencelog.client.core.ClientCore;
 import io.fencelog.client.core.ClientEpoch;
 import io.fencelog.client.core.Replies;
+import io.fencelog.client.core.ShardBacklog;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.TimeSource;
 import java.util.concurrent.CompletableFuture;
@@ -49,6 +50,7 @@ public final class PreparedAppend extends PreparedRequest {
         if (tryMarkSent()) {
             loop.getBudget().charge(AppendBudget.computeCharge(key.length + payload.length));
             Submission submission = new Submission();
+            submission.backlog.addAppend();
             if (!loop.submit(submission)) {
                 submission.onAbandoned();
             }
@@ -72,6 +74,8 @@ public final class PreparedAppend extends PreparedRequest {
     private final class Submission implements Consumer<ClientCore>, AppendListener {
         private final Executor callbackExecutor = client.createOutcomeExecutor();
         private final long sendMillis = TimeSource.SYSTEM.getMonotonicMillis();
+        private final ShardBacklog backlog = loop.getBudget().getBacklog(id.shard());
+        private boolean hasOutcome;
 
         @Override
         public void accept(ClientCore core) {
@@ -81,7 +85,7 @@ public final class PreparedAppend extends PreparedRequest {
         @Override
         public void onOutcome(Outcome outcome) {
             if (outcome instanceof Unknown) {
-                callbackExecutor.execute(() -> future.complete(outcome));
+                deliverOutcome(() -> future.complete(outcome));
             } else {
                 finish(outcome);
             }
@@ -94,17 +98,26 @@ public final class PreparedAppend extends PreparedRequest {
 
         @Override
         public void onFailure(Reply.Failure failure) {
-            callbackExecutor.execute(() -> {
+            deliverOutcome(() -> {
                 releaseBudget();
                 future.completeExceptionally(Replies.toException(failure));
             });
         }
 
         private void finish(Outcome outcome) {
-            callbackExecutor.execute(() -> {
+            deliverOutcome(() -> {
                 releaseBudget();
                 future.complete(outcome);
             });
+        }
+
+        /** A verdict may follow {@link Unknown}. */
+        private void deliverOutcome(Runnable delivery) {
+            if (!hasOutcome) {
+                hasOutcome = true;
+                backlog.removeAppend();
+            }
+            callbackExecutor.execute(delivery);
         }
 
         private void releaseBudget() {

@@ -86,6 +86,7 @@ public final class PreparedBatch<T> extends PreparedRequest {
 
         void start() {
             loop.getBudget().charge(AppendBudget.computeCharge(records));
+            ids.forEach(id -> loop.getBudget().getBacklog(id.shard()).addAppend());
             if (listeners.isEmpty()) {
                 future.complete(List.of());
             } else if (!loop.submit(core -> listeners.forEach(RecordListener::sendRecord))) {
@@ -158,8 +159,11 @@ public final class PreparedBatch<T> extends PreparedRequest {
                     boolean first = outcome == null;
                     outcome = newOutcome;
                     failure = newFailure;
-                    if (first && --pendingCount == 0) {
-                        completeFuture();
+                    if (first) {
+                        loop.getBudget().getBacklog(id.shard()).removeAppend();
+                        if (--pendingCount == 0) {
+                            completeFuture();
+                        }
                     }
                 }
             }

@@ -11,6 +11,9 @@ abstract class Attempt {
     /** What this attempt takes from the link's window. */
     int costBytes;
 
+    /** How many records it appends. */
+    int recordCount;
+
     private boolean live = true;
 
     Attempt(SendQueue queue, NodeLink link, long sentMillis) {
@@ -28,10 +31,16 @@ abstract class Attempt {
     void retire() {
         live = false;
         queue.onAttemptRetired();
+        queue.route.backlog.addInFlightRecords(-recordCount);
     }
 
     /** Receives the reply, or a retriable failure after a lost connection or a timeout. A success may follow a timeout. */
     final void onReply(Reply reply) {
+        if (recordCount > 0 && Replies.isSelectiveRefusal(reply)) {
+            queue.route.backlog.onSelectiveRefusal(sentMillis);
+        } else if (live && !(reply instanceof Reply.Failure)) {
+            queue.route.backlog.addAnsweredRecords(recordCount);
+        }
         if (Replies.isSelectiveRefusal(reply) && queue.getRefusedCallQueue() != queue) {
             // The request is retried in the queue of refused calls, so it delays no call of this one.
             queue.onLeaderReply();

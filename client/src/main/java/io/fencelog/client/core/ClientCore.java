@@ -102,6 +102,11 @@ public final class ClientCore {
         return router.getSentRecordCount();
     }
 
+    /** Thread-safe. Whoever submits an append asks its shard's backlog first, and counts the append there until its outcome. */
+    public Backlogs getBacklogs() {
+        return router.getBacklogs();
+    }
+
     /** Retries an idempotent request. The reply is a failure only if that is not retriable or the deadline passed. */
     public void call(int shard, Request request, Consumer<Reply> callback) {
         call(shard, request, context.getNowMillis(), callback);

@@ -27,6 +27,16 @@ public record ClientOptions(
         return timeoutPolicy == TimeoutPolicy.RESOLVE ? requestTimeoutMillis : deadlineMillis;
     }
 
+    /** Returns the wait for a window from which a growing backlog is an overload. A caller with a long deadline accepts a long one. */
+    long getOverloadWaitMillis() {
+        return Math.max(requestTimeoutMillis, deadlineMillis / 5);
+    }
+
+    /** Returns how often the backlogs are measured, which is also how long an append waits for a window during an overload. */
+    long getBacklogPeriodMillis() {
+        return Math.max(ClientCore.TICK_MILLIS, getOverloadWaitMillis() / 8);
+    }
+
     /** Returns how long a request waits behind an unsent one. It is short enough that the former does not time out. */
     long getUnsentTimeoutMillis() {
         return requestTimeoutMillis / 2;

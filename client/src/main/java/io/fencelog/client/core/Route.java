@@ -14,6 +14,7 @@ import java.util.TreeMap;
 /** One shard's last known leader and its send queues. */
 final class Route {
     final int shard;
+    final ShardBacklog backlog;
     long term = -1;
     int leaderId = NodeInfo.NO_NODE;
 
@@ -30,8 +31,9 @@ final class Route {
 
     private final Scheduler scheduler;
 
-    Route(Scheduler scheduler, int shard) {
+    Route(Scheduler scheduler, int shard, ShardBacklog backlog) {
         this.scheduler = scheduler;
+        this.backlog = backlog;
         this.shard = shard;
         for (CallClass callClass : CallClass.values()) {
             queues.put(callClass, new SendQueue(scheduler, this, callClass, 1));

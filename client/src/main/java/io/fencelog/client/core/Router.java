@@ -30,6 +30,7 @@ final class Router {
     private final ClientNetwork network;
     private final Scheduler scheduler;
     private final RandomGenerator random;
+    private final Backlogs backlogs;
     private final Map<Integer, NodeLink> links = new LinkedHashMap<>();
     private final Int2ObjectHashMap<Route> routes = new Int2ObjectHashMap<>();
     private final List<NodeLink> candidates = new ArrayList<>();
@@ -43,6 +44,11 @@ final class Router {
         this.network = network;
         this.scheduler = scheduler;
         this.random = random;
+        backlogs = new Backlogs(options, scheduler.getNowMillis());
+    }
+
+    Backlogs getBacklogs() {
+        return backlogs;
     }
 
     @Nullable
@@ -62,7 +68,7 @@ final class Router {
     Route getRoute(int shard) {
         Route route = routes.get(shard);
         if (route == null) {
-            route = new Route(scheduler, shard);
+            route = new Route(scheduler, shard, backlogs.getBacklog(shard));
             routes.put(shard, route);
         }
         return route;
@@ -144,6 +150,8 @@ final class Router {
     /** Sends {@code request}, which appends {@code recordCount} records, on the link of {@code attempt}. */
     void send(Request request, Attempt attempt, int recordCount) {
         sentRecordCount += recordCount;
+        attempt.recordCount = recordCount;
+        attempt.queue.route.backlog.addInFlightRecords(recordCount);
         attempt.costBytes = CallClass.getCost(request);
         attempt.queue.onAttemptSent(attempt.sentMillis);
         attempt.link.send(request, attempt);
@@ -242,6 +250,7 @@ final class Router {
         long nowMillis = scheduler.getNowMillis();
         long elapsedMillis = Math.min(nowMillis - lastTickMillis, MAX_TICK_MILLIS);
         lastTickMillis = nowMillis;
+        backlogs.tick(nowMillis);
         long slowCount = links.values().stream()
                 .filter(link -> link.isTransferringSlowly(nowMillis))
                 .count();
