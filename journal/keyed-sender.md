@@ -18,9 +18,12 @@ and the client ID per record before compression, and one lookup in the session t
 - **A settled key keeps its verdict.** The first fix rejected this design because it "would refuse the retry of an append that may have committed". That holds only if the session is checked before the key. The leader looks the key up first.
 - **A fence settles nothing**, so the successor can send the same key. The leader repeats apply's check for an absent key, before any other refusal. Otherwise a session from before a loss of history would get
   `HISTORY_LOST`, and could store its key as lost. That check also serves a shard that has yet to raise its format.
-- **After an unanswered attempt, the client resolves the key.** Without a loss of history, `FENCED` already proves that no attempt of that session has committed or can. With one, the first attempt may have paid in the lost history,
-  and the Resolve waits for its replay. Only `DISK_FULL` counts as an answer, as at the deadline. So a new append of a fenced client that meets an election becomes never, where 0.5.0 left the key unused.
-  A Resolve compares no payload, so after a committed verdict the client repeats the append.
+- **An earlier attempt may be in a lost history.** Without a loss, `FENCED` proves that no attempt of that session has committed or can. If the session was open when the shard lost history, the refusal says so,
+  also once a successor has connected. A client that has sent an earlier attempt then reports `Unknown`. Only `DISK_FULL` shows that an attempt is in no log, as at the deadline.
+
+**Wrong first version:** after any unanswered attempt, the client resolved the key, so that its pending append would get a verdict as in 0.5.0. A model's review showed the cost. An engine sends `payment-17` during a failover,
+its replacement connects, and the old process makes that key never. The replacement can then not pay it, although no application has called `resolve`. Resolving only after a loss of history has the same fault, for every pending payment
+of every client, because a recovery ends all sessions. So the client never resolves a key by itself, as it does not at the deadline, and a pending keyed append can now end with `FENCED`.
 
 A deposed leader that has applied the fence answers `FENCED` for a key that another process has settled since. That is true of the attempt, and it is no verdict, so the leader takes no ReadIndex round for it.
 
@@ -28,5 +31,5 @@ Nodes still answer `CheckSession`, for the clients of wire version 4.
 
 ## Checks
 
-The simulator's keyed caller now also sends from sessions that fence each other. `FenceModel` reads the fences from the log, without the session table. The six seeded bugs `sender-*` fail directed scenarios;
+The simulator's keyed caller now also sends from sessions that fence each other. `FenceModel` reads the fences from the log, without the session table. The seven seeded bugs `sender-*` fail directed scenarios;
 the two that were also tried on random seeds failed seeds 76 and 266.

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Before a read or query, the client settles its own unknown requests on that shard, so none commits afterwards.
  *
- * <p>When another process connects under the same ID, this one is fenced for good: its pending appends still get their
- * verdicts, and new appends and reads fail with {@code FENCED} on each shard that the fence has reached.
+ * <p>When another process connects under the same ID, this one is fenced for good: its pending appends in sessions still get their
+ * verdicts, and its other uncommitted appends and its reads fail with {@code FENCED} on each shard that the fence has reached.
  */
 public final class FencelogClient extends LogOperations implements AutoCloseable {
     private final ClientEpoch epoch;

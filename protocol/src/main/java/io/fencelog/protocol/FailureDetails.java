@@ -22,4 +22,7 @@ public sealed interface FailureDetails {
 
     /** For {@code HISTORY_LOST} of a read or a checkpoint: the generation and the offset with which to continue. */
     record SurvivingHistory(long generation, long survivingOffset) implements FailureDetails {}
+
+    /** A {@code FENCED} session was open when the shard lost history, so what it sent before may have committed there. */
+    record SessionInLostHistory() implements FailureDetails {}
 }

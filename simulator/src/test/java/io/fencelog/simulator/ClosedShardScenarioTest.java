@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node 5 stops, and later becomes the only survivor of its shard. */
 class ClosedShardScenarioTest {
@@ -132,8 +133,9 @@ class ClosedShardScenarioTest {
         assertVerdict(payment.createAppend(), RecordVerdict.Status.APPLIED);
     }
 
-    @Test
-    void appendWhoseUnansweredAttemptWasLostIsNotReportedAsFenced() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void appendWhoseUnansweredAttemptWasLostIsNotReportedAsFenced(boolean hasSuccessor) {
         startCluster(Release.CURRENT);
         ClientEpoch sender = connectClient();
         KeyedPayment payment = createPayment(0);
@@ -152,15 +154,19 @@ class ClosedShardScenarioTest {
                         .getEndOffset())
                 .isEqualTo(2);
         LOST_NODE_IDS.forEach(nodeId -> simulation.cluster.getNode(nodeId).crash(SimulatedNode.CrashMode.KILL));
+        ActiveFault delay = simulation.cluster.network.dropPackets(packet ->
+                packet.message() instanceof Message.Call call && call.request().settlesKey());
         silence.heal();
         loseHistory(Access.ONLINE);
-        simulation.waitUntil("sender-is-fenced", sender::isFenced);
-
-        assertVerdict(new Request.Replay(payment.createAppend()), RecordVerdict.Status.APPLIED);
+        if (hasSuccessor) {
+            connectClient();
+        }
+        delay.heal();
         simulation.waitUntil("keyed-append-ends", reply::isDone);
 
-        assertThat(reply.join()).isInstanceOf(Reply.Verdicts.class);
-        assertThat(RecordVerdict.ofFirstRecord(reply.join()).status()).isEqualTo(RecordVerdict.Status.DUPLICATE);
+        assertThat(sender.isFenced()).isTrue();
+        assertThat(((Reply.Failure) reply.join()).code()).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertVerdict(new Request.Replay(payment.createAppend()), RecordVerdict.Status.APPLIED);
     }
 
     private ClientEpoch connectClient() {

@@ -3,8 +3,12 @@ package io.fencelog.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.ErrorCode;
+import io.fencelog.client.core.ClientCore;
+import io.fencelog.client.core.ClientEpoch;
+import io.fencelog.client.core.ClientOptions;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.KeyedBatch;
+import io.fencelog.protocol.Message;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.RecordVerdict.Status;
 import io.fencelog.protocol.Reply;
@@ -60,6 +64,24 @@ class KeyFenceScenarioTest extends KeyScenario {
     }
 
     @Test
+    void fencedRetryLeavesTheKeyToTheSuccessor() {
+        ClientCore core = new ClientProcess(simulation.context, cluster, ClientOptions.DEFAULT).core;
+        ClientEpoch fenced = connectClient(core);
+        KeyedPayment payment = createKeyed();
+        ActiveFault loss = network.dropPackets(packet ->
+                packet.message() instanceof Message.Call call && call.request().settlesKey());
+        CompletableFuture<Reply> reply = new CompletableFuture<>();
+        fenced.sendKeyedAppend(SHARD, payment.createAppend(), events.getNowMillis(), reply::complete);
+        ClientEpoch successor = connectClient(core);
+        loss.heal();
+
+        assertThat(awaitAnswer(reply)).isEqualTo(ErrorCode.FENCED);
+        assertThat(core.getSentRecordCount()).isEqualTo(2);
+        events.runFor(1000);
+        assertThat(settle(createAppend(payment, successor.getSessionId()))).isEqualTo(Status.APPLIED);
+    }
+
+    @Test
     void sessionThatTheShardHasNotOpenedIsNotFenced() {
         assertThat(settle(createAppend(createKeyed(), SUCCESSOR))).isEqualTo(Status.APPLIED);
         assertThat(settle(createAppend(createKeyed(), new SessionId("on-demand", 1))))
@@ -83,6 +105,13 @@ class KeyFenceScenarioTest extends KeyScenario {
         callWithRetries(createFence(false), SHARD);
 
         assertThat(awaitAnswer(sendCall(1, check))).isEqualTo(ErrorCode.FENCED);
+    }
+
+    private ClientEpoch connectClient(ClientCore core) {
+        CompletableFuture<ClientEpoch> epoch = new CompletableFuture<>();
+        core.connectClient("payouts", epoch::complete, failure -> {});
+        simulation.waitUntil("client-connects", epoch::isDone);
+        return epoch.join();
     }
 
     private Request createFence(boolean isClosed) {

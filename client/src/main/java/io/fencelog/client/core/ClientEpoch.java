@@ -4,6 +4,8 @@ import io.fencelog.api.ErrorCode;
 import io.fencelog.api.RequestId;
 import io.fencelog.client.core.RecordWindow.PendingRecord;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.FailureDetails;
+import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.SessionId;
@@ -90,7 +92,7 @@ public final class ClientEpoch {
         if (fenced && historyLoss == null) {
             callback.accept(createFencedFailure());
         } else if (isWritable()) {
-            new EpochKeyedAppend(this, keyedAppends, shard, append, startMillis, callback).start();
+            keyedAppends.startCall(shard, KeyedBatch.addSender(append, sessionId), startMillis, detectFence(callback));
         } else {
             callback.accept(RetriedCall.CLOSED);
         }
@@ -258,7 +260,9 @@ public final class ClientEpoch {
     /** A client that sends no request in its sessions learns from other replies that it is fenced. */
     private Consumer<Reply> detectFence(Consumer<Reply> callback) {
         return reply -> {
-            if (reply instanceof Reply.Failure failure && failure.code() == ErrorCode.FENCED) {
+            if (reply instanceof Reply.Failure failure
+                    && (failure.code() == ErrorCode.FENCED
+                            || failure.details() instanceof FailureDetails.SessionInLostHistory)) {
                 onFenced();
             }
             callback.accept(reply);

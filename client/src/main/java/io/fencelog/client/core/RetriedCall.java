@@ -3,6 +3,7 @@ package io.fencelog.client.core;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.CallClass;
 import io.fencelog.protocol.ChunkRequest;
+import io.fencelog.protocol.FailureDetails;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import java.util.function.Consumer;
@@ -21,7 +22,9 @@ final class RetriedCall extends RoutedTask {
     private @Nullable Attempt liveAttempt;
     private int attemptCount;
 
+    /** The other attempts may be in a log. */
     private int diskRefusalCount;
+
     private boolean finished;
 
     RetriedCall(
@@ -41,11 +44,6 @@ final class RetriedCall extends RoutedTask {
 
     int getAttemptCount() {
         return attemptCount;
-    }
-
-    /** Returns the number of attempts that did not get {@code DISK_FULL}. Unless it was answered otherwise, each may be in a log. */
-    int getUnrefusedAttemptCount() {
-        return attemptCount - diskRefusalCount;
     }
 
     /** Makes the first {@link Replies#isSelectiveRefusal selective refusal} end this call. */
@@ -94,7 +92,7 @@ final class RetriedCall extends RoutedTask {
     /** An application may give up a record that failed with {@code DISK_FULL}, so no attempt of it may still commit. */
     private void failAtDeadline(long nowMillis) {
         Reply.Failure cause = getLastCause(queue);
-        if (cause.code() == ErrorCode.DISK_FULL && isAppend() && getUnrefusedAttemptCount() > 0) {
+        if (cause.code() == ErrorCode.DISK_FULL && isAppend() && diskRefusalCount < attemptCount) {
             if (liveAttempt != null) {
                 return; // Its reply or its timeout ends the call.
             }
@@ -104,6 +102,18 @@ final class RetriedCall extends RoutedTask {
         }
         finish(Replies.createDeadlineFailure(
                 request.getClass().getSimpleName(), route.shard, nowMillis - startMillis, cause));
+    }
+
+    /** {@code FENCED} says that no attempt has committed, which the shard cannot know of an attempt before its loss of history. */
+    private Reply qualifyFence(Reply reply) {
+        return reply instanceof Reply.Failure failure
+                        && failure.details() instanceof FailureDetails.SessionInLostHistory
+                        && attemptCount - diskRefusalCount > 1
+                ? new Reply.Failure(
+                        ErrorCode.UNAVAILABLE,
+                        "an earlier attempt may have committed in the lost history, and " + failure.message(),
+                        failure.details())
+                : reply;
     }
 
     private void finish(Reply reply) {
@@ -136,7 +146,7 @@ final class RetriedCall extends RoutedTask {
         @Override
         void handleReply(Reply reply) {
             if (!(reply instanceof Reply.Failure failure && failure.code().isRetriable())) {
-                finish(reply);
+                finish(qualifyFence(reply));
                 return;
             }
             if (failure.code() == ErrorCode.DISK_FULL) {

@@ -4,15 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.FailureDetails;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.KeyedBatch;
-import io.fencelog.protocol.RecordVerdict;
-import io.fencelog.protocol.RecordVerdict.Status;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class EpochEndTest {
     private final ScriptedCluster cluster = new ScriptedCluster(ClientOptions.DEFAULT);
@@ -64,54 +65,19 @@ class EpochEndTest {
         assertThat(replies).containsExactly(new Reply.Done(), new Reply.Done());
     }
 
-    @Test
-    void fenceAfterAnUnansweredAttemptResolvesTheKeyBeforeTheClientCloses() {
-        ScriptedCluster.SentCall resolve = fenceAfterUnansweredAttempt();
-        epoch.close(() -> {});
-        cluster.expectCalls();
-
-        cluster.replyVerdicts(resolve, Status.NEVER);
-
-        assertThat(replies)
-                .map(reply -> RecordVerdict.ofFirstRecord(reply).status())
-                .containsExactly(Status.NEVER);
-        cluster.expectCalls("Close", "Close");
-    }
-
-    @Test
-    void keyThatAnotherProcessCommittedAfterTheFenceIsComparedWithThePayload() {
-        cluster.replyVerdicts(fenceAfterUnansweredAttempt(), Status.DUPLICATE);
-        assertThat(replies).isEmpty();
-
-        ScriptedCluster.SentCall append = cluster.takeCall();
-        assertThat(append.request()).isInstanceOf(Command.Append.class);
-        cluster.replyVerdicts(append, Status.PAYLOAD_MISMATCH);
-
-        assertThat(replies)
-                .map(reply -> RecordVerdict.ofFirstRecord(reply).status())
-                .containsExactly(Status.PAYLOAD_MISMATCH);
-    }
-
-    @Test
-    void unansweredAttemptStaysUnknownIfFullDisksRefuseItsResolve() {
-        cluster.refuse(fenceAfterUnansweredAttempt(), ErrorCode.DISK_FULL);
-        while (replies.isEmpty()) {
-            cluster.advanceTime(ClientCore.TICK_MILLIS);
-            cluster.takeCalls().forEach(call -> cluster.refuse(call, ErrorCode.DISK_FULL));
-        }
-
-        assertThat(replies).map(reply -> ((Reply.Failure) reply).code()).containsExactly(ErrorCode.UNAVAILABLE);
-    }
-
-    @Test
-    void fenceAfterRefusedAttemptsSettlesNothing() {
+    @ParameterizedTest
+    @CsvSource({"LEADER_CHANGED, false, FENCED", "LEADER_CHANGED, true, UNAVAILABLE", "DISK_FULL, true, FENCED"})
+    void fenceOfARetrySettlesNothingAndIsUnknownIfAnAttemptMayBeInLostHistory(
+            ErrorCode firstCode, boolean hasLostHistory, ErrorCode expectedCode) {
         sendKeyedAppend("payment-1");
-        cluster.refuse(cluster.takeCall(), ErrorCode.DISK_FULL);
-        cluster.advanceTime(100);
-        cluster.refuse(cluster.takeCall(), ErrorCode.FENCED);
+        cluster.refuse(cluster.takeCall(), firstCode);
+        cluster.advanceTime(2L * ClientCore.TICK_MILLIS);
+        FailureDetails details = hasLostHistory ? new FailureDetails.SessionInLostHistory() : new FailureDetails.None();
+        cluster.reply(cluster.takeCall(), new Reply.Failure(ErrorCode.FENCED, "scripted", details));
 
         cluster.expectCalls();
-        assertThat(replies).containsExactly(new Reply.Failure(ErrorCode.FENCED, "scripted"));
+        assertThat(replies).map(reply -> ((Reply.Failure) reply).code()).containsExactly(expectedCode);
+        assertThat(epoch.isFenced()).isTrue();
     }
 
     @Test
@@ -132,19 +98,6 @@ class EpochEndTest {
         assertThat(cluster.takeCalls()).hasSizeLessThan(2000);
         sendKeyedAppend("payment-1");
         assertThat(cluster.takeCall().request()).isInstanceOf(Command.Append.class);
-    }
-
-    /** Returns the Resolve that follows. */
-    private ScriptedCluster.SentCall fenceAfterUnansweredAttempt() {
-        sendKeyedAppend("payment-1");
-        cluster.takeCall();
-        cluster.advanceTime(ClientOptions.DEFAULT.requestTimeoutMillis());
-        cluster.refuse(cluster.takeCall(), ErrorCode.FENCED);
-        assertThat(replies).isEmpty();
-        assertThat(epoch.isFenced()).isTrue();
-        ScriptedCluster.SentCall resolve = cluster.takeCall();
-        assertThat(((Command.Resolve) resolve.request()).key().text()).isEqualTo("payment-1");
-        return resolve;
     }
 
     private void sendKeyedAppend(String idempotencyKey) {

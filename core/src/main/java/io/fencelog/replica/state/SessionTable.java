@@ -4,6 +4,7 @@ import io.fencelog.api.ErrorCode;
 import io.fencelog.api.RequestId;
 import io.fencelog.api.StateMachine;
 import io.fencelog.api.table.Hashing;
+import io.fencelog.protocol.FailureDetails;
 import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.ReplicatedFormat;
@@ -157,12 +158,14 @@ final class SessionTable {
         if (!hasEnded(findLatestRow(session), session.epoch())) {
             return null;
         }
-        return getSettledThrough(session) == CLOSED
+        // A successor that has connected since the loss says nothing about the lost entries.
+        return getKnownThrough(session) == Long.MAX_VALUE
                 ? session.createFencedFailure()
                 : new Reply.Failure(
                         ErrorCode.FENCED,
                         "epoch=%d of clientId=%s has ended, because the shard lost history that may have fenced it; connect again"
-                                .formatted(session.epoch(), session.clientId()));
+                                .formatted(session.epoch(), session.clientId()),
+                        new FailureDetails.SessionInLostHistory());
     }
 
     /** Returns the end of the never range that continues after {@code sequence} in an open {@code session}, or 0. */

@@ -22,6 +22,7 @@ final class FailureCodec {
     private static final byte SURVIVING_HISTORY = 4;
     private static final byte DIFFERENT_MESSAGES = 7;
     private static final byte CLOSED_SHARD = 8;
+    private static final byte SESSION_IN_LOST_HISTORY = 9;
 
     private final FailureEncoder encoder = new FailureEncoder();
     private final FailureDecoder decoder = new FailureDecoder();
@@ -46,6 +47,8 @@ final class FailureCodec {
             encoder.detailType(DIFFERENT_MESSAGES).detail(0);
         } else if (failure.details() instanceof FailureDetails.ClosedShard) {
             encoder.detailType(CLOSED_SHARD).detail(0);
+        } else if (failure.details() instanceof FailureDetails.SessionInLostHistory) {
+            encoder.detailType(SESSION_IN_LOST_HISTORY).detail(0);
         } else {
             encoder.detailType(NONE).detail(0);
         }
@@ -64,6 +67,7 @@ final class FailureCodec {
                     case SURVIVING_HISTORY -> new FailureDetails.SurvivingHistory(decoder.generation(), detail);
                     case DIFFERENT_MESSAGES -> new FailureDetails.DifferentMessages();
                     case CLOSED_SHARD -> new FailureDetails.ClosedShard();
+                    case SESSION_IN_LOST_HISTORY -> new FailureDetails.SessionInLostHistory();
                     default -> new FailureDetails.None();
                 };
         return new Reply.Failure(code, input.readText(), details);
