@@ -1,0 +1,30 @@
+# The client refuses an overload
+
+**Problem.** At twice the capacity for 30 s, 0.5.0 queued every append in the client until its deadline of 10 s. From the third second on, each transfer was later than its caller's timeout of 2 s,
+the longest wait was 30 s, and the backlog took 23 s to drain. Sessions also got 1.6 million never verdicts. The [windows](flow-control.md) protected the nodes, but only `maxBufferedBytes` bounded [the client's queue](client-backlog.md).
+
+The goals conflict. A burst that drains within 2 s must pass, and so must the backlog of a failover. But a queue of 2 s takes more than 2 s to drain after the load ends, and its last append is late already.
+
+| Option | Verdict |
+| --- | --- |
+| A fixed limit on pending appends | Not built: the right value depends on the cluster, the round trip and the other clients |
+| One limit, of what the shard commits in 2 s | Not built: every admitted append would wait for the whole 2 s. It would also refuse a loader that keeps a fixed number pending, and most of an outage's backlog |
+| Drop old appends from the queue | Not built: a session's append has its request ID by then, so each would cost a Resolve |
+| Two limits, as in CoDel: tolerate 2 s until the overload is proven, and then only 250 ms | Chosen |
+
+## Rules
+
+`ShardBacklog` and `Backlogs` have them, and the [manual](../docs/java-client.md#overload) has their effects. The application's thread reads two integers, and the I/O thread measures every 250 ms.
+
+- **The limit is per shard**, so one hot shard or slow node refuses nothing for the others.
+- **It covers only unsent appends.** A limit of rate times 250 ms on all pending ones would shrink without end behind a round trip of over 250 ms. So the wait of an admitted append is 250 ms and its time in the node's window.
+- **A rate counts as capacity only while the shard is saturated**, that is, answers less in a period than was pending at its start. Before a burst, the rate is only the load.
+- **The transport's total must have set six new maxima.** A closed loop's backlog moves to the slowest shard and grows there, but its total does not. Refusals for a full buffer count as growth.
+- **An outage exempts its shard for one deadline**, since restarted nodes commit a fraction of their capacity for seconds. So do `DISK_FULL` and a closed shard, whose appends must fail with their real cause.
+
+## What it does not do
+
+An overload differs from a burst only after about 2 s, and the backlog of those seconds is served first. At four times the capacity, the transfers of the first 10 s were therefore late, and none was admitted meanwhile.
+A limit of one deadline's work from the start would shorten that. It was not built, because the first rates of a cold process are too low to refuse on.
+
+HTTP has its own [limits](../docs/http-api.md#batches). Reads, lookups and Resolves are bounded only by their number. The clients of one transport share a shard's limit, in order of arrival.
