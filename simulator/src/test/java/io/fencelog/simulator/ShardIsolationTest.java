@@ -74,7 +74,7 @@ class ShardIsolationTest extends MessageScenario {
         }
         return !object.getClass()
                 .getName()
-                .matches("java\\.lang\\.(String|Long|Integer|Boolean)|java\\.util\\..*(Immutable|Empty).*");
+                .matches("java\\.lang\\.(Class|String|Long|Integer|Boolean)|java\\.util\\..*(Immutable|Empty).*");
     }
 
     private static List<Field> listProjectFields(Object object) {
