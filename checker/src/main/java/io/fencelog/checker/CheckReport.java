@@ -1,8 +1,10 @@
 package io.fencelog.checker;
 
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The outcome of checking one history.
@@ -33,6 +35,26 @@ public record CheckReport(
         return violations == 0 && unsettled == 0;
     }
 
+    /** Combines this with a check of other requests on the same cluster, which saw the same logs and balances. */
+    public CheckReport add(CheckReport other) {
+        Map<Promise, Long> counts = new EnumMap<>(Promise.class);
+        Stream.of(this, other)
+                .forEach(report ->
+                        report.violationCounts.forEach((promise, count) -> counts.merge(promise, count, Long::sum)));
+        return new CheckReport(
+                operations + other.operations,
+                Math.max(logRecords, other.logRecords),
+                Math.max(credits, other.credits),
+                Math.max(balances, other.balances),
+                (balances > other.balances ? this : other).uncheckedBalances,
+                unsettled + other.unsettled,
+                Math.max(maxStatusMs, other.maxStatusMs),
+                Math.max(maxWriteStallMs, other.maxWriteStallMs),
+                violations + other.violations,
+                counts,
+                Stream.concat(examples.stream(), other.examples.stream()).toList());
+    }
+
     /** Returns the counts and the examples as lines of text. */
     public String formatSummary() {
         StringBuilder text = new StringBuilder(String.format(
@@ -48,7 +70,7 @@ public record CheckReport(
         if (uncheckedBalances > 0) {
             text.append(String.format(
                     Locale.ROOT,
-                    "%n%,d balances were not checked: records that affect them were trimmed or concurrent",
+                    "%n%,d balances were not checked: records that affect them were trimmed, unsettled or another writer's",
                     uncheckedBalances));
         }
         for (Violation example : examples) {

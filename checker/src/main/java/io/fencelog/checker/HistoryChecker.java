@@ -5,7 +5,6 @@ import io.fencelog.checker.history.HistoryFileReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -69,7 +68,6 @@ public final class HistoryChecker {
                 audit -> violations.add(Promise.LEDGER, "the audit found that " + audit.message()));
         long maxStatusMicros = new StatusCheck(faults, violations)
                 .checkProbes(history.readAll(Event.NO_SHARD, Event.StatusProbe.class));
-        Map<Promise, Long> counts = violations.getCounts();
         return new CheckReport(
                 operationCount.get(),
                 logRecordCount.get(),
@@ -79,8 +77,8 @@ public final class HistoryChecker {
                 unsettledCount.get(),
                 maxStatusMicros / 1e3,
                 maxStallMillis.get(),
-                counts.values().stream().mapToLong(Long::longValue).sum(),
-                counts,
+                violations.countAll(),
+                violations.getCounts(),
                 violations.getExamples());
     }
 

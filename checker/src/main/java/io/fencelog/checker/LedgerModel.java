@@ -231,6 +231,10 @@ final class LedgerModel {
     }
 
     private int getShard(long account) {
+        return getShard(account, shardCount);
+    }
+
+    static int getShard(long account, int shardCount) {
         CRC32 checksum = new CRC32();
         checksum.update(Long.toString(account).getBytes(StandardCharsets.US_ASCII));
         return (int) (checksum.getValue() % shardCount);

@@ -11,22 +11,12 @@ import java.util.Map;
 
 /** Checks that one shard served nothing without a majority, and committed writes in time with one. */
 final class QuorumCheck {
-    private static final int MAX_STALL_MILLIS = 5000;
-    private static final int CLIENT_TIMEOUT_MILLIS = 2000;
-
-    /** Extends each write's interval, so that a never verdict and the resend after it count as one stall. */
-    private static final int RESEND_MILLIS = 20;
-
     private final Event.ShardStart start;
     private final FaultTimeline faults;
     private final Violations violations;
     private final BitSet certainOutage;
     private final Map<Integer, BitSet> isolationByNode = new HashMap<>();
-    private final BitSet pendingMillis = new BitSet();
-    private final BitSet commitMillis = new BitSet();
-
-    /** When the writes were sent that committed within {@link #CLIENT_TIMEOUT_MILLIS}. */
-    private final BitSet timelySendMillis = new BitSet();
+    private final WriteStalls stalls = new WriteStalls();
 
     QuorumCheck(Event.ShardStart start, FaultTimeline faults, Violations violations) {
         this.start = start;
@@ -36,21 +26,14 @@ final class QuorumCheck {
     }
 
     void addWrite(Event.Write write) {
-        pendingMillis.set(toMillis(write.invokeMicros()), toMillis(write.completeMicros()) + RESEND_MILLIS);
+        stalls.addWrite(write);
         if (write.answer().state() == Answer.State.COMMITTED) {
-            commitMillis.set(toMillis(write.completeMicros()));
-            if (toMillis(write.completeMicros() - write.invokeMicros()) <= CLIENT_TIMEOUT_MILLIS) {
-                timelySendMillis.set(toMillis(write.invokeMicros()));
-            }
             checkMajority(certainOutage, write.invokeMicros(), write.completeMicros(), write);
         }
     }
 
-    /** A write that has timed out still waits during the Resolve that permits its resend. */
     void addResolve(Event.Resolve resolve) {
-        if (resolve.answer().state() == Answer.State.NEVER) {
-            pendingMillis.set(toMillis(resolve.invokeMicros()), toMillis(resolve.completeMicros()) + RESEND_MILLIS);
-        }
+        stalls.addResolve(resolve);
     }
 
     void checkRead(Event.Read read) {
@@ -67,41 +50,9 @@ final class QuorumCheck {
         }
     }
 
-    /** Reports each interval of over 5 s with a majority, pending writes and no commit, and returns the milliseconds of the longest of any length. Runs after every write is added. */
+    /** See {@link WriteStalls#checkStalls}. */
     int checkStalls() {
-        // An impaired leader can commit continuously, but so late that every client has timed out.
-        BitSet lateMillis = faults.getCertainImpairment();
-        lateMillis.and(pendingMillis);
-        lateMillis.andNot(timelySendMillis);
-        reportStalls(lateMillis, "none within " + CLIENT_TIMEOUT_MILLIS + " ms");
-
-        BitSet stalledMillis = (BitSet) pendingMillis.clone();
-        stalledMillis.andNot(commitMillis);
-        return reportStalls(stalledMillis, "none");
-    }
-
-    private int reportStalls(BitSet stalledMillis, String acknowledgedWrites) {
-        int maxDurationMillis = 0;
-        stalledMillis.andNot(faults.getPossibleOutage(start.nodeIds()));
-        int fromMillis = stalledMillis.nextSetBit(0);
-        while (fromMillis >= 0) {
-            int endMillis = stalledMillis.nextClearBit(fromMillis);
-            int durationMillis = endMillis - fromMillis - (pendingMillis.get(endMillis) ? 0 : RESEND_MILLIS);
-            maxDurationMillis = Math.max(maxDurationMillis, durationMillis);
-            if (durationMillis > MAX_STALL_MILLIS) {
-                violations.add(
-                        Promise.WRITE_AVAILABILITY,
-                        "shard=%d had a majority and pending writes, but acknowledged %s for %d ms from %d ms; the limit is %d ms"
-                                .formatted(
-                                        start.shard(),
-                                        acknowledgedWrites,
-                                        durationMillis,
-                                        fromMillis,
-                                        MAX_STALL_MILLIS));
-            }
-            fromMillis = stalledMillis.nextSetBit(endMillis);
-        }
-        return maxDurationMillis;
+        return stalls.checkStalls(start, faults, violations);
     }
 
     private void checkMajority(BitSet outage, long invokeMicros, long completeMicros, Event event) {

@@ -24,6 +24,10 @@ final class Violations {
         }
     }
 
+    synchronized long countAll() {
+        return counts.values().stream().mapToLong(Long::longValue).sum();
+    }
+
     synchronized Map<Promise, Long> getCounts() {
         return Collections.unmodifiableMap(new EnumMap<>(counts));
     }
