@@ -4,11 +4,14 @@ import io.fencelog.harness.bench.BenchRun;
 import io.fencelog.harness.bench.context.BenchOptions;
 import io.fencelog.harness.bench.context.BenchTarget;
 import io.fencelog.harness.bench.report.BenchResult;
-import io.fencelog.harness.bench.report.HtmlReport;
+import io.fencelog.harness.bench.workload.GeneratorShare;
 import io.fencelog.harness.bench.workload.Workload;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -19,15 +22,17 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "bench",
+        subcommands = BenchMergeCommand.class,
         description = "Runs open-loop transfer load with optional faults, and checks every answer.",
         footer = "Example: fencelog bench --workload workloads/kill-leader.json --report report.html")
 final class BenchCommand implements Callable<Integer> {
+    private static final Duration MAX_START_DELAY = Duration.ofDays(1);
 
     @Mixin
     ClusterOptions cluster = new ClusterOptions();
 
     @Mixin
-    Output output = new Output();
+    BenchReportOptions report = new BenchReportOptions();
 
     @Option(names = "--workload", paramLabel = "FILE", description = "A workload file; the peak workload if absent.")
     @Nullable
@@ -56,9 +61,30 @@ final class BenchCommand implements Callable<Integer> {
     @Nullable
     Path historyFile;
 
-    @Option(names = "--report", paramLabel = "FILE.html", description = "Plots latency and throughput over time.")
+    @Option(
+            names = "--generator",
+            paramLabel = "I/N",
+            description = "Offers one of N equal shares of the workload, and prints JSON for `bench merge`.")
     @Nullable
-    Path reportFile;
+    String generator;
+
+    @Option(
+            names = "--start-at",
+            paramLabel = "EPOCH_MILLIS",
+            description = "When the load starts; the same for all generators. It is also the default seed.")
+    @Nullable
+    Long startAtMillis;
+
+    @Option(
+            names = "--sample-check",
+            description =
+                    "Checks every outcome, the audit, each shard's sums and sampled balances, without a history or the logs.")
+    boolean sampleCheck;
+
+    @Option(
+            names = "--fund-only",
+            description = "Funds the accounts, or a generator's share of them, and sends no load.")
+    boolean fundOnly;
 
     @Option(
             names = "--client-prefix",
@@ -73,9 +99,9 @@ final class BenchCommand implements Callable<Integer> {
         BenchOptions options;
         try {
             workload = readWorkload();
-            options = new BenchOptions(historyFile, clientIdPrefix, Output::printProgress);
-            checkOutputFile("--history", historyFile);
-            checkOutputFile("--report", reportFile);
+            options = createOptions();
+            BenchReportOptions.checkOutputFile("--history", historyFile);
+            BenchReportOptions.checkOutputFile("--report", report.reportFile);
         } catch (IllegalArgumentException e) {
             Output.printProgress("error: " + e.getMessage());
             return ExitCode.USAGE;
@@ -83,17 +109,42 @@ final class BenchCommand implements Callable<Integer> {
         if (cluster.findInstanceId() != null) {
             cluster.connectTransport().close();
         }
-        BenchResult result = BenchRun.execute(
-                workload, new BenchTarget(cluster.getServers(), cluster.getTls(), cluster.findLocalCluster()), options);
-        output.printResult(result, result.formatSummary());
-        if (reportFile != null) {
-            HtmlReport.write(result, reportFile);
+        BenchTarget target = new BenchTarget(cluster.getServers(), cluster.getTls(), cluster.findLocalCluster());
+        if (fundOnly) {
+            try (BenchRun run = BenchRun.prepare(workload.withFaults(List.of()), target, options)) {
+                report.output.printResult(
+                        Map.of("funded", run.getFundedCount()), "Funded " + run.getFundedCount() + " accounts.");
+            }
+            return ExitCodes.SUCCESS;
         }
-        return ExitCodes.of(result.isPassed());
+        BenchResult result = BenchRun.execute(workload, target, options);
+        if (generator != null) {
+            Output.printProgress(result.formatSummary());
+            report.output.json = true;
+        }
+        return report.writeResult(result);
+    }
+
+    private BenchOptions createOptions() {
+        GeneratorShare share = generator == null ? null : GeneratorShare.parse(generator);
+        Instant startAt = startAtMillis == null || fundOnly ? null : Instant.ofEpochMilli(startAtMillis);
+        if (startAt == null && share != null && share.count() > 1 && !fundOnly) {
+            throw new IllegalArgumentException(
+                    "--generator=" + generator + " requires --start-at, with the same time for all generators");
+        }
+        Instant now = Instant.now();
+        if (startAt != null && (startAt.isBefore(now) || startAt.isAfter(now.plus(MAX_START_DELAY)))) {
+            throw new IllegalArgumentException(
+                    "--start-at=%d is %s; expected milliseconds since 1970, within a day after %d"
+                            .formatted(startAtMillis, startAt, now.toEpochMilli()));
+        }
+        return new BenchOptions(
+                historyFile, clientIdPrefix, Output::printProgress, share, startAt, sampleCheck || fundOnly);
     }
 
     private Workload readWorkload() {
-        Workload workload = workloadFile == null ? Workload.createPeak() : Workload.read(workloadFile);
+        long seed = Objects.requireNonNullElseGet(startAtMillis, Workload::drawSeed);
+        Workload workload = workloadFile == null ? Workload.createPeak(seed) : Workload.read(workloadFile, seed);
         double duration = Objects.requireNonNullElse(durationSeconds, workload.durationSeconds());
         double defaultWarmup = durationSeconds != null && duration <= workload.warmupSeconds()
                 ? duration / 4
@@ -104,12 +155,5 @@ final class BenchCommand implements Callable<Integer> {
         }
         workload.checkRunnable();
         return workload;
-    }
-
-    /** Fails before the run, so that a mistyped path does not cost its results. */
-    private static void checkOutputFile(String option, @Nullable Path file) {
-        if (file != null && (Files.isDirectory(file) || !Files.isDirectory(file.resolveSibling(".")))) {
-            throw new IllegalArgumentException(option + "=" + file + " is not a file name in an existing directory");
-        }
     }
 }

@@ -9,22 +9,22 @@ import io.fencelog.api.RecordPage;
 import io.fencelog.api.ShardDescription;
 import io.fencelog.api.Unknown;
 import io.fencelog.api.internal.Futures;
+import io.fencelog.checker.LedgerReading;
 import io.fencelog.checker.history.Event;
 import io.fencelog.client.FencelogClient;
 import io.fencelog.client.FencelogTransport;
 import io.fencelog.client.admin.ClusterAdmin;
 import io.fencelog.harness.bench.context.RunContext;
+import io.fencelog.harness.bench.workload.GeneratorShare;
 import io.fencelog.harness.bench.workload.KeyMode;
-import io.fencelog.ledger.Accounts;
 import io.fencelog.ledger.LedgerOperation;
-import io.fencelog.ledger.LedgerQuery;
 import io.fencelog.ledger.LedgerTotals;
 import io.fencelog.ledger.client.LedgerAudit;
 import io.fencelog.protocol.Setting;
 import io.fencelog.testkit.Polling;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -34,29 +34,25 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
-import org.agrona.collections.IntArrayList;
 
 /** The workload's accounts on the cluster: funds them, and records the balances and logs that the checker needs. */
 final class BenchLedger {
     /** Covers the most popular account for weeks at the highest rates. */
     private static final long FUNDING_AMOUNT = 1_000_000_000_000_000L;
 
+    private static final int FUNDING_PROGRESS_COUNT = 20_000_000;
     private static final Duration CREDIT_TIMEOUT = Duration.ofSeconds(60);
 
     /** Twice the time after which a node drops a queued call. */
     private static final Duration IDLE_DURATION = Duration.ofSeconds(2);
 
-    private final RunContext context;
-    private final List<IntArrayList> accountsByShard;
+    /** The records at the end of each log whose writer the sample check verifies. */
+    private static final int SAMPLED_RECORD_COUNT = 10_000;
 
-    /** Consecutive batches belong to different shards, so that the workers spread over the leaders. */
-    private final List<Batch> batches = new ArrayList<>();
+    private final RunContext context;
 
     private List<ShardDescription> initialShards = List.of();
     private List<LedgerTotals> initialTotals = List.of();
-
-    private record Batch(int shard, int firstIndex) {}
 
     private interface BalanceEventFactory {
         Event createEvent(int shard, long account, long balance);
@@ -64,23 +60,9 @@ final class BenchLedger {
 
     BenchLedger(RunContext context) {
         this.context = context;
-        int shardCount = context.controlTransport.getShardCount();
-        accountsByShard = Stream.generate(IntArrayList::new).limit(shardCount).toList();
-        for (int account = 1; account <= context.workload.data().accounts(); account++) {
-            int shard = Accounts.getShard(account, shardCount);
-            IntArrayList accounts = accountsByShard.get(shard);
-            if (accounts.size() % LedgerQuery.MAX_ACCOUNTS == 0) {
-                batches.add(new Batch(shard, accounts.size()));
-            }
-            accounts.addInt(account);
-        }
     }
 
-    IntArrayList getAccounts(int shard) {
-        return accountsByShard.get(shard);
-    }
-
-    /** Throws {@link IllegalStateException} unless every retained record is bench's own. Writes nothing. */
+    /** Throws {@link IllegalStateException} unless every retained record is bench's own, or with the sample check the newest ones are. Writes nothing. */
     void checkOwnership(ScanPool pool) {
         String prefix = context.options.clientIdPrefix() + ".";
         String ownPrefix = prefix.substring(0, prefix.indexOf('.') + 1);
@@ -90,7 +72,8 @@ final class BenchLedger {
                 throw new IllegalStateException(
                         "all records of shard=" + shard.shard() + " are trimmed, so their writer is unknown" + advice);
             }
-            scanLog(transport, shard, shard.trimOffset(), shard.endOffset(), record -> {
+            long fromOffset = context.options.sampleCheck() ? shard.endOffset() - SAMPLED_RECORD_COUNT : 0;
+            scanLog(transport, shard, Math.max(fromOffset, shard.trimOffset()), shard.endOffset(), record -> {
                 if (!record.requestId().clientId().startsWith(ownPrefix)
                         && !KeyMode.isOwnKey(record.idempotencyKey(), prefix)
                         && !MessageStream.isStreamEpoch(record.requestId().epoch())) {
@@ -133,14 +116,16 @@ final class BenchLedger {
                 .sum();
     }
 
-    /** Deposits into every account that is not funded yet, and returns their number. */
+    /** Deposits into every account of this generator's share that is not funded yet, and returns their number. */
     long fundAccounts(ScanPool pool) {
         Map<FencelogTransport, FencelogClient> clients = new ConcurrentHashMap<>();
         AtomicInteger clientCount = new AtomicInteger();
         AtomicLong fundedCount = new AtomicLong();
-        pool.runTasks(batches, (transport, batch) -> {
-            long[] accounts = copyAccounts(batch);
-            long[] balances = queryBalances(transport, batch.shard, accounts);
+        GeneratorShare share = context.options.getShare();
+        int accountCount = context.workload.data().accounts();
+        LongStream ownAccounts = LongStream.rangeClosed(1, share.getSize(accountCount))
+                .map(number -> share.getStart(accountCount) + number);
+        pool.readBalances(ownAccounts, (transport, shard, accounts, balances) -> {
             long[] unfunded = IntStream.range(0, accounts.length)
                     .filter(index -> balances[index] < FUNDING_AMOUNT / 2)
                     .mapToLong(index -> accounts[index])
@@ -149,11 +134,14 @@ final class BenchLedger {
                 FencelogClient client = clients.computeIfAbsent(
                         transport,
                         unused -> Futures.await(transport.connectClient(
-                                context.options.clientIdPrefix() + ".funding-" + clientCount.getAndIncrement())));
+                                context.options.createClientId("funding-" + clientCount.getAndIncrement()))));
                 RunContext.awaitAll(LongStream.of(unfunded)
                         .mapToObj(account -> fundAccount(client, account))
                         .toList());
-                fundedCount.addAndGet(unfunded.length);
+                long count = fundedCount.addAndGet(unfunded.length);
+                if (count % FUNDING_PROGRESS_COUNT < unfunded.length) {
+                    context.reportProgress(String.format(Locale.ROOT, "%,d accounts are funded", count));
+                }
             }
         });
         return fundedCount.get();
@@ -165,6 +153,46 @@ final class BenchLedger {
         initialShards = pool.describeShards();
         initialTotals = queryTotals(pool);
         recordBalances(pool, Event.InitialBalance::new);
+        return recordShardStarts(pool);
+    }
+
+    /** Like {@link #recordInitialState}, for the sample check. */
+    LedgerReading readInitialSample(ScanPool pool) {
+        initialShards = pool.describeShards();
+        LedgerReading reading = readSample(pool);
+        recordShardStarts(pool);
+        return reading;
+    }
+
+    /** Waits for the credits of the transfers so far, and reads the sums and the sampled balances. */
+    LedgerReading readSample(ScanPool pool) {
+        List<ShardDescription> before = pool.describeShards();
+        awaitCredits(pool);
+        List<LedgerTotals> totals = queryTotals(pool);
+        Map<Long, Long> sampledBalances = new ConcurrentHashMap<>();
+        pool.readBalances(
+                LongStream.of(context.selectCheckedAccounts()),
+                (transport, shard, accounts, balances) -> IntStream.range(0, accounts.length)
+                        .forEach(index -> sampledBalances.put(accounts[index], balances[index])));
+        return new LedgerReading(
+                pool.describeShards().stream()
+                        .map(after -> createReading(before.get(after.shard()), after, totals.get(after.shard())))
+                        .toList(),
+                sampledBalances);
+    }
+
+    private static LedgerReading.Shard createReading(
+            ShardDescription before, ShardDescription after, LedgerTotals totals) {
+        return new LedgerReading.Shard(
+                before.endOffset(),
+                after.endOffset(),
+                totals.balanceSum().add(totals.externalBalance()).longValue(),
+                LedgerReading.hashSentCounts(totals.pairs().stream()
+                        .mapToLong(LedgerTotals.Pair::sentCount)
+                        .toArray()));
+    }
+
+    private List<ShardDescription> recordShardStarts(ScanPool pool) {
         List<ShardDescription> shards = pool.describeShards();
         for (ShardDescription after : shards) {
             int shard = after.shard();
@@ -177,11 +205,14 @@ final class BenchLedger {
         return shards;
     }
 
-    /** Records the audit, the pair counters, every balance, and every retained record since {@link #recordInitialState}. */
-    void recordFinalState(ScanPool pool) {
+    void recordAudit(ScanPool pool) {
         Futures.await(LedgerAudit.run(pool.getFirstTransport()))
                 .violations()
                 .forEach(message -> context.recorder.recordEvent(new Event.AuditViolation(message)));
+    }
+
+    /** Records the pair counters, every balance, and every retained record since {@link #recordInitialState}. */
+    void recordFinalState(ScanPool pool) {
         recordCreditRanges(queryTotals(pool));
         List<ShardDescription> before = pool.describeShards();
         recordBalances(pool, Event.FinalBalance::new);
@@ -228,25 +259,14 @@ final class BenchLedger {
     }
 
     private void recordBalances(ScanPool pool, BalanceEventFactory factory) {
-        pool.runTasks(batches, (transport, batch) -> {
-            long[] accounts = copyAccounts(batch);
-            long[] balances = queryBalances(transport, batch.shard, accounts);
-            for (int index = 0; index < accounts.length; index++) {
-                context.recorder.recordEvent(factory.createEvent(batch.shard, accounts[index], balances[index]));
-            }
-            context.recorder.spillHistory();
-        });
-    }
-
-    private long[] copyAccounts(Batch batch) {
-        IntArrayList accounts = accountsByShard.get(batch.shard);
-        return IntStream.range(batch.firstIndex, Math.min(accounts.size(), batch.firstIndex + LedgerQuery.MAX_ACCOUNTS))
-                .mapToLong(accounts::getInt)
-                .toArray();
-    }
-
-    private static long[] queryBalances(FencelogTransport transport, int shard, long[] accounts) {
-        return LedgerQuery.decodeBalances(Futures.await(transport.query(shard, LedgerQuery.encodeBalances(accounts))));
+        pool.readBalances(
+                LongStream.rangeClosed(1, context.workload.data().accounts()),
+                (transport, shard, accounts, balances) -> {
+                    for (int index = 0; index < accounts.length; index++) {
+                        context.recorder.recordEvent(factory.createEvent(shard, accounts[index], balances[index]));
+                    }
+                    context.recorder.spillHistory();
+                });
     }
 
     /** Reads the retained records of a range, and returns the offset from which none was skipped as trimmed. */

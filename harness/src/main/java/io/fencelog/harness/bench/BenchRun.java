@@ -2,12 +2,18 @@ package io.fencelog.harness.bench;
 
 import io.fencelog.api.FencelogException;
 import io.fencelog.api.ShardDescription;
+import io.fencelog.checker.CheckReport;
 import io.fencelog.checker.HistoryChecker;
+import io.fencelog.checker.LedgerReading;
+import io.fencelog.checker.SampleChecker;
+import io.fencelog.checker.SampleEvidence;
+import io.fencelog.checker.SumCheck;
 import io.fencelog.checker.history.FaultEffect;
 import io.fencelog.checker.history.HistoryFileWriter;
 import io.fencelog.client.FencelogTransport;
 import io.fencelog.harness.bench.context.BenchOptions;
 import io.fencelog.harness.bench.context.BenchTarget;
+import io.fencelog.harness.bench.context.LatencyKind;
 import io.fencelog.harness.bench.context.Recorder;
 import io.fencelog.harness.bench.context.RunContext;
 import io.fencelog.harness.bench.fault.ActiveFault;
@@ -20,6 +26,7 @@ import io.fencelog.harness.bench.load.GeneratorHeap;
 import io.fencelog.harness.bench.load.LoadGenerator;
 import io.fencelog.harness.bench.load.Subscribers;
 import io.fencelog.harness.bench.report.BenchResult;
+import io.fencelog.harness.bench.report.GeneratorData;
 import io.fencelog.harness.bench.report.NodeTimeSampler;
 import io.fencelog.harness.bench.report.TimelineSampler;
 import io.fencelog.harness.bench.workload.Fault;
@@ -33,12 +40,18 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a workload: prepare, start, optional bursts and faults, finish. Thread-safe. */
 public final class BenchRun implements AutoCloseable {
@@ -46,12 +59,20 @@ public final class BenchRun implements AutoCloseable {
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration SUBSCRIBER_TIMEOUT = Duration.ofSeconds(30);
 
+    /** A silent node delays the first status by its timeout, which must not delay the load. */
+    private static final Duration START_MARGIN = Duration.ofSeconds(3);
+
+    /** The workload of all generators together. */
+    private final Workload wholeWorkload;
+
     private final Path historyFile;
     private final HistoryFileWriter history;
     private final RunContext context;
     private final StatusMonitor status;
     private final FaultInjector faults;
     private final BenchLedger ledger;
+    private final long fundedCount;
+    private final @Nullable LedgerReading initialSample;
     private final LoadGenerator load;
     private final Subscribers subscribers;
     private final TimelineSampler timeline;
@@ -63,7 +84,8 @@ public final class BenchRun implements AutoCloseable {
     /** Keeps an interrupted run from leaving a node paused, stopped or cut off. */
     private final Thread shutdownHook;
 
-    private BenchRun(RunContext context, Path historyFile, HistoryFileWriter history) {
+    private BenchRun(Workload wholeWorkload, RunContext context, Path historyFile, HistoryFileWriter history) {
+        this.wholeWorkload = wholeWorkload;
         this.context = context;
         this.historyFile = historyFile;
         this.history = history;
@@ -92,12 +114,14 @@ public final class BenchRun implements AutoCloseable {
         try (ScanPool pool = new ScanPool(context.target)) {
             ledger.checkOwnership(pool);
             workload.retentionBytes().ifPresent(ledger::setRetention);
-            long fundedCount = ledger.fundAccounts(pool);
-            shards = ledger.recordInitialState(pool);
+            fundedCount = ledger.fundAccounts(pool);
+            initialSample = context.options.sampleCheck() ? ledger.readInitialSample(pool) : null;
+            shards = initialSample == null ? ledger.recordInitialState(pool) : pool.describeShards();
             context.reportProgress(String.format(
                     Locale.ROOT,
-                    "funded %,d accounts and read all balances in %.1f s",
+                    "funded %,d accounts and read %s balances in %.1f s",
                     fundedCount,
+                    initialSample == null ? "all" : "the sampled",
                     context.clock.getMicros() / 1e6));
         }
         load = new LoadGenerator(context);
@@ -113,7 +137,7 @@ public final class BenchRun implements AutoCloseable {
     /** Runs a workload from start to end. */
     public static BenchResult execute(Workload workload, BenchTarget target, BenchOptions options) {
         try (BenchRun run = prepare(workload, target, options)) {
-            GeneratorHeap.prepareHeap(workload);
+            GeneratorHeap.prepareHeap(run.context.workload);
             run.start();
             run.awaitEnd();
             GeneratorHeap.removeLimit();
@@ -137,9 +161,10 @@ public final class BenchRun implements AutoCloseable {
                 historyFile.toFile().deleteOnExit();
             }
             HistoryFileWriter history = new HistoryFileWriter(historyFile);
-            RunContext context = new RunContext(workload, target, options, controlTransport, history);
+            RunContext context = new RunContext(
+                    workload.selectShare(options.getShare()), target, options, controlTransport, history);
             try {
-                return new BenchRun(context, historyFile, history);
+                return new BenchRun(workload, context, historyFile, history);
             } catch (RuntimeException e) {
                 context.close();
                 history.close();
@@ -151,9 +176,23 @@ public final class BenchRun implements AutoCloseable {
         }
     }
 
-    /** Starts the load, the status polling and the workload's faults, and returns at once. */
+    /** Returns the number of accounts that this run has funded. */
+    public long getFundedCount() {
+        return fundedCount;
+    }
+
+    /**
+     * Waits for the start time of the options, if any. Then it starts the load, the status polling and the workload's faults, and returns.
+     *
+     * @throws IllegalStateException if the start time has passed
+     */
     public void start() {
-        status.readInitialStatus();
+        Instant startAt = context.options.startAt();
+        if (startAt == null) {
+            status.readInitialStatus();
+        } else {
+            awaitStart(startAt);
+        }
         context.clock.startLoad(context.workload);
 
         threads.addAll(load.startSenders());
@@ -167,6 +206,20 @@ public final class BenchRun implements AutoCloseable {
                 context.clock.stopLoad(); // finish() throws the failure.
             }
         }));
+    }
+
+    private void awaitStart(Instant startAt) {
+        Duration remaining = Duration.between(Instant.now(), startAt);
+        if (remaining.isNegative()) {
+            throw new IllegalStateException(
+                    "the run was prepared %d ms after startAt=%d; choose a later time, or fund the accounts first with --fund-only"
+                            .formatted(-remaining.toMillis(), startAt.toEpochMilli()));
+        }
+        long startMicros = getMicros() + TimeUnit.MICROSECONDS.convert(remaining);
+        context.reportProgress("the load starts in " + remaining.toSeconds() + " s");
+        context.clock.awaitMicros(startMicros - TimeUnit.MICROSECONDS.convert(START_MARGIN));
+        status.readInitialStatus();
+        context.clock.awaitMicros(startMicros);
     }
 
     /** Blocks until that second of the run, or until the load ends. */
@@ -206,7 +259,7 @@ public final class BenchRun implements AutoCloseable {
 
     /** Returns a new transfer from a funded account of {@code shard}, for the caller to send and record. */
     public synchronized Transfer createTransfer(int shard, int recordBytes) {
-        return extraTransfers.createUnscheduled(ledger.getAccounts(shard), recordBytes);
+        return extraTransfers.createUnscheduled(shard, context.controlTransport.getShardCount(), recordBytes);
     }
 
     /** Returns the number of transfers that have committed so far. */
@@ -233,7 +286,9 @@ public final class BenchRun implements AutoCloseable {
         List<BenchResult.Second> seconds = timeline.finishTimeline();
         spans.addAll(status.recordUnavailability(!spans.isEmpty()));
         affinity.close();
-        context.reportProgress("reading the final logs and balances");
+        context.reportProgress(
+                initialSample == null ? "reading the final logs and balances" : "reading the sampled balances");
+        LedgerReading finalSample = null;
         try (ScanPool pool = new ScanPool(
                 context.target.withNodes(context.controlTransport.getMetadata().nodes()))) {
             if (drained) {
@@ -244,7 +299,12 @@ public final class BenchRun implements AutoCloseable {
             ledger.awaitCredits(pool);
             subscribers.awaitOffsets(pool.describeShards(), SUBSCRIBER_TIMEOUT);
             context.close();
-            ledger.recordFinalState(pool);
+            ledger.recordAudit(pool);
+            if (initialSample == null) {
+                ledger.recordFinalState(pool);
+            } else {
+                finalSample = ledger.readSample(pool);
+            }
         } catch (FencelogException e) {
             // The checker reports each shard without a final state as a violation.
             context.reportProgress("cannot read the final state: " + e.getMessage());
@@ -252,14 +312,26 @@ public final class BenchRun implements AutoCloseable {
         context.reportProgress("checking the history");
         try {
             context.recorder.finishHistory();
+            SampleChecker checker = context.sampleChecker;
+            SampleEvidence evidence = checker == null
+                    ? null
+                    : checker.createEvidence(Objects.requireNonNull(initialSample), finalSample, pendingCount == 0);
+            CheckReport check = checker == null ? HistoryChecker.checkFile(historyFile) : checker.finishCheck();
+            if (evidence != null && context.options.getShare().count() == 1) {
+                check = check.add(SumCheck.checkEvidence(List.of(evidence)));
+                evidence = null;
+            }
+            Map<LatencyKind, Histogram> histograms = context.measurements.takeHistograms();
             return BenchResult.of(
                     context,
+                    histograms,
                     pendingCount,
                     status.getElectionCount(),
-                    HistoryChecker.checkFile(historyFile),
+                    check,
                     spans,
                     seconds,
-                    nodeTimes);
+                    nodeTimes,
+                    GeneratorData.of(context, wholeWorkload, histograms, timeline.getHistograms(), evidence));
         } catch (IOException e) {
             throw Recorder.createHistoryError(e);
         }

@@ -16,14 +16,17 @@ import io.fencelog.harness.bench.fault.OutageTracker;
 import io.fencelog.harness.bench.load.BurstResult;
 import io.fencelog.harness.bench.report.BenchResult;
 import io.fencelog.harness.bench.report.HtmlReport;
+import io.fencelog.harness.bench.report.ResultMerger;
 import io.fencelog.harness.bench.report.TimeBreakdown;
 import io.fencelog.harness.bench.workload.Fault;
 import io.fencelog.harness.bench.workload.FaultTarget;
+import io.fencelog.harness.bench.workload.GeneratorShare;
 import io.fencelog.harness.bench.workload.Transfer;
 import io.fencelog.harness.bench.workload.Workload;
 import io.fencelog.harness.cluster.ClusterSpec;
 import io.fencelog.harness.cluster.LocalCluster;
 import io.fencelog.ledger.client.LedgerClient;
+import io.fencelog.server.http.JsonIntegers;
 import io.fencelog.testkit.Polling;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -36,6 +39,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -166,6 +170,38 @@ class BenchRunTest {
     }
 
     @Test
+    void mergesGeneratorsAndFindsATransferThatNoneSent() throws IOException {
+        List<BenchResult> parts = runGenerators(run -> {});
+        BenchResult merged = ResultMerger.mergeResults(parts);
+
+        assertThat(merged.isPassed()).as(merged.formatSummary()).isTrue();
+        assertThat(parts).allSatisfy(part -> assertThat(part.check().balances()).isZero());
+        assertThat(merged.check().balances()).isEqualTo(1001);
+        assertThat(merged.check().uncheckedBalances()).isZero();
+        assertThat(merged.offeredRate()).isEqualTo(400);
+        assertThat(merged.committed())
+                .isEqualTo(parts.get(0).committed() + parts.get(1).committed())
+                .isEqualTo(merged.timeline().stream()
+                        .mapToLong(BenchResult.Second::committed)
+                        .sum());
+        assertThat(merged.maxMs())
+                .isEqualTo(Math.max(parts.get(0).maxMs(), parts.get(1).maxMs()));
+        assertThat(progress)
+                .anyMatch(line -> line.startsWith("funded 500 "))
+                .anyMatch(line -> line.startsWith("funded 501 "));
+        assertThatThrownBy(() -> ResultMerger.mergeResults(List.of(parts.get(0), parts.get(0))))
+                .hasMessage("expected each of 2 generators once, found [1/2, 1/2]");
+
+        BenchResult disturbed = ResultMerger.mergeResults(runGenerators(run -> {
+            try (FencelogClient client = connectClient("bench.unrecorded")) {
+                Transfer transfer = run.createTransfer(0, 64);
+                client.append(transfer.key(), transfer.payload()).join();
+            }
+        }));
+        assertThat(disturbed.check().violationCounts()).containsKey(Promise.AT_MOST_ONCE);
+    }
+
+    @Test
     void reportsOnlyDoublePaymentBesideBurst() {
         try (BenchRun run = BenchRun.prepare(
                         createQuietWorkload(100), BenchTarget.of(cluster), BenchOptions.of(progress::add));
@@ -279,6 +315,32 @@ class BenchRunTest {
                             .sum())
                     .isEqualTo(1);
         }
+    }
+
+    /** Returns the results of two generators, as {@code bench merge} reads them. */
+    private List<BenchResult> runGenerators(Consumer<BenchRun> afterStart) throws IOException {
+        Workload workload = Workload.parse("""
+                {"name": "joint", "warmupSeconds": 0, "durationSeconds": 2, "rate": [{"writesPerSecond": 400}], "accounts": 1001,
+                 "clients": 4, "idempotencyKeys": "random", "duplicatesPerWrite": 0.2, "resolvesPerWrite": 0.2, "subscribers": 2}
+                """);
+        IntFunction<BenchRun> prepareRun = index -> BenchRun.prepare(
+                workload,
+                BenchTarget.of(cluster),
+                new BenchOptions(null, "bench", progress::add, new GeneratorShare(index, 2), null, true));
+        List<BenchResult> results = new ArrayList<>();
+        try (BenchRun first = prepareRun.apply(0);
+                BenchRun second = prepareRun.apply(1)) {
+            first.start();
+            second.start();
+            afterStart.accept(first);
+            for (BenchRun run : List.of(first, second)) {
+                run.awaitEnd();
+                Path file = directory.resolve("result.json");
+                JsonIntegers.MAPPER.writeValue(file, run.finish());
+                results.add(ResultMerger.readResult(file));
+            }
+        }
+        return results;
     }
 
     /** Keeps a fault until shard 0 has committed one extra transfer, and the load 400 more. */

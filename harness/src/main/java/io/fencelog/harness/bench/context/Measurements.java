@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /** The counters and latencies of one run. Counters include the warm-up unless they say otherwise. Thread-safe. */
@@ -117,6 +118,19 @@ public final class Measurements {
         if (clock.isMeasured(intendedMicros)) {
             recorder.recordMicros(clock.getMicros() - intendedMicros);
         }
+    }
+
+    /** Returns the durations of the whole run. Called once, after it. */
+    public Map<LatencyKind, Histogram> takeHistograms() {
+        return Map.of(
+                LatencyKind.COMMIT, commitLatency.takeHistogram(),
+                LatencyKind.CREDIT_LAG, creditLag.takeHistogram(),
+                LatencyKind.READ, readLatency.takeHistogram(),
+                LatencyKind.RESOLVE, resolveLatency.takeHistogram(),
+                LatencyKind.SUBSCRIBER_LAG, subscriberLag.takeHistogram(),
+                LatencyKind.SEND_LAG, sendLag.takeHistogram(),
+                LatencyKind.CLIENT_WAIT, clientWait.takeHistogram(),
+                LatencyKind.ROUND_TRIP, roundTrip.takeHistogram());
     }
 
     public void recordError(Throwable failure) {

@@ -6,6 +6,8 @@ import io.fencelog.api.MessageStream;
 import io.fencelog.api.Never;
 import io.fencelog.api.Outcome;
 import io.fencelog.api.RequestId;
+import io.fencelog.api.Verdict;
+import io.fencelog.checker.SampleChecker;
 import io.fencelog.checker.history.Answer;
 import io.fencelog.checker.history.Event;
 import io.fencelog.checker.history.HistoryFileWriter;
@@ -16,7 +18,9 @@ import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.ledger.LedgerResult;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** Translates what clients send and receive into the checker's events. An operation completes when it is recorded. Thread-safe. */
 public final class Recorder {
@@ -24,13 +28,18 @@ public final class Recorder {
     public static final long MAX_BUFFERED_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
     private final HistoryFileWriter history;
+    private final @Nullable SampleChecker sampleChecker;
+    private final Consumer<Event> eventConsumer;
     private final RunClock clock;
     private final DeferredEvents deferredEvents;
 
-    Recorder(HistoryFileWriter history, RunClock clock) {
+    /** With a {@code sampleChecker}, the events go there instead of the history. */
+    Recorder(HistoryFileWriter history, @Nullable SampleChecker sampleChecker, RunClock clock) {
         this.history = history;
         this.clock = clock;
-        deferredEvents = new DeferredEvents(history::add);
+        this.sampleChecker = sampleChecker;
+        eventConsumer = sampleChecker == null ? history::add : sampleChecker::addEvent;
+        deferredEvents = new DeferredEvents(eventConsumer);
     }
 
     /** Records one request of a transfer. Record every request of a session, or none. */
@@ -44,6 +53,26 @@ public final class Recorder {
     public void recordResolve(RequestId id, long invokeMicros, Outcome outcome) {
         long completeMicros = clock.getMicros();
         deferredEvents.add(() -> new Event.Resolve(toKey(id), invokeMicros, completeMicros, toAnswer(outcome)));
+    }
+
+    /** Records the Resolve that settles a request of {@code transfer} whose outcome was unknown. */
+    public void recordSettlement(Transfer transfer, long invokeMicros, Verdict verdict) {
+        if (sampleChecker == null) {
+            recordResolve(verdict.requestId(), invokeMicros, verdict);
+        } else {
+            recordWrite(transfer, verdict.requestId(), invokeMicros, verdict);
+        }
+    }
+
+    /** Records a Resolve or a lookup that was sent after its request had the verdict {@code settled}. */
+    public void recordRepeatedResolve(Verdict settled, long invokeMicros, Outcome outcome) {
+        if (sampleChecker == null) {
+            recordResolve(settled.requestId(), invokeMicros, outcome);
+        } else {
+            sampleChecker.addRepeatedResolve(
+                    toAnswer(settled),
+                    new Event.Resolve(toKey(settled.requestId()), invokeMicros, clock.getMicros(), toAnswer(outcome)));
+        }
     }
 
     public void recordRead(int shard, long account, long invokeMicros, long balance) {
@@ -66,7 +95,7 @@ public final class Recorder {
     }
 
     public void recordEvent(Event event) {
-        history.add(event);
+        eventConsumer.accept(event);
     }
 
     /** Bounds the history's memory. It may write to the file, so an I/O thread must not call it. */

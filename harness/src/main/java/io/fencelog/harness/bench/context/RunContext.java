@@ -1,8 +1,10 @@
 package io.fencelog.harness.bench.context;
 
 import io.fencelog.api.internal.Futures;
+import io.fencelog.checker.SampleChecker;
 import io.fencelog.checker.history.HistoryFileWriter;
 import io.fencelog.client.FencelogTransport;
+import io.fencelog.harness.bench.workload.AccountSampler;
 import io.fencelog.harness.bench.workload.Workload;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
@@ -10,6 +12,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
@@ -26,12 +29,17 @@ public final class RunContext implements AutoCloseable {
 
     private static final int RETRY_DELAY_MILLIS = 100;
 
+    /** This generator's share of the workload. */
     public final Workload workload;
+
     public final BenchTarget target;
     public final BenchOptions options;
     public final RunClock clock = new RunClock();
     public final Measurements measurements;
     public final Recorder recorder;
+
+    /** Null unless the options select the sample check. */
+    public final @Nullable SampleChecker sampleChecker;
 
     /** For metadata and administration, apart from the load. */
     public final FencelogTransport controlTransport;
@@ -50,7 +58,10 @@ public final class RunContext implements AutoCloseable {
         this.options = options;
         this.controlTransport = controlTransport;
         measurements = new Measurements(clock, controlTransport.getShardCount());
-        recorder = new Recorder(history, clock);
+        sampleChecker = options.sampleCheck()
+                ? new SampleChecker(controlTransport.getShardCount(), selectCheckedAccounts())
+                : null;
+        recorder = new Recorder(history, sampleChecker, clock);
         transports.add(controlTransport);
     }
 
@@ -66,6 +77,11 @@ public final class RunContext implements AutoCloseable {
     /** Blocks until all futures are complete, then throws the failure of one, if any. */
     public static void awaitAll(Collection<? extends CompletableFuture<?>> futures) {
         Futures.await(CompletableFuture.allOf(futures.toArray(new CompletableFuture<?>[0])));
+    }
+
+    /** Returns the accounts whose balances the sample check compares. */
+    public long[] selectCheckedAccounts() {
+        return new AccountSampler(workload, new SplittableRandom(0)).selectCheckedAccounts();
     }
 
     /** Connects a transport with the workload's client settings, whose futures complete on its I/O thread. */

@@ -4,6 +4,7 @@ import io.fencelog.api.Limits;
 import io.fencelog.api.Outcome;
 import io.fencelog.api.RequestId;
 import io.fencelog.api.Unknown;
+import io.fencelog.api.Verdict;
 import io.fencelog.api.internal.Futures;
 import io.fencelog.client.FencelogClient;
 import io.fencelog.client.FencelogTransport;
@@ -74,29 +75,24 @@ public final class LoadGenerator {
         this.context = context;
         workload = context.workload;
         measurements = context.measurements;
-        seedSource = new SplittableRandom(workload.seed());
+        seedSource = new SplittableRandom(
+                workload.seed() + context.options.getShare().index());
         Workload.Clients clients = workload.clients();
         settledRequests = new RequestSample(clients.resolveAge());
-        transferSender =
-                new TransferSender(context, clients.resolvesPerWrite() > 0 ? settledRequests::addRequest : id -> {});
+        transferSender = new TransferSender(
+                context, clients.resolvesPerWrite() > 0 ? settledRequests::addRequest : verdict -> {});
 
-        List<List<ClientSlot>> slotsByTransport =
-                connectClients(Math.min(clients.count(), computeLaneCount(workload.rate())));
+        int writeLaneCount = clients.transports().orElse(computeLaneCount(workload.rate()));
+        List<List<ClientSlot>> slotsByTransport = connectClients(Math.min(clients.count(), writeLaneCount));
         addLanes(
                 workload.rate(),
+                writeLaneCount,
                 clients.senderWait(),
                 (index, random) -> createWriter(index, random, slotsByTransport.get(index % slotsByTransport.size())));
-        addLanes(
-                workload.rate().scaleBy(clients.readsPerWrite()),
-                SenderWait.PARK,
-                (index, random) -> createReader(random));
-        addLanes(
-                workload.rate().scaleBy(clients.resolvesPerWrite()),
-                SenderWait.PARK,
-                (index, random) -> createResolver(random));
+        addLanes(workload.rate().scaleBy(clients.readsPerWrite()), (index, random) -> createReader(random));
+        addLanes(workload.rate().scaleBy(clients.resolvesPerWrite()), (index, random) -> createResolver(random));
         addLanes(
                 RateSchedule.of(clients.restartsPerSecond()),
-                SenderWait.PARK,
                 (index, random) -> (second, intendedMicros) ->
                         slots.get(random.nextInt(slots.size())).restartClient());
     }
@@ -169,7 +165,8 @@ public final class LoadGenerator {
                     Futures.await(
                             slots.get(slots.size() - MAX_CONNECTING_CLIENTS).getClient());
                 }
-                slots.add(new ClientSlot(context, transport, context.options.clientIdPrefix() + "." + slots.size()));
+                slots.add(new ClientSlot(
+                        context, transport, context.options.createClientId(Integer.toString(slots.size()))));
             }
             slotsByTransport.add(List.copyOf(slots.subList(firstIndex, slots.size())));
         }
@@ -177,11 +174,15 @@ public final class LoadGenerator {
         return slotsByTransport;
     }
 
+    private void addLanes(RateSchedule schedule, BiFunction<Integer, RandomGenerator, ArrivalHandler> handlerFactory) {
+        addLanes(schedule, computeLaneCount(schedule), SenderWait.PARK, handlerFactory);
+    }
+
     private void addLanes(
             RateSchedule schedule,
+            int laneCount,
             SenderWait wait,
             BiFunction<Integer, RandomGenerator, ArrivalHandler> handlerFactory) {
-        int laneCount = computeLaneCount(schedule);
         for (int index = 0; index < laneCount; index++) {
             PoissonArrivals arrivals = new PoissonArrivals(schedule.scaleBy(1.0 / laneCount), seedSource.split());
             ArrivalHandler handler = handlerFactory.apply(index, seedSource.split());
@@ -209,6 +210,7 @@ public final class LoadGenerator {
         TransferFactory factory = new TransferFactory(workload, laneIndex, random);
         return (second, intendedMicros) -> {
             Transfer transfer = factory.createScheduled(second, intendedMicros);
+            transfer.writeGenerator(context.options.getShare());
             measurements.recordSince(measurements.sendLag, intendedMicros);
             transferSender.sendTransfer(laneSlots.get(random.nextInt(laneSlots.size())), transfer, completion -> {});
         };
@@ -234,8 +236,9 @@ public final class LoadGenerator {
     private ArrivalHandler createResolver(RandomGenerator random) {
         FencelogTransport transport = context.connectTransport();
         return (second, intendedMicros) -> {
-            RequestId id = settledRequests.sampleRequest(random);
-            if (id != null) {
+            Verdict settled = settledRequests.sampleRequest(random);
+            if (settled != null) {
+                RequestId id = settled.requestId();
                 long invokeMicros = context.clock.getMicros();
                 CompletableFuture<? extends Outcome> call = KeyId.isKeyEpoch(id.epoch()) && random.nextBoolean()
                         ? transport
@@ -244,7 +247,7 @@ public final class LoadGenerator {
                         : transport.resolve(id);
                 trackCall(call, measurements.failedResolveCount, verdict -> {
                     measurements.recordSince(measurements.resolveLatency, intendedMicros);
-                    context.recorder.recordResolve(id, invokeMicros, verdict);
+                    context.recorder.recordRepeatedResolve(settled, invokeMicros, verdict);
                 });
             }
         };

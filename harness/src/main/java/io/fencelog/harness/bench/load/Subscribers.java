@@ -79,8 +79,10 @@ public final class Subscribers {
 
         private void onRecord(LogRecord record) {
             context.recorder.recordDelivery(subscriber, nextOffset, record);
-            if (record.idempotencyKey() != null
-                    || loadClientIds.contains(record.requestId().clientId())) {
+            boolean isOwnTransfer = record.idempotencyKey() == null
+                    ? loadClientIds.contains(record.requestId().clientId())
+                    : Transfer.isFromGenerator(record.payload(), context.options.getShare());
+            if (isOwnTransfer) {
                 context.measurements.recordSince(
                         context.measurements.subscriberLag, Transfer.readIntendedMicros(record.payload()));
             }

@@ -20,13 +20,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class TransferSender {
     private final RunContext context;
-    private final Consumer<RequestId> settledListener;
+    private final Consumer<Verdict> settledListener;
     private final LongAdder startedCount = new LongAdder();
     private final LongAdder finishedCount = new LongAdder();
     private volatile boolean stopped;
     private final @Nullable KeyedSender keyedSender;
 
-    TransferSender(RunContext context, Consumer<RequestId> settledListener) {
+    TransferSender(RunContext context, Consumer<Verdict> settledListener) {
         this.context = context;
         this.settledListener = settledListener;
         keyedSender = context.workload.clients().idempotencyKeys() == KeyMode.NONE ? null : new KeyedSender(context);
@@ -125,7 +125,7 @@ final class TransferSender {
         private void resolveRequest(RequestId id, long invokeMicros) {
             slot.getClient().thenCompose(client -> client.resolve(id)).whenComplete((verdict, failure) -> {
                 if (failure == null) {
-                    context.recorder.recordResolve(id, invokeMicros, verdict);
+                    context.recorder.recordSettlement(transfer, invokeMicros, verdict);
                     onVerdict(verdict);
                 } else {
                     context.measurements.recordError(failure);
@@ -135,7 +135,7 @@ final class TransferSender {
         }
 
         private void onVerdict(Verdict verdict) {
-            settledListener.accept(verdict.requestId());
+            settledListener.accept(verdict);
             if (verdict instanceof Committed committed) {
                 context.measurements.recordCommit(
                         verdict.requestId().shard(), Transfer.readIntendedMicros(transfer.payload()));

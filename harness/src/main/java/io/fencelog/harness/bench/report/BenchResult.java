@@ -3,20 +3,22 @@ package io.fencelog.harness.bench.report;
 import static io.fencelog.harness.bench.context.LatencyRecorder.getMillis;
 
 import io.fencelog.checker.CheckReport;
-import io.fencelog.harness.bench.context.LatencyRecorder;
+import io.fencelog.harness.bench.context.LatencyKind;
 import io.fencelog.harness.bench.context.Measurements;
 import io.fencelog.harness.bench.context.RunContext;
 import io.fencelog.harness.bench.workload.Workload;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The figures of one run; component names are the keys of {@code bench --json}, which docs/bench.md defines. Rates and
- * latencies leave out the warm-up, and counts include it. The server figures are null for a remote cluster.
+ * latencies leave out the warm-up, and counts include it. The server figures are null for a remote cluster, and {@code generator} unless the result is to be merged.
  */
 public record BenchResult(
         String name,
@@ -59,14 +61,11 @@ public record BenchResult(
         long violations,
         CheckReport check,
         List<FaultSpan> faults,
-        List<Second> timeline) {
+        List<Second> timeline,
+        @Nullable GeneratorData generator) {
 
     /** The rate and the latency percentiles of one kind of operation, and how many of them failed. */
     public record Latencies(long rate, double p50Ms, double p99Ms, double p999Ms, double maxMs, long failed) {
-        private static Latencies of(LatencyRecorder recorder, double seconds, long failedCount) {
-            return of(recorder.takeHistogram(), seconds, failedCount);
-        }
-
         static Latencies of(Histogram histogram, double seconds, long failedCount) {
             return new Latencies(
                     Math.round(histogram.getTotalCount() / seconds),
@@ -97,34 +96,61 @@ public record BenchResult(
             double creditMaxMs,
             double serverCpuCores,
             long maxNodeResidentMiB,
-            double benchCpuCores) {}
+            double benchCpuCores) {
+        static Second of(
+                int second,
+                long offered,
+                long refused,
+                long pending,
+                Histogram latency,
+                Histogram creditLag,
+                int timeoutMillis,
+                double serverCpuCores,
+                long maxNodeResidentMiB,
+                double benchCpuCores) {
+            return new Second(
+                    second,
+                    offered,
+                    latency.getTotalCount(),
+                    countTimely(latency, timeoutMillis),
+                    refused,
+                    pending,
+                    getMillis(latency, 50),
+                    getMillis(latency, 99),
+                    getMillis(latency, 99.9),
+                    getMillis(latency, 100),
+                    getMillis(creditLag, 99),
+                    getMillis(creditLag, 100),
+                    roundToHundredths(serverCpuCores),
+                    maxNodeResidentMiB,
+                    roundToHundredths(benchCpuCores));
+        }
+    }
 
     /** Collects the figures after the run. {@code pendingCount} is the number of transfers that never committed. */
     public static BenchResult of(
             RunContext context,
+            Map<LatencyKind, Histogram> histograms,
             long pendingCount,
             long electionCount,
             CheckReport check,
             List<FaultSpan> faults,
             List<Second> timeline,
-            NodeTimeSampler nodeTimes) {
+            NodeTimeSampler nodeTimes,
+            @Nullable GeneratorData generator) {
         Workload workload = context.workload;
         Measurements measurements = context.measurements;
         double endSecond = context.clock.toSecond(context.clock.getStopMicros());
         double seconds = endSecond - workload.warmupSeconds();
         int timeoutMillis = workload.clients().timeoutMillis();
-        Histogram commitLatency = measurements.commitLatency.takeHistogram();
+        Function<LatencyKind, Histogram> histogram = kind -> Objects.requireNonNull(histograms.get(kind));
+        Histogram commitLatency = histogram.apply(LatencyKind.COMMIT);
         Latencies commits = Latencies.of(commitLatency, seconds, 0);
         List<Second> measured = timeline.stream()
                 .filter(sample -> sample.second + 1 > workload.warmupSeconds())
                 .toList();
         boolean local = context.target.localCluster() != null;
-        Latencies reads = Latencies.of(measurements.readLatency, seconds, measurements.failedReadCount.sum());
-        Histogram sendLag = measurements.sendLag.takeHistogram();
-        Map<String, TimeBreakdown.Durations> stages = nodeTimes.getStages();
-        stages.put("generator", TimeBreakdown.Durations.of(sendLag));
-        stages.put("client", TimeBreakdown.Durations.of(measurements.clientWait.takeHistogram()));
-        stages.put("roundTrip", TimeBreakdown.Durations.of(measurements.roundTrip.takeHistogram()));
+        Latencies reads = Latencies.of(histogram.apply(LatencyKind.READ), seconds, measurements.failedReadCount.sum());
         return new BenchResult(
                 workload.name(),
                 workload.seed(),
@@ -146,14 +172,17 @@ public record BenchResult(
                 measurements.refusedCount.sum(),
                 measurements.unsentCount.sum(),
                 measurements.clientRestartCount.sum(),
-                Latencies.of(measurements.creditLag, seconds, measurements.awaitedCreditCount.sum()),
+                Latencies.of(histogram.apply(LatencyKind.CREDIT_LAG), seconds, measurements.awaitedCreditCount.sum()),
                 measurements.maxUncreditedCount.get(),
                 reads.p99Ms,
                 reads,
-                Latencies.of(measurements.resolveLatency, seconds, measurements.failedResolveCount.sum()),
-                Latencies.of(measurements.subscriberLag, seconds, measurements.trimmedSubscriptionCount.sum()),
-                Latencies.of(sendLag, seconds, 0),
-                TimeBreakdown.of(stages, nodeTimes.getNodeTimes()),
+                Latencies.of(histogram.apply(LatencyKind.RESOLVE), seconds, measurements.failedResolveCount.sum()),
+                Latencies.of(
+                        histogram.apply(LatencyKind.SUBSCRIBER_LAG),
+                        seconds,
+                        measurements.trimmedSubscriptionCount.sum()),
+                Latencies.of(histogram.apply(LatencyKind.SEND_LAG), seconds, 0),
+                TimeBreakdown.of(nodeTimes.getStages(), histogram, nodeTimes.getNodeTimes()),
                 roundToHundredths((double) context.getSentRecordCount() / Math.max(1, measurements.commitCount.sum())),
                 roundToHundredths(measurements.maxClientIterationNanos.get() / 1e6),
                 measurements.maxNodeIterationMillis.get(),
@@ -171,7 +200,8 @@ public record BenchResult(
                 check.violations(),
                 check,
                 faults,
-                timeline);
+                timeline,
+                generator);
     }
 
     /** Returns whether there is no violation and no unsettled transfer. */

@@ -1,12 +1,15 @@
 package io.fencelog.harness.bench.report;
 
+import io.fencelog.harness.bench.context.LatencyKind;
 import io.fencelog.harness.bench.context.LatencyRecorder;
 import io.fencelog.harness.bench.workload.JsonSection;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +82,27 @@ public record TimeBreakdown(List<Stage> stages, List<NodeTime> nodes) {
         String getName() {
             return JsonSection.formatConstant(this);
         }
+    }
+
+    /** Adds the stages that the generators measure to those of the nodes. */
+    static TimeBreakdown of(
+            Map<String, Durations> nodeStages, Function<LatencyKind, Histogram> histograms, List<NodeTime> nodes) {
+        Map<String, Durations> stages = new HashMap<>(nodeStages);
+        stages.put(Layout.GENERATOR.getName(), Durations.of(histograms.apply(LatencyKind.SEND_LAG)));
+        stages.put(Layout.CLIENT.getName(), Durations.of(histograms.apply(LatencyKind.CLIENT_WAIT)));
+        stages.put(Layout.ROUND_TRIP.getName(), Durations.of(histograms.apply(LatencyKind.ROUND_TRIP)));
+        return of(stages, nodes);
+    }
+
+    /** Returns this breakdown with the stages of other generators. The nodes' stages cover those already. */
+    TimeBreakdown withGenerators(Function<LatencyKind, Histogram> histograms) {
+        Map<String, Durations> measured = new HashMap<>();
+        for (Stage stage : stages) {
+            if (stage.p50Ms != null && stage.p99Ms != null) {
+                measured.put(stage.name, new Durations(stage.samples, stage.meanMs, stage.p50Ms, stage.p99Ms));
+            }
+        }
+        return of(measured, histograms, nodes);
     }
 
     /** Omits the stages without samples, as those of nodes that do not export them, and the remainders that depend on these. */

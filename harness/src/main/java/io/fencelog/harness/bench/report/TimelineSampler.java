@@ -1,6 +1,5 @@
 package io.fencelog.harness.bench.report;
 
-import io.fencelog.harness.bench.context.LatencyRecorder;
 import io.fencelog.harness.bench.context.ProcessMeter;
 import io.fencelog.harness.bench.context.RunContext;
 import io.fencelog.harness.cluster.LocalCluster;
@@ -16,6 +15,7 @@ public final class TimelineSampler {
     private final LongSupplier pendingCount;
     private final ProcessMeter meter = new ProcessMeter();
     private final List<BenchResult.Second> seconds = new ArrayList<>();
+    private final List<GeneratorData.SecondHistograms> histograms = new ArrayList<>();
     private double previousSecond;
     private long previousRefusedCount;
 
@@ -41,6 +41,11 @@ public final class TimelineSampler {
         return List.copyOf(seconds);
     }
 
+    /** Returns the histograms of each second of the timeline, which only a generator keeps. */
+    public List<GeneratorData.SecondHistograms> getHistograms() {
+        return List.copyOf(histograms);
+    }
+
     private void addSample() {
         double nowSecond = context.clock.toSecond(context.clock.getMicros());
         double elapsedSeconds = nowSecond - previousSecond;
@@ -50,23 +55,22 @@ public final class TimelineSampler {
         Histogram latency = context.measurements.timelineLatency.takeHistogram();
         Histogram creditLag = context.measurements.timelineCreditLag.takeHistogram();
         List<ProcessHandle> servers = findServers();
-        BenchResult.Second sample = new BenchResult.Second(
+        BenchResult.Second sample = BenchResult.Second.of(
                 seconds.size(),
                 Math.round(context.workload.rate().integrateRate(seconds.size(), seconds.size() + 1)),
-                latency.getTotalCount(),
-                BenchResult.countTimely(latency, context.workload.clients().timeoutMillis()),
                 refusedCount,
                 pendingCount.getAsLong(),
-                LatencyRecorder.getMillis(latency, 50),
-                LatencyRecorder.getMillis(latency, 99),
-                LatencyRecorder.getMillis(latency, 99.9),
-                LatencyRecorder.getMillis(latency, 100),
-                LatencyRecorder.getMillis(creditLag, 99),
-                LatencyRecorder.getMillis(creditLag, 100),
-                BenchResult.roundToHundredths(meter.takeCpuSeconds(servers) / elapsedSeconds),
+                latency,
+                creditLag,
+                context.workload.clients().timeoutMillis(),
+                meter.takeCpuSeconds(servers) / elapsedSeconds,
                 servers.stream().mapToLong(ProcessMeter::readResidentMiB).max().orElse(0),
-                BenchResult.roundToHundredths(meter.takeCpuSeconds(List.of(ProcessHandle.current())) / elapsedSeconds));
+                meter.takeCpuSeconds(List.of(ProcessHandle.current())) / elapsedSeconds);
         seconds.add(sample);
+        if (context.options.generator() != null) {
+            histograms.add(new GeneratorData.SecondHistograms(
+                    GeneratorData.encodeHistogram(latency), GeneratorData.encodeHistogram(creditLag)));
+        }
         long iterationNanos = context.takeMaxIterationNanos();
         if (seconds.size() > context.workload.warmupSeconds()) {
             context.measurements.maxClientIterationNanos.accumulateAndGet(iterationNanos, Math::max);

@@ -2,6 +2,7 @@ package io.fencelog.harness.bench.workload;
 
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
 import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
 
@@ -11,6 +12,9 @@ public final class AccountSampler {
 
     /** A prime above {@link #MAX_ACCOUNTS}, so multiplying by it permutes the ranks for every account count. */
     private static final long RANK_STRIDE = 2_654_435_761L;
+
+    private static final int CHECKED_POPULAR_COUNT = 1000;
+    private static final int CHECKED_SPREAD_COUNT = 17_000;
 
     private final Workload.Data data;
     private final RandomGenerator random;
@@ -42,6 +46,22 @@ public final class AccountSampler {
         return hot == null || random.nextDouble() >= hot.share()
                 ? 1L + random.nextInt(data.accounts())
                 : sampleHotAccount(hot, data.accounts() / 2, second);
+    }
+
+    /**
+     * Returns the accounts whose balances a sample check compares: the most popular ones, the first hot ones, and others of all ranks.
+     * They depend only on the workload.
+     */
+    public long[] selectCheckedAccounts() {
+        LongStream popular = LongStream.rangeClosed(1, CHECKED_POPULAR_COUNT);
+        LongStream hot = LongStream.range(0, CHECKED_POPULAR_COUNT)
+                .flatMap(index -> LongStream.of(-index, data.accounts() / 2 - index));
+        LongStream spread =
+                LongStream.range(0, CHECKED_SPREAD_COUNT).map(index -> index * data.accounts() / CHECKED_SPREAD_COUNT);
+        return LongStream.concat(LongStream.concat(popular, hot), spread)
+                .map(rank -> getAccount(Math.floorMod(rank, data.accounts())))
+                .distinct()
+                .toArray();
     }
 
     private long sampleHotAccount(Workload.HotAccounts hot, long firstRank, double second) {

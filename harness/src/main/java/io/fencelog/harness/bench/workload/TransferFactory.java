@@ -1,12 +1,13 @@
 package io.fencelog.harness.bench.workload;
 
 import io.fencelog.api.Limits;
+import io.fencelog.ledger.Accounts;
 import io.fencelog.ledger.LedgerOperation;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
-import org.agrona.collections.IntArrayList;
+import java.util.stream.LongStream;
 import org.apache.commons.rng.sampling.DiscreteProbabilityCollectionSampler;
 
 /** Creates transfers from a popular account to a hot payee or a uniformly drawn one. It belongs to one thread at a time. */
@@ -15,7 +16,9 @@ public final class TransferFactory {
     public static final int MAX_FACTORIES = 64;
 
     private static final int MAX_AMOUNT = 10_000;
+    private static final int MAX_DRAWS_PER_SHARD = 1000;
 
+    private final int accountCount;
     private final RandomGenerator random;
     private final AccountSampler accountSampler;
     private final DiscreteProbabilityCollectionSampler<Workload.RecordSize> sizeSampler;
@@ -23,6 +26,7 @@ public final class TransferFactory {
 
     public TransferFactory(Workload workload, int factoryIndex, RandomGenerator random) {
         this.random = random;
+        accountCount = workload.data().accounts();
         accountSampler = new AccountSampler(workload, random);
         List<Workload.RecordSize> sizes = workload.data().recordBytes();
         sizeSampler = new DiscreteProbabilityCollectionSampler<>(
@@ -37,11 +41,16 @@ public final class TransferFactory {
                 accountSampler.sampleAccount(second), sizeSampler.sample().size(), second, intendedMicros);
     }
 
-    /** Returns a transfer from one of {@code debitAccounts}, drawn uniformly. */
-    public Transfer createUnscheduled(IntArrayList debitAccounts, int recordBytes) {
+    /** Returns a transfer from an account of {@code shard}, drawn uniformly. */
+    public Transfer createUnscheduled(int shard, int shardCount, int recordBytes) {
         Limits.checkRange("recordBytes", recordBytes, Transfer.MIN_RECORD_BYTES, Limits.MAX_PAYLOAD_BYTES);
-        return createTransfer(
-                debitAccounts.getInt(random.nextInt(debitAccounts.size())), recordBytes, 0, Transfer.UNSCHEDULED);
+        long debitAccount = LongStream.generate(() -> 1L + random.nextInt(accountCount))
+                .limit((long) MAX_DRAWS_PER_SHARD * shardCount)
+                .filter(account -> Accounts.getShard(account, shardCount) == shard)
+                .findFirst()
+                .orElseThrow(
+                        () -> new IllegalArgumentException("shard=" + shard + " has none of accounts=" + accountCount));
+        return createTransfer(debitAccount, recordBytes, 0, Transfer.UNSCHEDULED);
     }
 
     private Transfer createTransfer(long debitAccount, int recordBytes, double second, long intendedMicros) {

@@ -9,7 +9,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** The contents of a workload file. {@code durationSeconds} and the times of steps and faults include the warm-up. */
@@ -53,7 +55,25 @@ public record Workload(
             Routing routing,
             SenderWait senderWait,
             KeyMode idempotencyKeys,
-            double duplicatesPerWrite) {}
+            double duplicatesPerWrite,
+            OptionalInt transports) {
+        private Clients selectShare(GeneratorShare share) {
+            return new Clients(
+                    Math.max(1, share.getSize(count)),
+                    restartsPerSecond / share.count(),
+                    readsPerWrite,
+                    resolvesPerWrite,
+                    resolveAge,
+                    share.getSize(subscribers),
+                    timeoutMillis,
+                    onTimeout,
+                    routing,
+                    senderWait,
+                    idempotencyKeys,
+                    duplicatesPerWrite,
+                    transports);
+        }
+    }
 
     /**
      * How the threads that send transfers wait for the next arrival. {@link #SPIN} removes about 75 microseconds of median send
@@ -73,13 +93,27 @@ public record Workload(
 
     /** Returns the defaults, with a new seed. */
     public static Workload createPeak() {
-        return parse("{\"name\": \"peak\"}");
+        return createPeak(drawSeed());
+    }
+
+    public static Workload createPeak(long seed) {
+        return parse("{\"name\": \"peak\", \"seed\": " + seed + "}");
+    }
+
+    /** Returns a new seed. It has at most 53 bits, so that every JSON reader keeps it exact. */
+    public static long drawSeed() {
+        return ThreadLocalRandom.current().nextLong(1L << 53);
     }
 
     /** Reads a workload file, or throws {@link IllegalArgumentException} with the key, the value and the limit. */
     public static Workload read(Path file) {
+        return read(file, drawSeed());
+    }
+
+    /** Like {@link #read(Path)}, with the seed for a file that has none. */
+    public static Workload read(Path file, long defaultSeed) {
         try (InputStream input = Files.newInputStream(file)) {
-            return WorkloadParser.parseWorkload(input);
+            return WorkloadParser.parseWorkload(input, defaultSeed);
         } catch (IOException e) {
             throw new IllegalArgumentException(
                     "cannot read workload file=" + file + ": " + e.getClass().getSimpleName(), e);
@@ -90,7 +124,8 @@ public record Workload(
 
     /** Parses the text of a workload file, as {@link #read} does. */
     public static Workload parse(String json) {
-        return WorkloadParser.parseWorkload(new ByteArrayInputStream(json.getBytes(StandardCharsets.UTF_8)));
+        return WorkloadParser.parseWorkload(
+                new ByteArrayInputStream(json.getBytes(StandardCharsets.UTF_8)), drawSeed());
     }
 
     public Workload withRate(double writesPerSecond) {
@@ -116,6 +151,20 @@ public record Workload(
     public Workload withFaults(List<Fault> faults) {
         return new Workload(
                 name, seed, durationSeconds, warmupSeconds, rate, data, clients, retentionBytes, List.copyOf(faults));
+    }
+
+    /** Returns the part of the rate, the clients and the subscribers that one generator has. The first one injects the faults. */
+    public Workload selectShare(GeneratorShare share) {
+        return new Workload(
+                name,
+                seed,
+                durationSeconds,
+                warmupSeconds,
+                rate.scaleBy(1.0 / share.count()),
+                data,
+                clients.selectShare(share),
+                retentionBytes,
+                share.index() == 0 ? faults : List.of());
     }
 
     /**

@@ -6,8 +6,8 @@ import io.fencelog.api.TimeoutPolicy;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -35,7 +35,7 @@ final class WorkloadParser {
             """;
 
     private static final List<String> KEYS_WITHOUT_DEFAULT =
-            List.of("name", "seed", "retentionBytes", "hotAccounts", "hotPayees");
+            List.of("name", "seed", "retentionBytes", "hotAccounts", "hotPayees", "transports");
     private static final List<String> FAULT_KEYS =
             List.of("atSecond", "action", "target", "durationSeconds", "delayMillis", "dropPercent");
     private static final JsonMapper MAPPER = new JsonMapper(JsonFactory.builder()
@@ -47,7 +47,7 @@ final class WorkloadParser {
 
     private WorkloadParser() {}
 
-    static Workload parseWorkload(InputStream input) {
+    static Workload parseWorkload(InputStream input, long defaultSeed) {
         ObjectNode defaults = (ObjectNode) MAPPER.readTree(DEFAULTS);
         List<String> keys = Stream.concat(KEYS_WITHOUT_DEFAULT.stream(), defaults.propertyNames().stream())
                 .toList();
@@ -56,10 +56,7 @@ final class WorkloadParser {
                 new JsonSection(tree instanceof ObjectNode object ? defaults.setAll(object) : tree, "", keys);
         return new Workload(
                 root.getText("name"),
-                // A drawn seed has at most 53 bits, so that every JSON reader keeps it exact.
-                root.hasKey("seed")
-                        ? root.getLong("seed", Long.MIN_VALUE, Long.MAX_VALUE)
-                        : ThreadLocalRandom.current().nextLong(1L << 53),
+                root.hasKey("seed") ? root.getLong("seed", Long.MIN_VALUE, Long.MAX_VALUE) : defaultSeed,
                 root.getDouble("durationSeconds", Workload.MAX_SECONDS),
                 root.getDouble("warmupSeconds", Workload.MAX_SECONDS),
                 parseRate(root),
@@ -146,7 +143,10 @@ final class WorkloadParser {
                 root.getConstant("routing", Routing.class),
                 root.getConstant("senderWait", Workload.SenderWait.class),
                 keys,
-                duplicatesPerWrite);
+                duplicatesPerWrite,
+                root.hasKey("transports")
+                        ? OptionalInt.of(root.getInt("transports", 1, TransferFactory.MAX_FACTORIES - 1))
+                        : OptionalInt.empty());
     }
 
     private static Fault parseFault(JsonSection fault) {

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -23,7 +24,7 @@ class WorkloadTest {
              "accounts": 1.2e3, "zipfExponent": 0.5, "recordBytes": [{"size": 64, "weight": 3}, {"size": 2048}],
              "clients": 2, "clientRestartsPerSecond": 0.25, "readsPerWrite": 4, "resolvesPerWrite": 5,
              "resolveAge": "recent", "subscribers": 6, "timeoutMillis": 700, "onTimeout": "resolve", "routing": "random",
-             "hotPayees": {"count": 1, "share": 0.5},
+             "transports": 3, "hotPayees": {"count": 1, "share": 0.5},
              "hotAccounts": {"count": 3, "share": 0.3, "rotateEverySeconds": 20}, "senderWait": "spin",
              "faults": [{"atSecond": 3, "action": "slowDisk", "target": "leader:0", "durationSeconds": 4, "delayMillis": 5},
                         {"atSecond": 6, "action": "drop", "target": "link:1>2", "durationSeconds": 7, "dropPercent": 8}]}
@@ -56,7 +57,8 @@ class WorkloadTest {
                                 Routing.RANDOM,
                                 Workload.SenderWait.SPIN,
                                 KeyMode.NONE,
-                                0),
+                                0,
+                                OptionalInt.of(3)),
                         OptionalLong.of(5_000_000_000L),
                         List.of(
                                 new Fault(
