@@ -60,6 +60,7 @@ STALL = f"stallMs maxMs achievedRate callsPerCommit {ITERATIONS} elections"
 FAILOVER = "maxMs failureMaxMs returnMaxMs elections"
 SLOW_NODE = f"healthyP99Ms faultP99Ms {FAILOVER}"
 PROXY = ("--proxy",)
+REGIONS = ("--nodes", "9", "--zones", "3", "--zone-delay", "10", "--tls")
 ROWS = {
     "peak": Row("peak", LATENCY),
     "production": Row("production", f"{LATENCY} readP99Ms", cluster_options=("--tls",)),
@@ -84,6 +85,7 @@ ROWS = {
     "slow-disk": Row("fleet-slow-disk", SLOW_NODE),
     "slow-cpu": Row("fleet-slow-cpu", SLOW_NODE),
     "pause-and-isolate": Row("fleet-pause-and-isolate", SLOW_NODE, cluster_options=PROXY),
+    "regions": Row("regions", SLOW_NODE, cluster_options=REGIONS),
     "fleet": Row("fleet-healthy", LATENCY),
     "no-majority": Row("fleet-no-majority", f"recoverySeconds {STALL}"),
     "overload": Row("overload", f"overloadRate goodput refused {STALL}"),

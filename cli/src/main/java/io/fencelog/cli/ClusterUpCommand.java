@@ -2,6 +2,7 @@ package io.fencelog.cli;
 
 import io.fencelog.harness.cluster.ClusterSpec;
 import io.fencelog.harness.cluster.LocalCluster;
+import io.fencelog.harness.cluster.ZoneLayout;
 import io.fencelog.ledger.LedgerStateMachine;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.server.ClusterRestorer;
@@ -73,6 +74,17 @@ final class ClusterUpCommand implements Callable<Integer> {
     @Nullable
     Boolean proxied;
 
+    @Option(names = "--zones", paramLabel = "N", description = "Puts the nodes into zone-1 to zone-N in turn.")
+    @Nullable
+    Integer zones;
+
+    @Option(
+            names = "--zone-delay",
+            paramLabel = "MILLIS",
+            description = "Delays each direction between two zones, through the fault proxy. Clients are in zone-1.")
+    @Nullable
+    Integer zoneDelayMillis;
+
     @Option(names = "--tls", description = "Creates certificates in DIR/certs, and requires mutual TLS.")
     @Nullable
     Boolean tls;
@@ -105,6 +117,8 @@ final class ClusterUpCommand implements Callable<Integer> {
         checkUnchanged("--state-machine", stateMachine, config.stateMachine());
         checkUnchanged("--proxy", proxied, cluster.hasProxy());
         checkUnchanged("--tls", tls, cluster.findAdminTls() != null);
+        checkUnchanged("--zones", zones, cluster.readZones().count());
+        checkUnchanged("--zone-delay", zoneDelayMillis, cluster.readZones().delayMillis());
         cluster.startAll();
         Endpoints first = config.nodes().get(0).advertised();
         Map<String, Object> fields = new TreeMap<>(Map.of(
@@ -152,6 +166,8 @@ final class ClusterUpCommand implements Callable<Integer> {
 
     private ClusterSpec createSpec(int defaultShards, String defaultStateMachine) {
         int nodeCount = Objects.requireNonNullElse(nodes, DEFAULT_REPLICAS);
+        ZoneLayout layout =
+                new ZoneLayout(Objects.requireNonNullElse(zones, 0), Objects.requireNonNullElse(zoneDelayMillis, 0));
         return new ClusterSpec(
                 nodeCount,
                 Objects.requireNonNullElse(shards, defaultShards),
@@ -160,8 +176,9 @@ final class ClusterUpCommand implements Callable<Integer> {
                 stateMachineJar == null ? null : stateMachineJar.toAbsolutePath(),
                 basePort,
                 heapMebibytes,
-                Objects.requireNonNullElse(proxied, false),
-                Objects.requireNonNullElse(tls, false));
+                Objects.requireNonNullElse(proxied, layout.delayMillis() > 0),
+                Objects.requireNonNullElse(tls, false),
+                layout);
     }
 
     private void checkUnchanged(String option, @Nullable Object given, Object existing) {

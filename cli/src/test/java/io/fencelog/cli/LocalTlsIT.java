@@ -51,8 +51,10 @@ class LocalTlsIT {
     @Test
     void leavesAClusterWithoutTlsAsItIs(@TempDir Path directory) throws Exception {
         try (Installation installation = new Installation(directory)) {
-            assertThat(installation.runCommand(2, CLUSTER_UP + " --tls --proxy").errorOutput())
-                    .contains("only one of --proxy and --tls");
+            assertThat(installation
+                            .runCommand(2, CLUSTER_UP + " --zone-delay 10")
+                            .errorOutput())
+                    .contains("zones=0");
             installation.runCommand(CLUSTER_UP);
             assertThat(installation.runCommand(1, CLUSTER_UP + " --tls").errorOutput())
                     .contains("--tls=true");

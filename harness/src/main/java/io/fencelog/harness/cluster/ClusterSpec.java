@@ -33,7 +33,8 @@ public record ClusterSpec(
         int basePort,
         int heapMebibytes,
         boolean proxied,
-        boolean tls) {
+        boolean tls,
+        ZoneLayout zones) {
     static final int PORTS_PER_NODE = PortReservation.PORTS_PER_BLOCK;
 
     private static final int PROXY_PORT_OFFSET = 5;
@@ -66,10 +67,34 @@ public record ClusterSpec(
     public ClusterSpec {
         Limits.checkRange("nodes", nodes, 1, 1000);
         Limits.checkRange("heapMebibytes", heapMebibytes, 0, Integer.MAX_VALUE);
-        if (proxied && tls) {
-            throw new IllegalArgumentException(
-                    "expected only one of --proxy and --tls, because the fault proxy reads each frame");
+        Limits.checkRange("zones", zones.count(), 0, nodes);
+        if (zones.delayMillis() > 0 && !proxied) {
+            throw new IllegalArgumentException("zoneDelayMillis=" + zones.delayMillis() + " requires the fault proxy");
         }
+    }
+
+    /** Returns a cluster without zones. */
+    public ClusterSpec(
+            int nodes,
+            int shards,
+            int replicas,
+            String stateMachine,
+            @Nullable Path stateMachineJar,
+            int basePort,
+            int heapMebibytes,
+            boolean proxied,
+            boolean tls) {
+        this(
+                nodes,
+                shards,
+                replicas,
+                stateMachine,
+                stateMachineJar,
+                basePort,
+                heapMebibytes,
+                proxied,
+                tls,
+                ZoneLayout.NONE);
     }
 
     /** Returns a ledger cluster with a replica of every shard on every node. */
@@ -82,19 +107,22 @@ public record ClusterSpec(
         return PortReservation.reserveBlocks(nodeCount + 1).getBasePort();
     }
 
-    static NodeConfig createNode(Path directory, int basePort, int nodeId, boolean proxied) {
+    static NodeConfig createNode(Path directory, int basePort, int nodeId, boolean proxied, ZoneLayout zones) {
         int port = basePort + PORTS_PER_NODE * nodeId;
         int advertisedPort = proxied ? port + PROXY_PORT_OFFSET : port;
-        return NodeConfig.of(
-                        nodeId,
-                        new Endpoints("127.0.0.1", advertisedPort, port + 1, advertisedPort + 2),
-                        directory.resolve("node-" + nodeId).resolve("data"))
-                .withListen(new Endpoints("127.0.0.1", port, port + 1, port + 2));
+        return new NodeConfig(
+                nodeId,
+                new Endpoints("127.0.0.1", advertisedPort, port + 1, advertisedPort + 2),
+                new Endpoints("127.0.0.1", port, port + 1, port + 2),
+                zones.getZone(nodeId),
+                directory.resolve("node-" + nodeId).resolve("data"),
+                null,
+                0);
     }
 
     ClusterConfig createConfig(Path directory) {
         List<NodeConfig> nodeConfigs = IntStream.rangeClosed(1, nodes)
-                .mapToObj(nodeId -> createNode(directory, basePort, nodeId, proxied))
+                .mapToObj(nodeId -> createNode(directory, basePort, nodeId, proxied, zones))
                 .toList();
         ClusterConfig config = ClusterConfig.of(
                         "local-" + UUID.randomUUID(), shards, replicas, stateMachine, nodeConfigs)

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster in one directory, with one background process per node. All state is in the directory, so any process can
- * control the cluster: {@code cluster.yaml}, {@code jvm.options}, {@code certs}, and {@code node-N} with data, pid and server.log.
+ * control the cluster: {@code cluster.yaml}, {@code jvm.options}, {@code certs}, {@code zones.json}, and {@code node-N} with data, pid and server.log.
  */
 public final class LocalCluster {
     public static final String CONFIG_FILE = "cluster.yaml";
@@ -86,6 +86,7 @@ public final class LocalCluster {
         Files.write(
                 directory.resolve(JVM_OPTIONS_FILE),
                 spec.createJvmOptions(Runtime.getRuntime().availableProcessors()));
+        spec.zones().write(directory);
         ConfigFile.save(config, directory.toAbsolutePath().resolve(CONFIG_FILE));
         return new LocalCluster(directory);
     }
@@ -108,6 +109,10 @@ public final class LocalCluster {
         } catch (IOException e) {
             throw new UncheckedIOException(e.getMessage(), e);
         }
+    }
+
+    public ZoneLayout readZones() {
+        return ZoneLayout.read(directory);
     }
 
     public List<NodeInfo> getNodes() {
@@ -215,7 +220,7 @@ public final class LocalCluster {
         if (config.nodes().stream().noneMatch(node -> node.id() == nodeId)) {
 
             List<NodeConfig> nodes = new ArrayList<>(config.nodes());
-            NodeConfig node = ClusterSpec.createNode(directory, getBasePort(config), nodeId, hasProxy());
+            NodeConfig node = ClusterSpec.createNode(directory, getBasePort(config), nodeId, hasProxy(), readZones());
             nodes.add(findAdminTls() == null ? node : addCertificate(directory, node));
             config = config.withNodes(nodes);
             ConfigFile.save(config, directory.resolve(CONFIG_FILE));
@@ -243,7 +248,7 @@ public final class LocalCluster {
         FileUtils.deleteDirectory(directory.toFile());
     }
 
-    private static CertificateAuthority openAuthority(Path directory) {
+    static CertificateAuthority openAuthority(Path directory) {
         return new CertificateAuthority(directory.resolve(CERTIFICATE_DIRECTORY));
     }
 

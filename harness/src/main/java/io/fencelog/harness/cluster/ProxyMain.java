@@ -3,6 +3,8 @@ package io.fencelog.harness.cluster;
 import io.fencelog.harness.proxy.FaultProxy;
 import io.fencelog.harness.proxy.ProxyClient;
 import io.fencelog.harness.proxy.ProxyRoute;
+import io.fencelog.harness.proxy.ProxyTls;
+import io.fencelog.server.security.NativeCryptography;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -26,8 +28,17 @@ public final class ProxyMain {
         try {
             LocalCluster cluster = LocalCluster.open(Path.of(arguments[1]));
             ProxyClient control = cluster.getProxy();
-            try (FaultProxy proxy =
-                    new FaultProxy(control.clusterId(), control.controlPort(), () -> readRoutes(cluster))) {
+            ProxyTls tls = null;
+            if (cluster.findAdminTls() != null) {
+                NativeCryptography.install();
+                tls = new ProxyTls(LocalCluster.openAuthority(cluster.getDirectory()));
+            }
+            try (FaultProxy proxy = new FaultProxy(
+                    control.clusterId(),
+                    control.controlPort(),
+                    tls,
+                    () -> readRoutes(cluster),
+                    () -> cluster.readZones().createRules(cluster.getNodes()))) {
                 proxy.serveControlPort();
             }
         } catch (IOException e) {

@@ -30,6 +30,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.json.JsonMapper;
@@ -41,14 +42,27 @@ public final class FaultProxy implements AutoCloseable {
 
     private final String clusterId;
     private final Supplier<List<ProxyRoute>> routeSource;
+    private final @Nullable ProxyTls tls;
+    private final Supplier<List<LinkRule>> permanentRuleSource;
     private final ServerSocket controlListener;
     private final EventLoopGroup group;
     private final ChannelGroup sockets = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
     private final Map<ProxyRoute, Channel> listeners = new ConcurrentHashMap<>();
     private final AtomicReference<List<ActiveRule>> rules = new AtomicReference<>(List.of());
 
-    /** Binds the control port; 0 selects a free one. Each control request reads {@code routeSource} again. */
-    public FaultProxy(String clusterId, int controlPort, Supplier<List<ProxyRoute>> routeSource) throws IOException {
+    /** The rules that no control connection owns. */
+    private volatile List<ActiveRule> permanentRules = List.of();
+
+    /** Binds the control port; 0 selects a free one. Each control request reads both sources again. */
+    public FaultProxy(
+            String clusterId,
+            int controlPort,
+            @Nullable ProxyTls tls,
+            Supplier<List<ProxyRoute>> routeSource,
+            Supplier<List<LinkRule>> permanentRuleSource)
+            throws IOException {
+        this.tls = tls;
+        this.permanentRuleSource = permanentRuleSource;
         this.clusterId = clusterId;
         this.routeSource = routeSource;
         try {
@@ -113,6 +127,7 @@ public final class FaultProxy implements AutoCloseable {
         if (!clusterId.equals(request.clusterId())) {
             throw new IllegalArgumentException("it serves another cluster, with clusterId=" + clusterId);
         }
+        permanentRules = permanentRuleSource.get().stream().map(ActiveRule::new).toList();
         routeSource.get().forEach(route -> listeners.computeIfAbsent(route, this::bindRoute));
         ActiveRule active = new ActiveRule(Objects.requireNonNull(request.rule(), "rule is missing"));
         updateRules(current -> Stream.concat(current, Stream.of(active)));
@@ -126,6 +141,11 @@ public final class FaultProxy implements AutoCloseable {
         group.forEach(loop -> loop.submit(() -> {}).syncUninterruptibly());
     }
 
+    private List<ActiveRule> getRules() {
+        return Stream.concat(permanentRules.stream(), Objects.requireNonNull(rules.get()).stream())
+                .toList();
+    }
+
     private Channel bindRoute(ProxyRoute route) {
         ChannelFuture binding = new ServerBootstrap()
                 .group(group)
@@ -135,7 +155,7 @@ public final class FaultProxy implements AutoCloseable {
                     protected void initChannel(Channel channel) {
                         // Both sockets receive rule changes, because held frames outlive the socket of their sender.
                         sockets.add(channel);
-                        sockets.add(ProxiedConnection.connectNode(channel, route, rules::get));
+                        sockets.add(ProxiedConnection.connectNode(channel, route, tls, FaultProxy.this::getRules));
                     }
                 })
                 .bind(NetUtil.LOCALHOST4, route.proxyPort())

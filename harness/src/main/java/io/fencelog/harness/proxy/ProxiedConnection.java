@@ -45,14 +45,20 @@ final class ProxiedConnection {
     }
 
     /** Connects an accepted channel to its node, and returns the new channel. Runs on the channel's event loop. */
-    static Channel connectNode(Channel dialer, ProxyRoute route, Supplier<List<ActiveRule>> ruleSource) {
+    static Channel connectNode(
+            Channel dialer, ProxyRoute route, @Nullable ProxyTls tls, Supplier<List<ActiveRule>> ruleSource) {
         Channel node = new NioSocketChannel();
         dialer.eventLoop().register(node);
         ProxiedConnection connection = new ProxiedConnection(dialer, node, route, ruleSource);
         connection.addHandlers(dialer, connection.toNode);
         connection.addHandlers(node, connection.fromNode);
-        node.connect(new InetSocketAddress(NetUtil.LOCALHOST4, route.nodePort()))
+        Runnable connect = () -> node.connect(new InetSocketAddress(NetUtil.LOCALHOST4, route.nodePort()))
                 .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+        if (tls == null) {
+            connect.run();
+        } else {
+            tls.addHandlers(dialer, node, route, connect);
+        }
         return node;
     }
 

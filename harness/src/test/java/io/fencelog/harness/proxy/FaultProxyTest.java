@@ -47,7 +47,11 @@ class FaultProxyTest {
         nodeListener.setSoTimeout(TIMEOUT_MILLIS);
         proxyPort = ClusterSpec.reserveBasePort(0);
         proxy = new FaultProxy(
-                CLUSTER_ID, 0, () -> List.of(new ProxyRoute(NODE, proxyPort, nodeListener.getLocalPort())));
+                CLUSTER_ID,
+                0,
+                null,
+                () -> List.of(new ProxyRoute(NODE, proxyPort, nodeListener.getLocalPort())),
+                List::of);
         new Thread(proxy::serveControlPort).start();
         control = new ProxyClient(CLUSTER_ID, proxy.getControlPort());
         control.bindRoutes();

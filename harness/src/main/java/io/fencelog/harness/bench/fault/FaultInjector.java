@@ -9,6 +9,7 @@ import io.fencelog.harness.bench.workload.Fault;
 import io.fencelog.harness.bench.workload.FaultTarget;
 import io.fencelog.harness.bench.workload.Workload;
 import io.fencelog.harness.cluster.LocalCluster;
+import io.fencelog.harness.cluster.ZoneLayout;
 import io.fencelog.harness.proxy.Link;
 import io.fencelog.harness.proxy.LinkRule;
 import io.fencelog.harness.proxy.ProxyClient;
@@ -28,6 +29,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Maps a workload's faults to operations on a local cluster, and tells the checker about each. Thread-safe. */
@@ -63,6 +65,7 @@ public final class FaultInjector {
         boolean exists = switch (target.kind()) {
             case LEADER, FOLLOWER -> target.number() < shardCount;
             case NODE -> getNodeIds().contains(target.number());
+            case ZONE -> !getZoneNodeIds(target).isEmpty();
             case LINK -> getNodeIds().containsAll(List.of(target.number(), target.toNodeId()));
             case ALL -> true;
         };
@@ -70,6 +73,13 @@ public final class FaultInjector {
             throw new IllegalArgumentException(
                     "target=\"%s\" does not exist; the cluster has shards 0 to %d and nodes %s"
                             .formatted(target, shardCount - 1, getNodeIds()));
+        }
+        // The checker expects an isolated node to serve nothing.
+        if (fault.action() == Fault.Action.ISOLATE
+                && target.kind() == FaultTarget.Kind.ZONE
+                && hasMajority(getZoneNodeIds(target))) {
+            throw new IllegalArgumentException(
+                    "target=\"" + target + "\" has a majority of a shard, so isolate another zone");
         }
     }
 
@@ -188,6 +198,7 @@ public final class FaultInjector {
                 List.of(status.awaitRole(
                         target.number(), ReplicaRole.valueOf(target.kind().name()), selectedNodeIds));
             case NODE, LINK -> List.of(target.number());
+            case ZONE -> getZoneNodeIds(target);
             case ALL -> getNodeIds();
         };
         selectedNodeIds.addAll(nodeIds);
@@ -205,9 +216,30 @@ public final class FaultInjector {
     }
 
     private Set<Link> getLinks(FaultTarget target, List<Integer> nodeIds) {
+        if (target.kind() == FaultTarget.Kind.ZONE) {
+            return Link.createTwoWay(
+                    nodeIds,
+                    Stream.concat(
+                                    Stream.of(Link.CLIENT),
+                                    getNodeIds().stream().filter(nodeId -> !nodeIds.contains(nodeId)))
+                            .toList());
+        }
         return target.kind() == FaultTarget.Kind.LINK
                 ? Set.of(new Link(target.number(), target.toNodeId()))
                 : Link.createTwoWay(nodeIds, getNodeIds());
+    }
+
+    private List<Integer> getZoneNodeIds(FaultTarget target) {
+        return context.controlTransport.getMetadata().nodes().stream()
+                .filter(node -> node.zone().equals(ZoneLayout.formatZone(target.number())))
+                .map(NodeInfo::id)
+                .toList();
+    }
+
+    private boolean hasMajority(List<Integer> nodeIds) {
+        return context.controlTransport.getMetadata().placement().values().stream()
+                .anyMatch(
+                        voters -> 2 * voters.stream().filter(nodeIds::contains).count() > voters.size());
     }
 
     private List<Integer> getNodeIds() {
