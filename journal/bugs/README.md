@@ -265,6 +265,7 @@ Each entry says how a bug was found, what caused it, and which test shows the fi
 
 ## Membership and cluster identity
 
+- [`cluster restart --exec` took all nodes down](restart-program-returns-early.md)
 - [A copy with a removed node took over its original](copy-with-removed-node.md)
 - [An empty node joined a foreign cluster](empty-node-joins-foreign-cluster.md)
 - [Commands ignored `--instance-id`](instance-id-ignored.md)

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /** Restarts nodes one at a time, so that every shard keeps a healthy majority. */
@@ -18,7 +19,7 @@ public final class RollingRestart {
     /** Controls the process of a node. */
     @FunctionalInterface
     public interface Restarter {
-        /** Stops the node gracefully, which transfers its leaders first, and starts it. It may be stopped already. */
+        /** Stops the node gracefully, which transfers its leaders first, and starts it. It may be stopped already, and this may return before it has stopped. */
         void restartNode(NodeInfo node) throws IOException, InterruptedException;
     }
 
@@ -51,7 +52,11 @@ public final class RollingRestart {
                 metadata,
                 unprobed -> watcher.findStopBlockers(metadata, nodeId));
         watcher.reportProgress("restarting node " + nodeId);
+        long requestNanos = System.nanoTime();
         restarter.restartNode(node);
+        // Until it stops, the previous process satisfies both later conditions.
+        watcher.awaitCondition(
+                "node " + nodeId + " has restarted", metadata, checks -> findRestartBlockers(node, requestNanos));
         watcher.awaitCondition(
                 "node " + nodeId + " has recovered", metadata, checks -> checks.findJoinBlockers(nodeId, metadata));
         if (metadata.getSetting(Setting.LEADER_BALANCING) != 0) {
@@ -61,5 +66,21 @@ public final class RollingRestart {
                     metadata,
                     checks -> checks.findLeadershipBlockers(nodeId, metadata));
         }
+    }
+
+    /** Compares two durations, so it depends on no clock's setting, and on no status from before the request. */
+    private List<String> findRestartBlockers(NodeInfo node, long requestNanos) {
+        long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - requestNanos);
+        List<StatusReport> reports = watcher.fetchReports(List.of(node));
+        if (reports.isEmpty()) {
+            return List.of("it does not answer");
+        }
+        Long uptimeMillis = reports.get(0).uptimeMillis();
+        if (uptimeMillis == null) {
+            return List.of("it runs a release before 0.6.0, which does not report its uptime");
+        }
+        return uptimeMillis < elapsedMillis
+                ? List.of()
+                : List.of("its previous process still runs, with uptimeMillis=" + uptimeMillis);
     }
 }

@@ -13,8 +13,12 @@ import io.fencelog.server.config.TuningKey;
 import io.fencelog.server.status.StatusClient;
 import io.fencelog.testkit.EmbeddedCluster;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -186,6 +190,50 @@ class AdministrationTest {
 
         assertThat(restartedIds).containsExactly(2, 1, 3);
         assertThat(cluster.awaitLeader(0)).isEqualTo(targetId);
+    }
+
+    @Test
+    void rollingRestartWaitsForAProgramThatReturnsBeforeTheNodeStops() throws Exception {
+        Queue<Integer> requestedIds = new ArrayDeque<>();
+        ClusterWatcher restartingWatcher =
+                new ClusterWatcher(new StatusClient(null, Duration.ofSeconds(5)), Duration.ofSeconds(60), line -> {
+                    if (line.contains("its previous process still runs")) {
+                        restartNode(requestedIds.remove());
+                    }
+                });
+
+        List<Integer> restartedIds = new RollingRestart(restartingWatcher, node -> {
+                    assertThat(requestedIds)
+                            .as("the nodes that are still restarting")
+                            .isEmpty();
+                    requestedIds.add(node.id());
+                })
+                .restartNodes(changes.readMetadata(), 2);
+
+        assertThat(restartedIds).containsExactly(2, 3);
+        assertThat(requestedIds).isEmpty();
+    }
+
+    @Test
+    void rollingRestartEndsAtAProgramThatRestartsNothing() {
+        List<Integer> requestedIds = new ArrayList<>();
+        RollingRestart restart = new RollingRestart(
+                new ClusterWatcher(new StatusClient(null, Duration.ofSeconds(5)), Duration.ofSeconds(5), line -> {}),
+                node -> requestedIds.add(node.id()));
+
+        assertThatThrownBy(() -> restart.restartNodes(changes.readMetadata(), 1))
+                .isInstanceOf(OperationException.class)
+                .hasMessageContaining("node 1 has restarted: its previous process still runs");
+        assertThat(requestedIds).containsExactly(1);
+    }
+
+    private void restartNode(int nodeId) {
+        try {
+            cluster.stopNode(nodeId);
+            cluster.startNode(nodeId);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private long appendUntilStopped() {

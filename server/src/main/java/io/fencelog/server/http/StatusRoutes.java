@@ -9,6 +9,7 @@ import io.fencelog.node.delivery.DeliveryStatus;
 import io.fencelog.protocol.ClusterIdentity;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.ReplicatedFormat;
+import io.fencelog.protocol.TimeSource;
 import io.fencelog.raft.LogStatus;
 import io.fencelog.replica.KeyStatus;
 import io.fencelog.replica.ReplicaRole;
@@ -50,6 +51,7 @@ final class StatusRoutes {
     private final MetricsExporter exporter;
     private final ClusterStatusFetcher clusterStatus;
     private final Executor metricsThread;
+    private final long startMillis = TimeSource.SYSTEM.getMonotonicMillis();
 
     StatusRoutes(
             NodeService service,
@@ -173,7 +175,8 @@ final class StatusRoutes {
                 node.diskFull(),
                 Version.CURRENT,
                 System.currentTimeMillis(),
-                service.getNodeConfig().dataDirectory().toAbsolutePath().toString()));
+                service.getNodeConfig().dataDirectory().toAbsolutePath().toString(),
+                TimeSource.SYSTEM.getMonotonicMillis() - startMillis));
     }
 
     private Route createMetricsRoute(Function<MetricsExporter, byte[]> scraper) {

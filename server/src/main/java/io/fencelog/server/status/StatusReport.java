@@ -33,6 +33,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param version the release that the node runs; null before 0.4.0
  * @param wallMillis the node's clock; 0 before 0.4.0
  * @param dataDirectory the absolute path of the node's data; null before 0.5.0
+ * @param uptimeMillis how long ago the node started, on a monotonic clock; null before 0.6.0
  */
 public record StatusReport(
         int node,
@@ -59,7 +60,8 @@ public record StatusReport(
         boolean diskFull,
         @Nullable String version,
         long wallMillis,
-        @Nullable String dataDirectory) {
+        @Nullable String dataDirectory,
+        @Nullable Long uptimeMillis) {
     public NodeObservation toObservation() {
         return new NodeObservation(
                 node,

@@ -1295,6 +1295,7 @@ components:
         version: {type: string, description: The release that the node runs}
         wallMillis: {type: integer, format: int64, description: The time on the clock of the node}
         dataDirectory: {type: string, description: The absolute path of the data directory}
+        uptimeMillis: {type: integer, format: int64, description: How long ago the node started}
     ReplicaStatus:
       type: object
       required: [shard, role, term, leader, commitIndex, appliedIndex, uncommittedRecords]
