@@ -52,7 +52,7 @@ public final class ResultMerger {
             }
             return result;
         } catch (JacksonException e) {
-            throw new IllegalArgumentException(advice + ": " + e.getOriginalMessage(), e);
+            throw new IllegalArgumentException(advice + ", or is incomplete", e);
         }
     }
 
