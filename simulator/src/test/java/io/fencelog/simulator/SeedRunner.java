@@ -32,7 +32,9 @@ public final class SeedRunner {
         /** {@link RollbackFaults} in odd seeds, and a {@link ForkedHistory} in even ones. */
         ROLLBACK,
         /** An {@link ArchiveSchedule}. */
-        ARCHIVE;
+        ARCHIVE,
+        /** As {@link #DEFAULT}, with every operation of {@link LedgerWorkload}. */
+        LEDGER;
 
         String getName() {
             return name().toLowerCase(Locale.ROOT);
@@ -70,7 +72,8 @@ public final class SeedRunner {
         try {
             SplittableRandom random = new SplittableRandom(seed);
             Simulation simulation = switch (mix) {
-                case DEFAULT -> simulateDefault(random, selectFoundingRelease(seed));
+                case DEFAULT -> simulateDefault(random, selectFoundingRelease(seed), false);
+                case LEDGER -> simulateDefault(random, Release.CURRENT, true);
                 case GENERATIONS -> GenerationSchedule.simulate(random);
                 case ARCHIVE -> ArchiveSchedule.simulate(random);
                 case CHAOS -> simulateChaos(random);
@@ -143,12 +146,16 @@ public final class SeedRunner {
         return simulation;
     }
 
-    private static Simulation simulateDefault(SplittableRandom random, Release foundingRelease) {
+    private static Simulation simulateDefault(
+            SplittableRandom random, Release foundingRelease, boolean usesAllOperations) {
         Profile profile = Profile.draw(random);
         Simulation simulation = new Simulation(profile, random, foundingRelease);
         Upgrade upgrade = new Upgrade(simulation);
         EventQueue events = simulation.context.events();
         Workload workload = new Workload(simulation.context, simulation.cluster, random.nextBoolean());
+        if (usesAllOperations) {
+            workload.useAllOperations();
+        }
         FaultSchedule faults = new FaultSchedule(simulation, workload);
         BackupSchedule backups = random.nextInt(3) == 0 ? new BackupSchedule(simulation) : null;
         events.runFor(random.nextLong(600));
