@@ -14,11 +14,11 @@ import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A map from non-negative {@code long} keys to {@code long} values, without removal. An absent key has the value 0.
+ * A map from non-negative {@code long} keys to {@code long} values. An absent key has the value 0.
  *
  * <p>It uses extendible hashing: the high bits of a key's hash select a page through a directory, and the low bits
  * start a linear probe in that page. A full page splits in two, so one insertion rehashes one page, never the table.
- * An entry takes 18 to 37 bytes.
+ * An entry takes 18 to 37 bytes. Pages never merge, so a removal only makes room for later entries.
  */
 public final class LongTable {
     static final int SLOT_COUNT = 1024;
@@ -92,7 +92,7 @@ public final class LongTable {
         return page[findSlot(page, key, hash) + 1];
     }
 
-    /** Returns whether {@code key} was ever put, even with the value 0. */
+    /** Returns whether {@code key} is present, even with the value 0. */
     public boolean containsKey(long key) {
         long hash = hashKey(key);
         long[] page = directory[getDirectoryIndex(hash)];
@@ -134,7 +134,27 @@ public final class LongTable {
         page[slot + 1] = value;
     }
 
-    /** Returns the number of keys that were ever put. */
+    /** Removes {@code key} if it is present. Later entries of its probe sequence move up, so that no tombstone remains. */
+    public void remove(long key) {
+        long hash = hashKey(key);
+        long[] page = directory[getDirectoryIndex(hash)];
+        int gap = findSlot(page, key, hash);
+        if (page[gap] == 0) {
+            return;
+        }
+        contentHash += Hashing.hashChange(key, page[gap + 1], 0);
+        for (int slot = getNextSlot(gap); page[slot] != 0; slot = getNextSlot(slot)) {
+            int homeSlot = getHomeSlot(hashKey(~page[slot]));
+            if (Math.floorMod(slot - homeSlot, 2 * SLOT_COUNT) >= Math.floorMod(slot - gap, 2 * SLOT_COUNT)) {
+                page = writeSlot(page, gap, hash, page[slot], page[slot + 1]);
+                gap = slot;
+            }
+        }
+        writeSlot(page, gap, hash, 0, 0)[ENTRY_COUNT]--;
+        size--;
+    }
+
+    /** Returns the number of keys that are present. */
     public long size() {
         return size;
     }
@@ -256,9 +276,21 @@ public final class LongTable {
     private static int findSlot(long[] page, long key, long hash) {
         int slot = getHomeSlot(hash);
         while (page[slot] != ~key && page[slot] != 0) {
-            slot = slot + 2 == PAGE_LENGTH ? FIRST_SLOT : slot + 2;
+            slot = getNextSlot(slot);
         }
         return slot;
+    }
+
+    private static int getNextSlot(int slot) {
+        return slot + 2 == PAGE_LENGTH ? FIRST_SLOT : slot + 2;
+    }
+
+    /** Returns the page that has the slot afterwards. */
+    private long[] writeSlot(long[] page, int slot, long hash, long keyComplement, long value) {
+        long[] target = page[GENERATION] == generation ? page : prepareWrite(page, slot, hash);
+        target[slot] = keyComplement;
+        target[slot + 1] = value;
+        return target;
     }
 
     private long[] createPage(long pageDepth) {

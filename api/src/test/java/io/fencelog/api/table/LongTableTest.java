@@ -80,6 +80,37 @@ class LongTableTest {
     }
 
     @Test
+    void removalsMatchAMapAndLeaveASnapshotUnchanged() throws IOException {
+        SplittableRandom random = new SplittableRandom(1);
+        int keyCount = 6000;
+        LongTable table = new LongTable();
+        Map<Long, Long> expected = new HashMap<>();
+        for (int round = 0; round < 40; round++) {
+            Map<Long, Long> frozen = Map.copyOf(expected);
+            StateMachine.Snapshot snapshot = table.snapshot();
+            // Few changes stay in the undo log, and many overflow it.
+            for (int remaining = round % 2 == 0 ? 10_000 : 100; remaining > 0; remaining--) {
+                long key = random.nextInt(keyCount);
+                if (random.nextInt(100) < 45) {
+                    table.remove(key);
+                    expected.remove(key);
+                } else {
+                    table.put(key, ~key);
+                    expected.put(key, ~key);
+                }
+            }
+            LongTable restored = LongTable.restore(openSnapshot(snapshot));
+
+            assertThat(List.of(table.size(), restored.size()))
+                    .containsExactly((long) expected.size(), (long) frozen.size());
+            assertThat(LongStream.range(0, keyCount))
+                    .allMatch(key -> table.get(key) == expected.getOrDefault(key, 0L)
+                            && table.containsKey(key) == expected.containsKey(key)
+                            && restored.get(key) == frozen.getOrDefault(key, 0L));
+        }
+    }
+
+    @Test
     void restoresTheEntriesOfEarlierReleasesBeyondTheCapacityOfTheirPage() throws IOException {
         // Just below the capacity of 32 pages, so about half of them overflow.
         int keyCount = 32 * 896 - 1;
