@@ -67,14 +67,25 @@ public final class Limits {
 
     /** Returns {@code key}, or throws {@link IllegalArgumentException} unless it is 1 to 255 printable ASCII characters. */
     public static String checkIdempotencyKey(String key) {
-        checkRange("idempotencyKey length", key.length(), 1, MAX_IDEMPOTENCY_KEY_LENGTH);
+        return checkIdempotencyKey("idempotencyKey", key);
+    }
+
+    /** As {@link #checkIdempotencyKey(String)}, for a key in another {@code field}. */
+    public static String checkIdempotencyKey(String field, String key) {
+        if (key.isEmpty() || key.length() > MAX_IDEMPOTENCY_KEY_LENGTH) {
+            checkRange(field + " length", key.length(), 1, MAX_IDEMPOTENCY_KEY_LENGTH);
+        }
         for (int index = 0; index < key.length(); index++) {
-            if (key.charAt(index) < ' ' || key.charAt(index) > '~') {
-                throw new IllegalArgumentException(
-                        "idempotencyKey has character U+%04X at index %d; expected printable ASCII"
-                                .formatted((int) key.charAt(index), index));
+            if (!isKeyCharacter(key.charAt(index))) {
+                throw new IllegalArgumentException("%s has character U+%04X at index %d; expected printable ASCII"
+                        .formatted(field, (int) key.charAt(index), index));
             }
         }
         return key;
+    }
+
+    /** Returns whether an idempotency key may contain {@code character}. */
+    public static boolean isKeyCharacter(int character) {
+        return character >= ' ' && character <= '~';
     }
 }

@@ -43,6 +43,15 @@ public interface RecordView {
     }
 
     /**
+     * As {@link #encodeRequestId(byte[], int)}, for the request with this record's key and {@code idempotencyKey}.
+     *
+     * @throws IllegalArgumentException unless {@code idempotencyKey} passes {@link Limits#checkIdempotencyKey}
+     */
+    default int encodeRequestId(String idempotencyKey, byte[] output, int startIndex) {
+        return 0;
+    }
+
+    /**
      * Writes the characters of this record's idempotency key, without allocation.
      *
      * @return the length, at most {@link Limits#MAX_IDEMPOTENCY_KEY_LENGTH}; 0 if the record has no such key

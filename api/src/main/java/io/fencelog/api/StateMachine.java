@@ -41,6 +41,28 @@ public interface StateMachine {
     default void checkRecordKey(byte[] recordKey) {}
 
     /**
+     * Returns an idempotency key that the leader resolves, under the key of {@code record}, before it appends that record. So a request
+     * with that key is applied before the record, or never. It must not change state.
+     *
+     * @throws IllegalArgumentException to refuse the whole append, which settles nothing
+     */
+    default Optional<String> findPrerequisiteKey(RecordView record) {
+        return Optional.empty();
+    }
+
+    /** Returns the earliest logged time at which {@link #onDeadline} has work, or {@link Long#MAX_VALUE}. It is called for every entry. */
+    default long getNextDeadlineMillis() {
+        return Long.MAX_VALUE;
+    }
+
+    /**
+     * Reports that the logged time has reached {@link #getNextDeadlineMillis}: before the first client's record of an entry, and in an
+     * entry of its own on an idle shard. A shard that is closed after a loss of history reports nothing. The method may change state, but
+     * send no message. It should bound its work, and is called again while the next deadline has passed.
+     */
+    default void onDeadline(long timestampMillis) {}
+
+    /**
      * Applies an administrator's change, which has a payload but no key, offset or request ID. It may send messages. A caller
      * that gets no answer sends it again, so it must be idempotent.
      *

@@ -24,6 +24,8 @@ import io.fencelog.replica.serve.GrowthFilter;
 import io.fencelog.replica.serve.KeyExpiry;
 import io.fencelog.replica.serve.KeyRequests;
 import io.fencelog.replica.serve.LeaderTask;
+import io.fencelog.replica.serve.MachineDeadlines;
+import io.fencelog.replica.serve.PrerequisiteKeys;
 import io.fencelog.replica.serve.ProposalQueue;
 import io.fencelog.replica.serve.ReadQueue;
 import io.fencelog.replica.serve.RequestHandlers;
@@ -81,7 +83,7 @@ final class LeaderService {
         keys = new KeyRequests(replica, context, proposals, growth, new KeyLossFilter(replica, context));
         KeyExpiry keyExpiry = new KeyExpiry(replica, context, proposals);
         dataLoss = new DataLossService(replica, context, catchUp, confirmation, proposals, keys, keyExpiry, sessions);
-        destinations = new DestinationChecks(replica, context);
+        destinations = new DestinationChecks(replica, context, new PrerequisiteKeys(state, keys));
         deliveryWaits = new DeliveryWaits(replica, context, applied);
         backupCuts = new BackupCuts(replica, context, proposals, reads);
         backupDonor = new BackupDonor(replica, catchUp.getDonor());
@@ -89,6 +91,7 @@ final class LeaderService {
         tasks.addAll(List.of(destinations, deliveryWaits, opener, checkpoints, keys, keyExpiry));
         tasks.addAll(dataLoss.getTasks());
         tasks.add(backupCuts);
+        tasks.add(new MachineDeadlines(replica, context, proposals));
 
         handlers.addReplayable(Command.Append.class, this::checkAndAppend);
         handlers.addReplayable(Command.Resolve.class, this::resolve);
@@ -168,7 +171,7 @@ final class LeaderService {
     private void checkAndAppend(Command.Append append, boolean isReplay, Consumer<Reply> callback) {
         DestinationChecks.Appender appender =
                 (checked, refusal, consumer) -> append(checked, refusal, isReplay, consumer);
-        destinations.append(append, appender, callback);
+        destinations.append(append, isReplay, appender, callback);
     }
 
     private void resolve(Command.Resolve resolve, boolean isReplay, Consumer<Reply> callback) {

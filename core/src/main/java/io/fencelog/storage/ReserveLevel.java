@@ -45,6 +45,7 @@ public enum ReserveLevel {
                     ADMINISTER,
                     CHANGE_MACHINE,
                     CHECK_HASH,
+                    ADVANCE_TIME,
                     RAISE_VERSION,
                     START_GENERATION,
                     MARK_UNCOMMITTED,

@@ -206,6 +206,9 @@ public sealed interface Command extends Request {
         public static final CheckHash WITHOUT_HASH = new CheckHash(-1, 0);
     }
 
+    /** Proposed by leaders only. Reports its entry's time to a state machine whose deadline has passed. */
+    record AdvanceTime() implements Command {}
+
     /** Proposed by leaders only, once every replica supports both versions. */
     record RaiseVersion(int formatVersion, int machineVersion) implements Command {}
 

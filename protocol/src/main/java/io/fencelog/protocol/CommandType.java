@@ -42,6 +42,7 @@ public enum CommandType {
     RECORD_KEY_LOSS(81, Command.RecordKeyLoss.class, Sender.LEADER, ReplicatedFormat.V4),
     RECORD_RECOVERY_TIME(85, Command.RecordRecoveryTime.class, Sender.LEADER, ReplicatedFormat.V4),
     RECORD_REPAIR(89, Command.RecordRepair.class, Sender.LEADER, ReplicatedFormat.V4),
+    ADVANCE_TIME(94, Command.AdvanceTime.class, Sender.LEADER, ReplicatedFormat.V5),
     ;
 
     /** Who may request a command. */

@@ -4,6 +4,7 @@ import io.fencelog.api.Limits;
 import io.fencelog.api.MessageStream;
 import io.fencelog.api.internal.MachineFailures;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.IdempotencyKey;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
@@ -26,12 +27,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the records whose messages would grow a shard that is at its state limit. A message cannot be refused, so such a
- * record is refused instead, before it is applied. A session's appends pass in their order of arrival.
+ * record is refused instead, before it is applied. An append also waits here for its {@link PrerequisiteKeys}.
+ * A session's appends pass in their order of arrival.
  */
 public final class DestinationChecks implements LeaderTask {
     private final ReplicaCore replica;
     private final ReplicaHost host;
     private final Admission admission;
+    private final PrerequisiteKeys prerequisites;
 
     private final Map<SessionId, Queue<Check>> checksBySession = new LinkedHashMap<>();
 
@@ -50,6 +53,8 @@ public final class DestinationChecks implements LeaderTask {
         }
     }
 
+    private record Prerequisite(int recordIndex, IdempotencyKey key) {}
+
     private static final class Check {
         final Command.Append append;
         final Appender appender;
@@ -58,6 +63,9 @@ public final class DestinationChecks implements LeaderTask {
 
         @Nullable
         Refusal refusal;
+
+        /** Answers the whole append. */
+        Reply.@Nullable Failure failure;
 
         Check(Command.Append append, Appender appender, Consumer<Reply> callback) {
             this.append = append;
@@ -73,24 +81,36 @@ public final class DestinationChecks implements LeaderTask {
         }
     }
 
-    public DestinationChecks(ReplicaCore replica, ReplicaContext context) {
+    public DestinationChecks(ReplicaCore replica, ReplicaContext context, PrerequisiteKeys prerequisites) {
+        this.prerequisites = prerequisites;
         this.replica = replica;
         host = context.host();
         admission = context.admission();
     }
 
-    public void append(Command.Append append, Appender appender, Consumer<Reply> callback) {
-        if (checksBySession.isEmpty()
-                && !(host.isAnyStateFull() && replica.getState().hasMessages())) {
+    public void append(Command.Append append, boolean isReplay, Appender appender, Consumer<Reply> callback) {
+        List<Prerequisite> requiredKeys = new ArrayList<>();
+        Reply.Failure refusal = replica.getState()
+                .findPrerequisiteKeys(
+                        append.batch(), (key, recordIndex) -> requiredKeys.add(new Prerequisite(recordIndex, key)));
+        if (refusal != null) {
+            callback.accept(refusal);
+            return;
+        }
+        boolean isAnyStateFull = host.isAnyStateFull() && replica.getState().hasMessages();
+        if (checksBySession.isEmpty() && !isAnyStateFull && requiredKeys.isEmpty()) {
             appender.append(append, null, callback);
             return;
         }
         SessionId session = new RecordBatch().wrap(append.batch(), 0).decodeSession();
         Check check = new Check(append, appender, callback);
         checksBySession.computeIfAbsent(session, unused -> new ArrayDeque<>()).add(check);
-        predictMessagesToFullShards(check)
-                .forEach((destination, predictions) -> splitIntoBatches(predictions)
-                        .forEach(batch -> askDestination(session, check, destination, batch)));
+        if (isAnyStateFull) {
+            predictMessagesToFullShards(check)
+                    .forEach((destination, predictions) -> splitIntoBatches(predictions)
+                            .forEach(batch -> askDestination(session, check, destination, batch)));
+        }
+        requiredKeys.forEach(prerequisite -> resolvePrerequisite(session, check, prerequisite, isReplay));
         finishStep(session, check);
     }
 
@@ -165,12 +185,30 @@ public final class DestinationChecks implements LeaderTask {
         });
     }
 
+    /** A final error would end a session's other records too, so it refuses only its own record, as the state limit does. */
+    private void resolvePrerequisite(SessionId session, Check check, Prerequisite prerequisite, boolean isReplay) {
+        check.pendingCount++;
+        prerequisites.resolveKey(check.append, prerequisite.recordIndex(), prerequisite.key(), isReplay, failure -> {
+            if (failure != null && (session.isKeyed() || failure.code().isRetriable())) {
+                check.failure = failure;
+            } else if (failure != null) {
+                check.refuseRecord(prerequisite.recordIndex(), failure.code() + ": " + failure.message());
+            }
+            finishStep(session, check);
+            replica.requestFlush();
+        });
+    }
+
     private void finishStep(SessionId session, Check check) {
         check.pendingCount--;
         Queue<Check> checks = checksBySession.get(session);
         while (checks != null && !checks.isEmpty() && checks.element().pendingCount == 0) {
             Check ended = checks.remove();
-            ended.appender.append(ended.append, ended.refusal, ended.callback);
+            if (ended.failure == null) {
+                ended.appender.append(ended.append, ended.refusal, ended.callback);
+            } else {
+                ended.callback.accept(ended.failure);
+            }
         }
         if (checks != null && checks.isEmpty()) {
             checksBySession.remove(session);

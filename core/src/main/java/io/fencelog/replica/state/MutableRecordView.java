@@ -8,7 +8,9 @@ import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.LittleEndian;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.ReplicatedFormat;
+import io.fencelog.protocol.SessionId;
 import io.fencelog.replica.messages.Outbox;
+import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /** The one {@link RecordView} of a shard, which is moved from record to record. */
@@ -132,6 +134,19 @@ public final class MutableRecordView implements RecordView {
         LittleEndian.putLong(output, startIndex + Long.BYTES, sequence);
         System.arraycopy(array, clientIdIndex, output, startIndex + 2 * Long.BYTES, clientIdLength);
         return 2 * Long.BYTES + clientIdLength;
+    }
+
+    @Override
+    public int encodeRequestId(String idempotencyKey, byte[] output, int startIndex) {
+        KeyId id = KeyId.of(copyKey(), idempotencyKey);
+        SessionId session = id.getSession();
+        return LittleEndian.wrap(output)
+                        .position(startIndex)
+                        .putLong(session.epoch())
+                        .putLong(id.getSequence())
+                        .put(session.clientId().getBytes(StandardCharsets.US_ASCII))
+                        .position()
+                - startIndex;
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.fencelog.replica.state;
 
 import io.fencelog.api.ErrorCode;
+import io.fencelog.api.Limits;
 import io.fencelog.api.MessageStream;
 import io.fencelog.api.RecordView;
 import io.fencelog.api.StateMachine;
@@ -10,6 +11,7 @@ import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.CommandCursor;
 import io.fencelog.protocol.EntryCompression;
+import io.fencelog.protocol.IdempotencyKey;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.LogEntry;
@@ -28,6 +30,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The section of the state machine. It applies the records of appends and of messages, and runs the machine's checks. */
@@ -249,6 +252,24 @@ final class RecordApplier implements StateSection {
             }
         }
         return growing;
+    }
+
+    /**
+     * Passes each result of {@link StateMachine#findPrerequisiteKey} with the index of its record in a valid batch. Returns why the
+     * machine refuses the batch, or null.
+     */
+    Reply.@Nullable Failure findPrerequisiteKeys(byte[] records, ObjIntConsumer<IdempotencyKey> consumer) {
+        view.setContext(records, position.getTimestampMillis(), versions.getMachineVersion());
+        batch.wrap(records, 0);
+        return runMachineCheck(() -> {
+            for (int index = 0; batch.next(); index++) {
+                String key =
+                        machine.findPrerequisiteKey(view.setRecord(-1, batch)).orElse(null);
+                if (key != null) {
+                    consumer.accept(new IdempotencyKey(view.copyKey(), Limits.checkIdempotencyKey(key)), index);
+                }
+            }
+        });
     }
 
     /** Returns why the machine refuses the record of a valid keyed batch, or null. */

@@ -14,6 +14,7 @@ import io.fencelog.protocol.Command;
 import io.fencelog.protocol.CommandCursor;
 import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.EntryCompression;
+import io.fencelog.protocol.IdempotencyKey;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.PairRanges;
 import io.fencelog.protocol.ReplicatedFormat;
@@ -28,6 +29,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +65,7 @@ public final class ShardState {
     private final RecoverySection recovery;
     private final AbandonedSection abandoned;
     private final RecordApplier recordApplier;
+    private final DeadlineSection deadlines;
 
     /** In the order of a snapshot. A new section precedes the last one, the machine, which may read to the end of the stream. */
     private final List<StateSection> sections;
@@ -95,6 +98,7 @@ public final class ShardState {
         recovery = new RecoverySection(shard != ClusterMetadata.METADATA_SHARD, versions, generations, keys, orphans);
         abandoned = new AbandonedSection(outbox);
         recordApplier = new RecordApplier(machine, versions, position, sessions, keys, messages);
+        deadlines = new DeadlineSection(machine, position, recovery);
         StateSection retentionSection = new RetentionSection(retention, versions, position, outbox, migration);
         StateSection sessionSection = new SessionSection(sessions, grants, versions, generations, keys);
         StateSection messageSection = new MessageSection(messages, versions, migration);
@@ -114,6 +118,7 @@ public final class ShardState {
                 abandoned,
                 new OrphanSection(orphans, shardCount, versions, generations, recovery, outbox),
                 machineVersionSection,
+                deadlines,
                 new TermSection.Leaders(terms),
                 recordApplier);
         // Formats 1 to 4 hash these first, in an order that differs from their snapshots'. This list does not grow.
@@ -176,6 +181,7 @@ public final class ShardState {
             if (hasMessages() && MessageCommands.isMessageCommand(commands)) {
                 recordApplier.applyMessageCommand(commands);
             } else if (commands.getType() == CommandCursor.BATCH_TYPE) {
+                deadlines.checkDeadline();
                 recordApplier.applyAppend(commands, replies);
             } else {
                 Command command = CommandType.ofId(commands.getType())
@@ -188,6 +194,7 @@ public final class ShardState {
         }
         recordLastEntry(entry.index(), entry.term());
         terms.recordLeader(entry);
+        deadlines.finishEntry();
         return recordApplier.finishEntry(entry);
     }
 
@@ -303,6 +310,16 @@ public final class ShardState {
     /** See {@link StateMachine#getHeapBytes}. */
     public long getMachineBytes() {
         return recordApplier.getMachineBytes();
+    }
+
+    /** See {@link StateMachine#getNextDeadlineMillis}. It is current once this state has applied an entry. */
+    public long getMachineDeadlineMillis() {
+        return deadlines.getNextDeadlineMillis();
+    }
+
+    /** See {@link RecordApplier#findPrerequisiteKeys}. */
+    public Reply.@Nullable Failure findPrerequisiteKeys(byte[] records, ObjIntConsumer<IdempotencyKey> consumer) {
+        return recordApplier.findPrerequisiteKeys(records, consumer);
     }
 
     /** See {@link RecordApplier#findGrowingRecords}. */
