@@ -39,6 +39,10 @@ final class ClientIdOption {
     @Spec(Spec.Target.MIXEE)
     private CommandSpec command = CommandSpec.create();
 
+    boolean hasIdempotencyKey() {
+        return idempotencyKey != null;
+    }
+
     /** Runs one of the two writers, and returns its exit code. */
     int runWriter(
             ClusterOptions cluster,

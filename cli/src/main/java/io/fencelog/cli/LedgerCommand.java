@@ -11,8 +11,10 @@ import io.fencelog.ledger.client.LedgerAudit;
 import io.fencelog.ledger.client.LedgerClient;
 import io.fencelog.server.http.AccountJson;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +75,62 @@ final class LedgerCommand {
                     List<Long> legs)
             throws IOException {
         return posting.post(currency -> LedgerOperation.createTransfer(debitAccount, parseLegs(legs), currency));
+    }
+
+    @Command(
+            name = "hold",
+            description =
+                    "Reserves money until a capture, a void or its timeout. Needs --idempotency-key, which names the hold.",
+            footer = "Example: fencelog ledger hold 1001 1200 --expires-in 7d --idempotency-key auth-17")
+    int placeHold(
+            @Mixin PostingOptions posting,
+            @Option(
+                            names = "--expires-in",
+                            required = true,
+                            paramLabel = "DURATION",
+                            description = "The timeout of the hold.")
+                    Duration timeout,
+            @Parameters(paramLabel = "ACCOUNT", description = "An account number.") Long account,
+            @Parameters(paramLabel = "AMOUNT", description = "A positive integer, in minor units.") Long amount)
+            throws IOException {
+        if (!posting.clientId.hasIdempotencyKey()) {
+            throw new UsageException("a hold needs --idempotency-key, which names it");
+        }
+        return posting.post(currency ->
+                new LedgerOperation.Hold(account, amount, TimeUnit.MILLISECONDS.convert(timeout), currency));
+    }
+
+    @Command(
+            name = "capture",
+            description = "Pays from a hold, ends it and releases the rest. Returns once the payees have the money.",
+            footer = "Example: fencelog ledger capture 1001 auth-17 1002 990 9 30")
+    int captureHold(
+            @Mixin PostingOptions posting,
+            @Parameters(index = "0", paramLabel = "DEBIT_ACCOUNT", description = "The account of the hold.")
+                    Long debitAccount,
+            @Parameters(index = "1", paramLabel = "HOLD_KEY", description = "The idempotency key of the hold.")
+                    String holdKey,
+            @Parameters(
+                            index = "2..*",
+                            arity = "2..*",
+                            paramLabel = LEGS_LABEL,
+                            hideParamSyntax = true,
+                            description = LEGS_DESCRIPTION)
+                    List<Long> legs)
+            throws IOException {
+        return posting.post(currency -> new LedgerOperation.Capture(debitAccount, holdKey, parseLegs(legs), currency));
+    }
+
+    @Command(
+            name = "void",
+            description = "Ends a hold and releases its amount. A hold that has not arrived never commits.",
+            footer = "Example: fencelog ledger void 1001 auth-17")
+    int voidHold(
+            @Mixin PostingOptions posting,
+            @Parameters(paramLabel = "ACCOUNT", description = "The account of the hold.") Long account,
+            @Parameters(paramLabel = "HOLD_KEY", description = "The idempotency key of the hold.") String holdKey)
+            throws IOException {
+        return posting.post(currency -> new LedgerOperation.VoidHold(account, holdKey, currency));
     }
 
     @Command(

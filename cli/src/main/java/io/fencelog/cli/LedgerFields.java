@@ -63,6 +63,12 @@ final class LedgerFields {
         } else if (operation instanceof LedgerOperation.AccountSettings settings) {
             putOptional(fields, "overdraftLimit", settings.overdraftLimit());
             putOptional(fields, "frozen", settings.frozen());
+        } else if (operation instanceof LedgerOperation.Hold hold) {
+            fields.put("timeoutMillis", hold.timeoutMillis());
+        } else if (operation instanceof LedgerOperation.Capture capture) {
+            fields.put("holdKey", capture.holdKey());
+        } else if (operation instanceof LedgerOperation.VoidHold voidHold) {
+            fields.put("holdKey", voidHold.holdKey());
         }
     }
 

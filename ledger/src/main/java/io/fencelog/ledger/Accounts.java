@@ -1,6 +1,7 @@
 package io.fencelog.ledger;
 
 import io.fencelog.api.Limits;
+import io.fencelog.api.RecordView;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.zip.CRC32;
@@ -54,6 +55,10 @@ public final class Accounts {
         int digitCount = group * GROUP_DIGITS + 1 + (remainder >= 10 ? 1 : 0) + (remainder >= 100 ? 1 : 0);
         checksum ^= GROUP_CHECKSUMS[group * GROUP_VALUES + (int) remainder] ^ ZERO_CHECKSUMS[digitCount];
         return Integer.remainderUnsigned(checksum, shardCount);
+    }
+
+    static boolean hasKey(RecordView record, long account) {
+        return Arrays.equals(record.copyKey(), getKey(account));
     }
 
     /** Writes {@link #getKey} to the start of {@code key} without allocation, and returns its length. */

@@ -108,7 +108,14 @@ final class CreditMessage {
             output.put((byte) legIndex).put((byte) OperationLayout.getLegCount(array, index));
             int textLength = payment.encodeIdempotencyKey(payload, output.position() + 1);
             output.put((byte) textLength).position(output.position() + textLength);
-            output.put((byte) 0);
+            if (array[index] == OperationLayout.CAPTURE) {
+                output.put(
+                        array,
+                        index + OperationLayout.getHoldKeyField(array, index),
+                        1 + OperationLayout.getHoldKeyLength(array, index));
+            } else {
+                output.put((byte) 0);
+            }
         }
         payloadLength = output.position() + payment.encodeRequestId(payload, output.position());
     }

@@ -242,6 +242,74 @@ public sealed interface LedgerOperation {
         }
     }
 
+    /**
+     * Reserves {@code amount} of what {@code account} has available. Its record needs an idempotency key, which names the hold.
+     *
+     * @param timeoutMillis the logged time after which the hold expires, at most {@link #MAX_TIMEOUT_MILLIS}
+     */
+    record Hold(
+            long account,
+            long amount,
+            long timeoutMillis,
+            @Nullable String currency) implements LedgerOperation {
+        /** 3,650 days. */
+        public static final long MAX_TIMEOUT_MILLIS = 315_360_000_000L;
+
+        public Hold {
+            checkFields(account, amount, currency);
+            Limits.checkRange("timeoutMillis", timeoutMillis, 1, MAX_TIMEOUT_MILLIS);
+        }
+
+        @Override
+        public long getKeyAccount() {
+            return account;
+        }
+    }
+
+    /** Pays {@code legs} from the hold in {@code currency} whose idempotency key is {@code holdKey}. It ends the hold, and releases the rest. */
+    record Capture(
+            long debitAccount,
+            String holdKey,
+            List<Leg> legs,
+            @Nullable String currency) implements Payment {
+        public Capture {
+            checkHoldFields("debitAccount", debitAccount, holdKey, currency);
+            legs = Leg.copyValidLegs(legs, 1);
+        }
+    }
+
+    /**
+     * Ends the hold whose idempotency key is {@code holdKey}, and releases its amount. If that hold has not arrived, it never commits.
+     *
+     * @param currency that of the hold, or null for any
+     */
+    record VoidHold(long account, String holdKey, @Nullable String currency) implements LedgerOperation {
+        public VoidHold {
+            checkHoldFields("account", account, holdKey, currency);
+        }
+
+        @Override
+        public long getKeyAccount() {
+            return account;
+        }
+
+        @Override
+        public long amount() {
+            return 0;
+        }
+
+        @Override
+        public String getName() {
+            return "void";
+        }
+    }
+
+    private static void checkHoldFields(String accountField, long account, String holdKey, @Nullable String currency) {
+        Accounts.checkAccount(accountField, account);
+        Limits.checkIdempotencyKey("holdKey", holdKey);
+        Currencies.checkName(currency);
+    }
+
     private static void checkFields(long account, long amount, @Nullable String currency) {
         Accounts.checkAccount("account", account);
         Limits.checkRange("amount", amount, 1, Long.MAX_VALUE);

@@ -20,7 +20,8 @@ final class LedgerState {
     // Set beside the shard count, for each optional part of a snapshot.
     private static final long CREDITS_FLAG = 1L << Integer.SIZE;
     private static final long BOOKS_FLAG = CREDITS_FLAG << 1;
-    private static final long ALL_FLAGS = CREDITS_FLAG | BOOKS_FLAG;
+    private static final long HOLDS_FLAG = BOOKS_FLAG << 1;
+    private static final long ALL_FLAGS = CREDITS_FLAG | BOOKS_FLAG | HOLDS_FLAG;
 
     final Books books = new Books();
     int shard;
@@ -30,6 +31,10 @@ final class LedgerState {
     /** Null until {@link LedgerStateMachine#onMessagesEnabled}. */
     @Nullable
     CreditAccounts credits;
+
+    /** Null until the first hold. */
+    @Nullable
+    OpenHolds holds;
 
     void initialize(int shard, int shardCount) {
         Limits.checkRange("shard", shard, 0, shardCount - 1L);
@@ -48,6 +53,10 @@ final class LedgerState {
         if (books.hasExtensions()) {
             flags |= BOOKS_FLAG;
             parts.add(books.snapshotExtensions());
+        }
+        if (holds != null) {
+            flags |= HOLDS_FLAG;
+            parts.add(holds.snapshot());
         }
         parts.add(0, Snapshot.ofLongs(shard, shardCount | flags));
         return Snapshot.concat(parts.toArray(Snapshot[]::new));
@@ -68,6 +77,7 @@ final class LedgerState {
         if ((countAndFlags & BOOKS_FLAG) != 0) {
             books.restoreExtensions(input);
         }
+        holds = (countAndFlags & HOLDS_FLAG) == 0 ? null : new OpenHolds(input);
     }
 
     long getStateHash() {
@@ -75,11 +85,16 @@ final class LedgerState {
         if (credits != null) {
             hash = Hashing.combine(hash, credits.getContentHash());
         }
-        return books.hasExtensions() ? Hashing.combine(hash, books.getContentHash()) : hash;
+        if (books.hasExtensions()) {
+            hash = Hashing.combine(hash, books.getContentHash());
+        }
+        return holds == null ? hash : Hashing.combine(hash, holds.getContentHash());
     }
 
     long getHeapBytes() {
-        return books.getHeapBytes() + (credits == null ? 0 : credits.getHeapBytes());
+        return books.getHeapBytes()
+                + (credits == null ? 0 : credits.getHeapBytes())
+                + (holds == null ? 0 : holds.getHeapBytes());
     }
 
     int getShard(long account) {

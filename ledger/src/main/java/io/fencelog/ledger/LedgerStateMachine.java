@@ -9,7 +9,6 @@ import io.fencelog.api.ShardMessage;
 import io.fencelog.api.StateMachine;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -41,6 +40,7 @@ public final class LedgerStateMachine implements StateMachine, MigrationHooks {
     private final CreditRules creditRules = new CreditRules(state, results);
     private final AccountRules accountRules = new AccountRules(state, creditRules);
     private final PaymentRules paymentRules = new PaymentRules(state, creditRules, results);
+    private final HoldRules holdRules = new HoldRules(state, paymentRules, results);
     private final LedgerQueries queries = new LedgerQueries(state, creditRules);
 
     /** The accounts passed to {@link #prefetch} since the last {@link #apply}, which loads them in one tight loop. */
@@ -122,7 +122,7 @@ public final class LedgerStateMachine implements StateMachine, MigrationHooks {
     public void checkKeyedRecord(RecordView record) {
         long account =
                 isTruncated(record) ? -1 : OperationLayout.getAccount(record.getArray(), record.getPayloadIndex());
-        if (account >= 0 && !Arrays.equals(record.copyKey(), Accounts.getKey(account))) {
+        if (account >= 0 && !Accounts.hasKey(record, account)) {
             throw new IllegalArgumentException(
                     "a record with an idempotency key must have its debited or funded account as its key; expected key="
                             + account);
@@ -132,6 +132,29 @@ public final class LedgerStateMachine implements StateMachine, MigrationHooks {
     @Override
     public void checkRecordKey(byte[] recordKey) {
         Accounts.checkSpelling(recordKey);
+    }
+
+    /** Apply cannot look up keys, so only this keeps a delayed hold from appearing after its void. */
+    @Override
+    public Optional<String> findPrerequisiteKey(RecordView record) {
+        byte[] array = record.getArray();
+        int index = record.getPayloadIndex();
+        return record.getPayloadLength() > 0
+                        && array[index] == OperationLayout.VOID
+                        && isApplicable(record)
+                        && Accounts.hasKey(record, OperationLayout.getAccount(array, index))
+                ? Optional.of(OperationLayout.decodeHoldKey(array, index))
+                : Optional.empty();
+    }
+
+    @Override
+    public long getNextDeadlineMillis() {
+        return state.holds == null ? Long.MAX_VALUE : state.holds.getNextDeadlineMillis();
+    }
+
+    @Override
+    public void onDeadline(long timestampMillis) {
+        holdRules.expireHolds(timestampMillis);
     }
 
     @Override
@@ -145,8 +168,11 @@ public final class LedgerStateMachine implements StateMachine, MigrationHooks {
         long amount = OperationLayout.getAmount(array, index);
         Book book = state.books.findBook(OperationLayout.getCurrency(array, index));
         LedgerStatus refusal = switch (array[index]) {
-            case OperationLayout.TRANSFER, OperationLayout.LEGS_TRANSFER, OperationLayout.WITHDRAWAL ->
-                state.books.findDebitRefusal(book, account, amount);
+            case OperationLayout.TRANSFER,
+                    OperationLayout.LEGS_TRANSFER,
+                    OperationLayout.WITHDRAWAL,
+                    OperationLayout.HOLD -> state.books.findDebitRefusal(book, account, amount);
+            case OperationLayout.CAPTURE, OperationLayout.VOID -> holdRules.findRefusal(record);
             default -> null;
         };
         if (refusal != null) {
@@ -158,6 +184,10 @@ public final class LedgerStateMachine implements StateMachine, MigrationHooks {
     private String describeRemedy(LedgerStatus refusal, long amount) {
         if (refusal == LedgerStatus.ACCOUNT_FROZEN) {
             return "is frozen; replay the request that unfroze it";
+        }
+        if (refusal != LedgerStatus.INSUFFICIENT_FUNDS) {
+            return "has no open hold that covers this request (%s); omit it if the hold has ended, or replay the hold"
+                    .formatted(refusal.getText());
         }
         return "lacks amount=" + amount
                 + (state.credits != null && state.credits.hasMissingCredits()
@@ -233,6 +263,9 @@ public final class LedgerStateMachine implements StateMachine, MigrationHooks {
             case OperationLayout.ACCOUNT_SETTINGS ->
                 results.encode(
                         accountRules.applySettings(currency, account, amount, OperationLayout.getFrozen(array, index)));
+            case OperationLayout.HOLD -> results.encode(holdRules.applyHold(record, currency, account, amount));
+            case OperationLayout.CAPTURE -> holdRules.applyCapture(record, currency, account);
+            case OperationLayout.VOID -> results.encode(holdRules.applyVoid(record));
             default -> results.encode(accountRules.applyDeposit(currency, account, amount));
         };
     }
@@ -286,6 +319,7 @@ public final class LedgerStateMachine implements StateMachine, MigrationHooks {
                     // An existing account can always be frozen; that at most doubles its state.
                     case OperationLayout.ACCOUNT_SETTINGS ->
                         !book.hasSettings(account) && !state.books.hasAccount(book, account);
+                    case OperationLayout.HOLD -> holdRules.growsState(book, account);
                     default -> false;
                 };
     }

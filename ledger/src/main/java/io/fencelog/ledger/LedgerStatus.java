@@ -20,7 +20,11 @@ public enum LedgerStatus {
     /** A missing credit was not posted, because it may have arrived and the records that would show that are not retained. */
     DISPUTED(7),
     /** The debited account is frozen. */
-    ACCOUNT_FROZEN(8);
+    ACCOUNT_FROZEN(8),
+    /** The account has no open hold with this key in this currency: it was never placed, or it has ended or expired. */
+    HOLD_NOT_FOUND(9),
+    /** A capture's amount exceeds that of its hold, which stays open. */
+    EXCEEDS_HOLD(10);
 
     private static final List<LedgerStatus> ALL = List.of(values());
 

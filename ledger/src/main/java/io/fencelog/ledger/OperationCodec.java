@@ -2,12 +2,16 @@ package io.fencelog.ledger;
 
 import io.fencelog.api.Limits;
 import io.fencelog.ledger.LedgerOperation.AccountSettings;
+import io.fencelog.ledger.LedgerOperation.Capture;
 import io.fencelog.ledger.LedgerOperation.Credit;
 import io.fencelog.ledger.LedgerOperation.Deposit;
+import io.fencelog.ledger.LedgerOperation.Hold;
 import io.fencelog.ledger.LedgerOperation.Payment;
 import io.fencelog.ledger.LedgerOperation.Transfer;
+import io.fencelog.ledger.LedgerOperation.VoidHold;
 import io.fencelog.ledger.LedgerOperation.Withdrawal;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -28,7 +32,7 @@ final class OperationCodec {
 
     static LedgerOperation decode(byte[] payload) {
         Limits.checkRange("payload length", payload.length, Deposit.BYTES, Limits.MAX_PAYLOAD_BYTES);
-        Limits.checkRange("operation type", payload[0], OperationLayout.DEPOSIT, OperationLayout.ACCOUNT_SETTINGS);
+        Limits.checkRange("operation type", payload[0], OperationLayout.DEPOSIT, OperationLayout.VOID);
         Limits.checkRange(
                 "payload length",
                 payload.length,
@@ -46,6 +50,27 @@ final class OperationCodec {
         if (operation instanceof Transfer transfer && isUnnamed) {
             return encodeHeader(OperationLayout.TRANSFER, transfer, transfer.amount(), Transfer.BYTES)
                     .putLong(transfer.creditAccount());
+        }
+        if (operation instanceof Capture capture) {
+            return putHoldKey(
+                    encodePayment(
+                            OperationLayout.CAPTURE,
+                            capture,
+                            1 + capture.holdKey().length()),
+                    capture.holdKey());
+        }
+        if (operation instanceof VoidHold voidHold) {
+            return putHoldKey(
+                    encodeCurrencyHeader(
+                            OperationLayout.VOID,
+                            voidHold,
+                            0,
+                            1 + voidHold.holdKey().length()),
+                    voidHold.holdKey());
+        }
+        if (operation instanceof Hold hold) {
+            return encodeCurrencyHeader(OperationLayout.HOLD, hold, hold.amount(), Long.BYTES)
+                    .putLong(hold.timeoutMillis());
         }
         if (operation instanceof Payment payment) {
             return encodePayment(OperationLayout.LEGS_TRANSFER, payment, 0);
@@ -72,6 +97,10 @@ final class OperationCodec {
         return isUnnamed
                 ? encodeHeader(OperationLayout.DEPOSIT, operation, operation.amount(), Deposit.BYTES)
                 : encodeCurrencyHeader(OperationLayout.CURRENCY_DEPOSIT, operation, operation.amount(), 0);
+    }
+
+    private static ByteBuffer putHoldKey(ByteBuffer output, String holdKey) {
+        return output.put((byte) holdKey.length()).put(holdKey.getBytes(StandardCharsets.US_ASCII));
     }
 
     private static ByteBuffer encodePayment(byte type, Payment payment, int tailBytes) {
@@ -126,6 +155,11 @@ final class OperationCodec {
                         frozen == OperationLayout.UNCHANGED ? null : frozen == 1,
                         currency);
             }
+            case OperationLayout.HOLD ->
+                new Hold(account, amount, OperationLayout.getTimeoutMillis(payload, 0), currency);
+            case OperationLayout.CAPTURE ->
+                new Capture(account, OperationLayout.decodeHoldKey(payload, 0), decodeLegs(payload), currency);
+            case OperationLayout.VOID -> new VoidHold(account, OperationLayout.decodeHoldKey(payload, 0), currency);
             default -> new Deposit(account, amount, currency);
         };
     }

@@ -1,5 +1,6 @@
 package io.fencelog.ledger;
 
+import io.fencelog.api.Limits;
 import io.fencelog.ledger.LedgerOperation.Credit;
 import io.fencelog.ledger.LedgerOperation.Deposit;
 import io.fencelog.ledger.LedgerOperation.Transfer;
@@ -7,6 +8,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 
 /**
  * Reads the fields of a {@link LedgerOperation} that starts at {@code index} of an array, without allocation. Each starts with
@@ -21,6 +23,9 @@ import java.nio.ByteOrder;
  * 6 credit of a leg     int64 pairNumber, int32 sourceShard, int64 currency
  * 7 withdrawal          int64 currency
  * 8 account settings    int64 currency, int8 frozen; amount is the overdraft limit
+ * 9 hold                int64 currency, int64 timeoutMillis
+ * 10 capture            the fields of type 5, uint8 length, holdKey
+ * 11 void               int64 currency, uint8 length, holdKey; amount is 0
  * </pre>
  *
  * The types above {@link #CREDIT} need machine version 2.
@@ -34,6 +39,9 @@ final class OperationLayout {
     static final byte LEG_CREDIT = 6;
     static final byte WITHDRAWAL = 7;
     static final byte ACCOUNT_SETTINGS = 8;
+    static final byte HOLD = 9;
+    static final byte CAPTURE = 10;
+    static final byte VOID = 11;
 
     /** An administrative change with the layout of a credit: that credit is listed as missing, but has arrived. */
     static final byte ARRIVAL = 75;
@@ -56,6 +64,7 @@ final class OperationLayout {
     private static final int LEG_COUNT_FIELD = CURRENCY_HEADER_BYTES;
     private static final int FIRST_LEG_FIELD = LEG_COUNT_FIELD + 1;
     private static final int FROZEN_FIELD = CURRENCY_HEADER_BYTES;
+    private static final int TIMEOUT_FIELD = CURRENCY_HEADER_BYTES;
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -78,6 +87,11 @@ final class OperationLayout {
             case LEGS_TRANSFER -> payloadLength < FIRST_LEG_FIELD ? FIRST_LEG_FIELD : getLegsEnd(array, index);
             case LEG_CREDIT -> LEG_CREDIT_BYTES;
             case ACCOUNT_SETTINGS -> FROZEN_FIELD + 1;
+            case HOLD -> TIMEOUT_FIELD + Long.BYTES;
+            case CAPTURE, VOID ->
+                payloadLength < FIRST_LEG_FIELD || payloadLength <= getHoldKeyField(array, index)
+                        ? payloadLength + 1
+                        : getHoldKeyField(array, index) + 1 + getHoldKeyLength(array, index);
             default -> Integer.MAX_VALUE;
         };
     }
@@ -95,6 +109,12 @@ final class OperationLayout {
                 && switch (array[index]) {
                     case LEGS_TRANSFER -> hasValidLegs(array, index);
                     case ACCOUNT_SETTINGS -> hasValidSettings(amount, getFrozen(array, index));
+                    case HOLD ->
+                        amount > 0
+                                && getTimeoutMillis(array, index) > 0
+                                && getTimeoutMillis(array, index) <= LedgerOperation.Hold.MAX_TIMEOUT_MILLIS;
+                    case CAPTURE -> hasValidLegs(array, index) && hasValidHoldKey(array, index);
+                    case VOID -> amount == 0 && hasValidHoldKey(array, index);
                     default -> amount > 0;
                 };
     }
@@ -117,7 +137,7 @@ final class OperationLayout {
     static int getLegCount(byte[] array, int index) {
         return switch (array[index]) {
             case TRANSFER -> 1;
-            case LEGS_TRANSFER -> Byte.toUnsignedInt(array[index + LEG_COUNT_FIELD]);
+            case LEGS_TRANSFER, CAPTURE -> Byte.toUnsignedInt(array[index + LEG_COUNT_FIELD]);
             default -> 0;
         };
     }
@@ -140,6 +160,27 @@ final class OperationLayout {
     /** Returns 0, 1 or {@link #UNCHANGED}. */
     static byte getFrozen(byte[] array, int index) {
         return array[index + FROZEN_FIELD];
+    }
+
+    static long getTimeoutMillis(byte[] array, int index) {
+        return getLong(array, index + TIMEOUT_FIELD);
+    }
+
+    /** Returns the index, within a capture or a void, of the length that precedes the characters of {@code holdKey}. */
+    static int getHoldKeyField(byte[] array, int index) {
+        return array[index] == CAPTURE ? getLegsEnd(array, index) : CURRENCY_HEADER_BYTES;
+    }
+
+    static int getHoldKeyLength(byte[] array, int index) {
+        return Byte.toUnsignedInt(array[index + getHoldKeyField(array, index)]);
+    }
+
+    static String decodeHoldKey(byte[] array, int index) {
+        return new String(
+                array,
+                index + getHoldKeyField(array, index) + 1,
+                getHoldKeyLength(array, index),
+                StandardCharsets.ISO_8859_1);
     }
 
     static long getPairNumber(byte[] array, int index) {
@@ -173,6 +214,17 @@ final class OperationLayout {
             remainingAmount -= amount;
         }
         return legCount > 0 && legCount <= Leg.MAX_COUNT && remainingAmount == 0;
+    }
+
+    private static boolean hasValidHoldKey(byte[] array, int index) {
+        int startIndex = index + getHoldKeyField(array, index) + 1;
+        int length = getHoldKeyLength(array, index);
+        for (int keyIndex = 0; keyIndex < length; keyIndex++) {
+            if (!Limits.isKeyCharacter(array[startIndex + keyIndex])) {
+                return false;
+            }
+        }
+        return length > 0;
     }
 
     private static boolean hasValidSettings(long overdraftLimit, byte frozen) {

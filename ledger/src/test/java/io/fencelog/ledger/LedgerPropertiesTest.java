@@ -57,6 +57,9 @@ class LedgerPropertiesTest {
                 new Transfer(account, 1, 1, "EUR"),
                 new LedgerOperation.MultiLegTransfer(account, legs, null),
                 new LedgerOperation.Withdrawal(account, 1, null),
+                new LedgerOperation.Hold(account, 1, 1, null),
+                new LedgerOperation.Capture(account, "hold", legs, "EUR"),
+                new LedgerOperation.VoidHold(account, "hold", null),
                 new LedgerOperation.AccountSettings(account, null, true, "EUR"));
         byte[] original = operations.get(random.nextInt(operations.size())).encode();
         byte[] payload = Arrays.copyOf(original, original.length + random.nextInt(-2, 40));
@@ -65,6 +68,7 @@ class LedgerPropertiesTest {
         LedgerShards ledger = LedgerShards.createCurrent();
         ledger.getMachine(0).prefetch(ledger.createView(0, payload));
         ledger.getMachine(0).growsState(ledger.createView(0, payload));
+        ledger.getMachine(0).findPrerequisiteKey(ledger.createView(0, payload));
         LedgerStatus status = ledger.apply(0, payload).status();
         LedgerOperation operation;
         try {
@@ -73,7 +77,9 @@ class LedgerPropertiesTest {
             assertThat(status).isEqualTo(LedgerStatus.MALFORMED);
             return;
         }
-        assertThat(status != LedgerStatus.MALFORMED || operation instanceof Credit)
+        assertThat(status != LedgerStatus.MALFORMED
+                        || operation instanceof Credit
+                        || operation instanceof LedgerOperation.Hold)
                 .as("%s", operation)
                 .isTrue();
     }

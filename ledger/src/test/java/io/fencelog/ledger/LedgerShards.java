@@ -8,6 +8,7 @@ import io.fencelog.api.StateMachine;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -28,6 +29,7 @@ final class LedgerShards {
     private final long[][] sentCounts = new long[SHARD_COUNT][SHARD_COUNT];
     private long nextOffset;
     private int machineVersion = 1;
+    private long timestampMillis = 1;
 
     record Message(int sourceShard, int targetShard, long pairNumber, byte[] payload) {}
 
@@ -65,7 +67,7 @@ final class LedgerShards {
     }
 
     LedgerStatus deliverMessage(Message message) {
-        RecordView view = new PayloadView(this, message, nextOffset++);
+        RecordView view = new PayloadView(this, message, nextOffset++, new byte[0], "");
         return LedgerResult.decode(machines[message.targetShard()].apply(view)).status();
     }
 
@@ -85,7 +87,30 @@ final class LedgerShards {
 
     /** Returns the view of a client's record. */
     RecordView createView(int shard, byte[] payload) {
-        return new PayloadView(this, new Message(-1, shard, 0, payload), nextOffset++);
+        long account = payload.length < LedgerOperation.Deposit.BYTES ? 0 : OperationLayout.getAccount(payload, 0);
+        return new PayloadView(
+                this, new Message(-1, shard, 0, payload), nextOffset++, Accounts.getKey(Math.max(0, account)), "");
+    }
+
+    /** Returns the view of a client's record, which has no idempotency key if {@code idempotencyKey} is empty. */
+    RecordView createView(LedgerOperation operation, byte[] recordKey, String idempotencyKey) {
+        Message record = new Message(-1, getShard(operation.getKeyAccount()), 0, operation.encode());
+        return new PayloadView(this, record, nextOffset++, recordKey, idempotencyKey);
+    }
+
+    LedgerResult apply(String idempotencyKey, LedgerOperation operation) {
+        return LedgerResult.decode(machines[getShard(operation.getKeyAccount())].apply(
+                createView(operation, operation.getKey(), idempotencyKey)));
+    }
+
+    /** Advances the logged time by {@code millis}, and calls each machine whose deadline has passed once. */
+    void advanceTime(long millis) {
+        timestampMillis += millis;
+        for (LedgerStateMachine machine : machines) {
+            if (machine.getNextDeadlineMillis() <= timestampMillis) {
+                machine.onDeadline(timestampMillis);
+            }
+        }
     }
 
     LedgerResult apply(LedgerOperation operation) {
@@ -128,7 +153,38 @@ final class LedgerShards {
         return machine;
     }
 
-    private record PayloadView(LedgerShards ledger, Message record, long offset) implements RecordView {
+    private record PayloadView(
+            LedgerShards ledger, Message record, long offset, byte[] recordKey, String idempotencyKey)
+            implements RecordView {
+        @Override
+        public byte[] copyKey() {
+            return recordKey;
+        }
+
+        @Override
+        public int encodeIdempotencyKey(byte[] output, int startIndex) {
+            OperationLayout.wrap(output).put(startIndex, idempotencyKey.getBytes(StandardCharsets.US_ASCII));
+            return idempotencyKey.length();
+        }
+
+        @Override
+        public int encodeRequestId(byte[] output, int startIndex) {
+            return idempotencyKey.isEmpty() ? 0 : encodeRequestId(idempotencyKey, output, startIndex);
+        }
+
+        /** Many keys share a sequence, as those of a caller that searches for collisions would. */
+        @Override
+        public int encodeRequestId(String key, byte[] output, int startIndex) {
+            long hash = Integer.toUnsignedLong((Arrays.toString(recordKey) + key).hashCode());
+            return OperationLayout.wrap(output)
+                            .position(startIndex)
+                            .putLong(1 + hash)
+                            .putLong(1 + hash % 61)
+                            .put((byte) 'k')
+                            .position()
+                    - startIndex;
+        }
+
         @Override
         public long getOffset() {
             return offset;
@@ -156,7 +212,7 @@ final class LedgerShards {
 
         @Override
         public long getTimestampMillis() {
-            return 0;
+            return ledger.timestampMillis;
         }
 
         @Override

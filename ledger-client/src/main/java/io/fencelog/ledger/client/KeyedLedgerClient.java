@@ -6,9 +6,11 @@ import io.fencelog.ledger.Accounts;
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.ledger.Leg;
 import io.fencelog.protocol.KeyScope;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,6 +99,26 @@ public final class KeyedLedgerClient {
             String idempotencyKey, long debitAccount, long creditAccount, long amount, byte[] memo) {
         return transfer(idempotencyKey, debitAccount, creditAccount, amount, memo)
                 .thenCompose(outcome -> Postings.awaitCreditIfPosted(log, outcome));
+    }
+
+    /** Reserves {@code amount} until a capture, a void or the timeout. {@code idempotencyKey} is their {@code holdKey}. */
+    public CompletableFuture<LedgerOutcome> placeHold(
+            String idempotencyKey, long account, long amount, Duration timeout, @Nullable String currency) {
+        return post(
+                idempotencyKey,
+                new LedgerOperation.Hold(account, amount, TimeUnit.MILLISECONDS.convert(timeout), currency),
+                NO_MEMO);
+    }
+
+    /** See {@link LedgerOperation.Capture}. Pass a {@code Posted} outcome to {@link #postCredit} to wait for the payees. */
+    public CompletableFuture<LedgerOutcome> captureHold(
+            String idempotencyKey, long debitAccount, String holdKey, List<Leg> legs, @Nullable String currency) {
+        return post(idempotencyKey, new LedgerOperation.Capture(debitAccount, holdKey, legs, currency), NO_MEMO);
+    }
+
+    /** Ends a hold in any currency. After {@code Posted} or {@code HOLD_NOT_FOUND}, that hold is not open, and never will be. */
+    public CompletableFuture<LedgerOutcome> voidHold(String idempotencyKey, long account, String holdKey) {
+        return post(idempotencyKey, new LedgerOperation.VoidHold(account, holdKey, null), NO_MEMO);
     }
 
     /** Posts any operation. A repetition must have the same {@code operation} and {@code memo}. */

@@ -48,7 +48,7 @@ public final class LedgerClient {
         return getAccount(client, account, currency);
     }
 
-    /** Sends any operation. Like {@link #transfer}, it waits for no credit. */
+    /** Sends any operation but a hold. Like {@link #transfer}, it waits for no credit. */
     public CompletableFuture<LedgerOutcome> post(LedgerOperation operation) {
         return prepare(operation, NO_MEMO).send();
     }
@@ -123,8 +123,9 @@ public final class LedgerClient {
         return client.resolve(id).thenCompose(verdict -> Postings.readOutcome(client, verdict, null));
     }
 
-    /** Gives any operation its request ID. */
+    /** Gives any operation but a hold its request ID. */
     public PreparedPosting prepare(LedgerOperation operation, byte[] memo) {
+        LedgerRecords.checkSessionOperation(operation);
         byte[] payload = operation.encode(memo);
         return new PreparedPosting(client.prepare(operation.getKey(), payload), payload);
     }

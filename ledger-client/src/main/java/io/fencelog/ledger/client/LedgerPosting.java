@@ -16,6 +16,7 @@ public final class LedgerPosting {
     }
 
     public static LedgerPosting of(LedgerOperation operation) {
+        LedgerRecords.checkSessionOperation(operation);
         return new LedgerPosting(operation, NO_MEMO);
     }
 

@@ -27,6 +27,13 @@ final class LedgerRecords {
         }
     }
 
+    static void checkSessionOperation(LedgerOperation operation) {
+        if (operation instanceof LedgerOperation.Hold) {
+            throw new IllegalArgumentException(
+                    "a hold needs an idempotency key, which names it; use KeyedLedgerClient");
+        }
+    }
+
     static LedgerOutcome toLedgerOutcome(Outcome outcome, byte[] payload) {
         return toLedgerOutcome(outcome, payload, null);
     }

@@ -24,6 +24,23 @@ final class LedgerBodies {
         return LedgerOperation.createTransfer(body.getLong("debitAccount", 0), parseLegs(body), findCurrency(body));
     }
 
+    static LedgerOperation parseHold(JsonBody body) {
+        return new LedgerOperation.Hold(
+                body.getLong("account", 0),
+                body.getLong("amount", 1),
+                body.getLong("timeoutMillis", 1),
+                findCurrency(body));
+    }
+
+    static LedgerOperation parseCapture(JsonBody body) {
+        return new LedgerOperation.Capture(
+                body.getLong("debitAccount", 0), body.getText("holdKey"), parseLegs(body), findCurrency(body));
+    }
+
+    static LedgerOperation parseVoid(JsonBody body) {
+        return new LedgerOperation.VoidHold(body.getLong("account", 0), body.getText("holdKey"), findCurrency(body));
+    }
+
     static LedgerOperation parseSettings(JsonBody body) {
         return new LedgerOperation.AccountSettings(
                 body.getLong("account", 0),

@@ -36,6 +36,17 @@ final class LedgerRoutes {
                     "waitForCredit"),
             Route.of("GET /v1/ledger/accounts/{account}?currency&settle", LedgerRoutes::readAccount),
             createWriteRoute("deposits", LedgerBodies::parseDeposit, "account", "amount"),
+            createWriteRoute("holds", LedgerBodies::parseHold, "account", "amount", "timeoutMillis"),
+            createWriteRoute(
+                    "captures",
+                    LedgerBodies::parseCapture,
+                    "debitAccount",
+                    "holdKey",
+                    "creditAccount",
+                    "amount",
+                    "legs",
+                    "waitForCredit"),
+            createWriteRoute("voids", LedgerBodies::parseVoid, "account", "holdKey"),
             createWriteRoute("withdrawals", LedgerBodies::parseWithdrawal, "account", "amount"),
             createWriteRoute("account-settings", LedgerBodies::parseSettings, "account", "overdraftLimit", "frozen"),
             Route.of(
@@ -68,6 +79,10 @@ final class LedgerRoutes {
     }
 
     private static CompletableFuture<Response> postOperation(Exchange exchange, LedgerOperation operation) {
+        if (operation instanceof LedgerOperation.Hold && exchange.findIdempotencyKey() == null) {
+            throw new IllegalArgumentException("a hold needs the field \"idempotencyKey\" or the header "
+                    + IdempotencyHeader.NAME + ", which names it");
+        }
         boolean waitsForCredit = exchange.body().isTrue("waitForCredit");
         CompletableFuture<Settlement> appended = appendOperation(exchange, operation);
         return waitsForCredit && operation instanceof LedgerOperation.Payment payment

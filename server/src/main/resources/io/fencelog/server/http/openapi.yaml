@@ -431,6 +431,89 @@ paths:
       responses:
         '200': {$ref: '#/components/responses/LedgerVerdict'}
         default: {$ref: '#/components/responses/Error'}
+  /v1/ledger/holds:
+    post:
+      operationId: placeHold
+      tags: [ledger]
+      summary: Reserves amount until a capture, a void or the timeout. It needs an idempotency key, which names the hold
+      parameters:
+        - $ref: '#/components/parameters/idempotencyHeader'
+        - $ref: '#/components/parameters/replay'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [account, amount, timeoutMillis]
+              properties:
+                requestId: {$ref: '#/components/schemas/RequestId'}
+                idempotencyKey: {$ref: '#/components/schemas/IdempotencyKey', description: 'In place of the header Idempotency-Key'}
+                account: {$ref: '#/components/schemas/Int64'}
+                amount: {$ref: '#/components/schemas/Int64'}
+                timeoutMillis: {type: integer, format: int64, minimum: 1, maximum: 315360000000}
+                currency: {$ref: '#/components/schemas/Currency'}
+                memo: {$ref: '#/components/schemas/Base64'}
+      responses:
+        '200': {$ref: '#/components/responses/LedgerVerdict'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/ledger/captures:
+    post:
+      operationId: captureHold
+      tags: [ledger]
+      summary: Pays from a hold in the same currency, ends it and releases the rest. Money moved only if result is ok
+      parameters:
+        - $ref: '#/components/parameters/idempotencyHeader'
+        - $ref: '#/components/parameters/replay'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [debitAccount, holdKey]
+              properties:
+                requestId: {$ref: '#/components/schemas/RequestId'}
+                idempotencyKey: {$ref: '#/components/schemas/IdempotencyKey', description: 'In place of the header Idempotency-Key'}
+                debitAccount: {$ref: '#/components/schemas/Int64'}
+                holdKey: {$ref: '#/components/schemas/IdempotencyKey', description: 'The idempotency key of the hold'}
+                creditAccount: {$ref: '#/components/schemas/Int64'}
+                amount: {$ref: '#/components/schemas/Int64'}
+                legs: {$ref: '#/components/schemas/Legs'}
+                waitForCredit: {type: boolean, default: false, description: Waits about a second at most until every payee is paid}
+                currency: {$ref: '#/components/schemas/Currency'}
+                memo: {$ref: '#/components/schemas/Base64'}
+      responses:
+        '200': {$ref: '#/components/responses/LedgerVerdict'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/ledger/voids:
+    post:
+      operationId: voidHold
+      tags: [ledger]
+      summary: Ends a hold; without currency, in any. A hold that has not arrived never commits
+      parameters:
+        - $ref: '#/components/parameters/idempotencyHeader'
+        - $ref: '#/components/parameters/replay'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [account, holdKey]
+              properties:
+                requestId: {$ref: '#/components/schemas/RequestId'}
+                idempotencyKey: {$ref: '#/components/schemas/IdempotencyKey', description: 'In place of the header Idempotency-Key'}
+                account: {$ref: '#/components/schemas/Int64'}
+                holdKey: {$ref: '#/components/schemas/IdempotencyKey', description: 'The idempotency key of the hold'}
+                currency: {$ref: '#/components/schemas/Currency'}
+                memo: {$ref: '#/components/schemas/Base64'}
+      responses:
+        '200': {$ref: '#/components/responses/LedgerVerdict'}
+        default: {$ref: '#/components/responses/Error'}
   /v1/ledger/withdrawals:
     post:
       operationId: postWithdrawal
@@ -1230,7 +1313,7 @@ components:
     Outcome: {type: string, enum: [committed, never]}
     LedgerStatus:
       type: string
-      enum: [ok, insufficient_funds, overflow, malformed, wrong_shard, already_credited, credit_out_of_order, disputed, account_frozen]
+      enum: [ok, insufficient_funds, overflow, malformed, wrong_shard, already_credited, credit_out_of_order, disputed, account_frozen, hold_not_found, exceeds_hold]
     Currency: {type: string, pattern: '^[A-Z0-9]{3,12}$', description: 'Without it, a call uses the unnamed currency'}
     Legs:
       description: In place of creditAccount and amount. All legs are posted, or none

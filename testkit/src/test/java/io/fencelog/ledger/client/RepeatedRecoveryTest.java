@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import io.fencelog.client.FencelogClient;
 import io.fencelog.client.FencelogTransport;
 import io.fencelog.client.admin.ClusterAdmin;
+import io.fencelog.ledger.AccountState;
 import io.fencelog.ledger.Accounts;
 import io.fencelog.ledger.CreditCalls;
 import io.fencelog.ledger.CreditDecision;
@@ -746,6 +747,49 @@ class RepeatedRecoveryTest {
                         .join())
                 .containsExactly(LedgerStatus.OK, LedgerStatus.ALREADY_CREDITED, LedgerStatus.OK);
         assertThat(getEuroBalance(PAYEE)).isEqualTo(14);
+    }
+
+    @Test
+    void repairOfAnOrphanedCaptureEndsItsHold() throws Exception {
+        ledger.placeHold("auth", PAYER, 1500, Duration.ofDays(7), null).join();
+        Copy payerCopy = copyShard(PAYER_SHARD);
+        ledger.postCredit((LedgerOutcome.Posted)
+                        ledger.captureHold("clearing", PAYER, "auth", List.of(new Leg(PAYEE, 1250)), null)
+                                .join())
+                .join();
+        confirmCopies(payerCopy);
+        KeyedLedgerClient replays = new KeyedLedgerClient(log.withReplays());
+        assertThatThrownBy(replays.captureHold("clearing", PAYER, "auth", List.of(new Leg(PAYEE, 1250)), null)::join)
+                .hasMessageContaining("HISTORY_LOST");
+
+        OrphanedCredit orphan = runAudit().orphanedCredits().get(0);
+        replays.captureHold(
+                        orphan.requestId().toString(),
+                        PAYER,
+                        String.valueOf(orphan.holdKey()),
+                        List.of(new Leg(SUSPENSE_ACCOUNT, orphan.amount())),
+                        null)
+                .join();
+
+        assertThat(ledger.getAccount(PAYER, null).join()).isEqualTo(new AccountState(3750, 0, 3750, 0, false));
+    }
+
+    @Test
+    void closedShardExpiresNoHoldAndItsRefusedVoidCancelsNone() throws Exception {
+        confirmCopies(copyShard(PAYER_SHARD));
+        KeyedLedgerClient replays = new KeyedLedgerClient(log.withReplays());
+        assertThatThrownBy(replays.voidHold("reversal", PAYER, "auth")::join).hasMessageContaining("replay the hold");
+        replays.placeHold("auth", PAYER, 100, Duration.ofMillis(1), null).join();
+        replays.placeHold("abandoned", PAYER, 7, Duration.ofMillis(1), null).join();
+        long placedMillis = System.currentTimeMillis();
+        waitUntil("the deadlines", () -> System.currentTimeMillis() > placedMillis + 100);
+
+        assertThat(replays.captureHold("clearing", PAYER, "auth", List.of(new Leg(PAYEE, 100)), null)
+                        .join())
+                .isInstanceOf(LedgerOutcome.Posted.class);
+        assertThat(ledger.getAccount(PAYER, null).join().held()).isEqualTo(7);
+        cluster.reconcileKeys();
+        waitUntil("the expiry", () -> ledger.getAccount(PAYER, null).join().held() == 0);
     }
 
     private LedgerOutcome.Posted postLegs(String idempotencyKey, List<Leg> legs) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fencelog.testkit.EmbeddedCluster;
 import java.io.IOException;
 import java.util.Collections;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -75,6 +76,40 @@ class HttpPaymentsTest {
     }
 
     @Test
+    void holdEndsOnceByACaptureAVoidOrItsTimeout() throws InterruptedException {
+        String uuid = "5B1F0C9E-7D3A-4E6B-9A2C-1F4E8D7C6B5A";
+        String hold = "{'account':2,'amount':300,'timeoutMillis':%d,'currency':'GBP'}";
+        String capture = "{'debitAccount':2,'holdKey':'%s','creditAccount':3,'amount':%d,'currency':'GBP'}";
+        postResult("deposits", "gbp-1", "{'account':2,'amount':1000,'currency':'GBP'}");
+        postResult("holds", uuid, hold.formatted(3_600_000));
+        postResult("holds", "voided", hold.formatted(3_600_000));
+        postResult("holds", "expired", hold.formatted(1));
+
+        node.callUntil(
+                "GET /v1/ledger/accounts/2?currency=GBP",
+                "",
+                response -> response.body().path("held").asLong(0) == 600);
+        assertThat(List.of(
+                        postResult("captures", "gbp-2", capture.formatted(uuid, 301)),
+                        postResult("captures", "gbp-3", capture.formatted(uuid, 250)),
+                        postResult("captures", "gbp-4", capture.formatted(uuid, 1)),
+                        postResult("captures", "gbp-5", capture.formatted("expired", 1)),
+                        postResult("voids", "gbp-6", "{'account':2,'holdKey':'voided'}"),
+                        postResult("voids", "gbp-7", "{'account':2,'holdKey':'delayed'}")))
+                .containsExactly("exceeds_hold", "ok", "hold_not_found", "hold_not_found", "ok", "hold_not_found");
+        assertThat(post("holds", "delayed", hold.formatted(1000))
+                        .assertSuccess()
+                        .required("outcome")
+                        .asString())
+                .isEqualTo("never");
+        node.call("GET /v1/ledger/accounts/2?currency=GBP")
+                .assertBody(
+                        "{'account':2,'currency':'GBP','balance':750,'held':0,'available':750,'overdraftLimit':0,'frozen':false}");
+        node.call("POST /v1/ledger/holds", "{'requestId':'a:1:1:1','account':2,'amount':1,'timeoutMillis':1}")
+                .assertError(400, "INVALID_REQUEST");
+    }
+
+    @Test
     void oneLegIsTheSamePaymentInEitherForm() throws InterruptedException {
         postResult("transfers", "one-leg", "{'debitAccount':5,'creditAccount':6,'amount':1}");
 
@@ -109,6 +144,8 @@ class HttpPaymentsTest {
             transfers        | {'debitAccount':1,'legs':[{'creditAccount':4,'amount':'9223372036854775807'},{'creditAccount':4,'amount':1}]} | the sum of the amounts of legs exceeds
             deposits         | {'account':1,'amount':1,'currency':'eur'}                           | currency="eur" is not 3 to 12 capital
             withdrawals      | {'account':1,'amount':1,'currency':null}                            | currency=null is not a string
+            holds            | {'account':1,'amount':1,'timeoutMillis':315360000001}               | timeoutMillis=315360000001 exceeds the limit
+            voids            | {'account':1,'holdKey':''}                                          | holdKey length=0 is below the minimum of 1
             account-settings | {'account':1}                                                       | expected overdraftLimit, frozen or both
             account-settings | {'account':1,'overdraftLimit':-1}                                   | overdraftLimit=-1 is below the minimum of 0
             account-settings | {'account':1,'frozen':'yes'}                                        | is not true or false
