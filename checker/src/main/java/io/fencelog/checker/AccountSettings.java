@@ -9,7 +9,7 @@ final class AccountSettings {
     private final Long2LongCounterMap overdraftLimits = new Long2LongCounterMap(0);
     private final LongHashSet frozenKeys = new LongHashSet();
 
-    /** The accounts with a change at an unknown offset, in any currency. */
+    /** The accounts whose settings or holds, in any currency, have changed at an unknown offset. */
     private final LongHashSet unknownAccounts = new LongHashSet();
 
     void applyChange(long key, Operation change) {

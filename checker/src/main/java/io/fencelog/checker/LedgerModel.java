@@ -34,6 +34,7 @@ final class LedgerModel {
     private final Violations violations;
     private final BalanceKeys keys;
     private final AccountSettings settings = new AccountSettings();
+    private final HoldTable holds = new HoldTable();
 
     /** By {@link BalanceKeys}. */
     private final Long2LongHashMap balances = new Long2LongHashMap(UNKNOWN);
@@ -105,7 +106,7 @@ final class LedgerModel {
             }
             Operation operation = request.getOperation();
             Answer actual = request.getAnswer();
-            Answer expected = computeAnswer(operation, actual);
+            Answer expected = computeAnswer(request, operation, actual);
             if (!expected.equals(actual)) {
                 violations.add(
                         Promise.LEDGER,
@@ -113,7 +114,14 @@ final class LedgerModel {
                                 + (expected.pairNumbers().size() > 1 ? " of " + expected.pairNumbers() : ""),
                         request);
             }
-            if (expected.result() == Result.OK) {
+            if (operation.kind() == Operation.Kind.HOLD && holds.isVoided(operation)) {
+                violations.add(Promise.LEDGER, "a hold committed after its void", request);
+            } else if (operation.kind() == Operation.Kind.VOID) {
+                holds.addVoid(operation);
+            }
+            if (expected.result() == Result.HOLD_NOT_FOUND) {
+                holds.removeHold(operation);
+            } else if (expected.result() == Result.OK) {
                 postOperation(request, operation, expected, listener);
             } else if (request.isCredit()) {
                 balances.remove(getKey(operation)); // A later debit pays a held credit.
@@ -162,16 +170,18 @@ final class LedgerModel {
         return 0;
     }
 
-    private Answer computeAnswer(Operation operation, Answer actual) {
+    private Answer computeAnswer(RequestState request, Operation operation, Answer actual) {
         if (operation.kind() != Operation.Kind.MALFORMED && getShard(operation.account()) != shard) {
             return Answer.of(actual.offset(), Result.WRONG_SHARD, 0);
         }
         return switch (operation.kind()) {
             case DEPOSIT ->
                 Answer.of(actual.offset(), computeAddResult(getKey(operation), operation.amount(), actual), 0);
-            case WITHDRAWAL -> Answer.of(actual.offset(), computeDebitResult(operation, actual), 0);
+            case WITHDRAWAL, HOLD -> Answer.of(actual.offset(), computeDebitResult(request, actual), 0);
+            case VOID -> Answer.of(actual.offset(), computeEndResult(request, actual), 0);
+            case CAPTURE -> computeLegsAnswer(operation, computeEndResult(request, actual), actual);
             case SETTINGS -> Answer.of(actual.offset(), Result.OK, 0);
-            case TRANSFER -> computeTransferAnswer(operation, actual);
+            case TRANSFER -> computeLegsAnswer(operation, computeDebitResult(request, actual), actual);
             case CREDIT -> computeCreditAnswer(operation, actual);
             case CLIENT_CREDIT ->
                 actual.result() == Result.OK ? Answer.of(actual.offset(), Result.ALREADY_CREDITED, 0) : actual;
@@ -179,7 +189,8 @@ final class LedgerModel {
         };
     }
 
-    private Result computeDebitResult(Operation debit, Answer actual) {
+    private Result computeDebitResult(RequestState request, Answer actual) {
+        Operation debit = request.getOperation();
         long key = getKey(debit);
         long balance = balances.get(key);
         boolean isKnown = balance != UNKNOWN && settings.isKnown(debit.account());
@@ -187,7 +198,9 @@ final class LedgerModel {
             return Result.ACCOUNT_FROZEN;
         }
         boolean wasRefused = actual.result() == Result.INSUFFICIENT_FUNDS;
-        boolean lacksFunds = isKnown ? balance < debit.amount() - settings.getOverdraftLimit(key) : wasRefused;
+        boolean lacksFunds = isKnown
+                ? balance - holds.sumHeldAmount(request, !wasRefused) < debit.amount() - settings.getOverdraftLimit(key)
+                : wasRefused;
         if (hasTrimmedCredits() && lacksFunds && !wasRefused) {
             balances.remove(key); // Trimmed credits may have funded the debit.
             return Result.OK;
@@ -195,8 +208,29 @@ final class LedgerModel {
         return lacksFunds ? Result.INSUFFICIENT_FUNDS : Result.OK;
     }
 
-    private Answer computeTransferAnswer(Operation transfer, Answer actual) {
-        Result result = computeDebitResult(transfer, actual);
+    /** Returns whether a capture or a void ends its hold, apart from an overflow of a payee. */
+    private Result computeEndResult(RequestState request, Answer actual) {
+        Operation ending = request.getOperation();
+        RequestState hold = holds.findHold(ending);
+        boolean isKnown =
+                settings.isKnown(ending.account()) && (hold != null || balances.get(getKey(ending)) != UNKNOWN);
+        if (!isKnown) {
+            return actual.result() == Result.OVERFLOW ? Result.OK : actual.result();
+        }
+        if (hold == null || (actual.result() == Result.HOLD_NOT_FOUND && HoldTable.mayHaveExpired(hold, request))) {
+            return Result.HOLD_NOT_FOUND;
+        }
+        if (ending.kind() == Operation.Kind.VOID) {
+            return Result.OK;
+        }
+        if (settings.isFrozen(ending.account(), getKey(ending))) {
+            return Result.ACCOUNT_FROZEN;
+        }
+        return ending.amount() > hold.getOperation().amount() ? Result.EXCEEDS_HOLD : Result.OK;
+    }
+
+    private Answer computeLegsAnswer(Operation transfer, Result debitResult, Answer actual) {
+        Result result = debitResult;
         List<Operation.Leg> legs = transfer.getLegs();
         List<Long> pairNumbers = new ArrayList<>();
         Map<Integer, Long> nextNumbers = new HashMap<>();
@@ -244,6 +278,12 @@ final class LedgerModel {
     private void postOperation(RequestState request, Operation operation, Answer answer, BalanceListener listener) {
         switch (operation.kind()) {
             case TRANSFER -> postLegs(request, operation, answer, listener);
+            case CAPTURE -> {
+                holds.removeHold(operation);
+                postLegs(request, operation, answer, listener);
+            }
+            case HOLD -> holds.addHold(request);
+            case VOID -> holds.removeHold(operation);
             case SETTINGS -> settings.applyChange(getKey(operation), operation);
             case WITHDRAWAL -> addAmount(getKey(operation), -operation.amount(), answer.offset(), listener);
             default -> addAmount(getKey(operation), operation.amount(), answer.offset(), listener);
@@ -288,7 +328,7 @@ final class LedgerModel {
         Operation operation = request.getOperation();
         balances.remove(getKey(operation));
         operation.getLegs().forEach(leg -> balances.remove(getKey(leg.account(), operation)));
-        if (operation.kind() == Operation.Kind.SETTINGS) {
+        if (operation.kind() == Operation.Kind.SETTINGS || operation.details().holdId() != 0) {
             settings.invalidateAccount(operation.account());
         }
     }

@@ -32,7 +32,7 @@ final class ConvergenceChecker {
                 ShardState state = node.findReplica(shard).orElseThrow().getState();
                 LedgerModel ledger = cluster.getHistory(shard).getLedger();
                 ledger.checkTotals(LedgerTotals.decode(state.query(LedgerQuery.encodeTotals())));
-                ledger.checkAccounts(state::query);
+                ledger.checkAccounts(state);
                 scans.add(new RecordScan(node.getProcess(), shard));
             }
         }

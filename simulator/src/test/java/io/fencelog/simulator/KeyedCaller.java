@@ -36,12 +36,23 @@ final class KeyedCaller {
         return unsettledCount == 0;
     }
 
+    boolean hasCapacity() {
+        return unsettledCount < MAX_UNSETTLED_PAYMENTS;
+    }
+
+    /** Starts {@code payment} after {@code delayMillis}. Further requests about it may precede it. */
+    void sendLater(KeyedPayment payment, long delayMillis) {
+        payments.add(payment);
+        unsettledCount++;
+        context.events().scheduleMillis(delayMillis, () -> sendUntilSettled(payment));
+    }
+
     /** Sends {@code next}, a further request about a payment, or both at once. */
     void runAction(Payment next) {
         if (context.drawChance(0.05)) {
             drawEngine().connectClient("keyed-engine", context.drawChance(0.5), this::addSender, failure -> {});
         }
-        if (payments.isEmpty() || (unsettledCount < MAX_UNSETTLED_PAYMENTS && context.drawChance(0.7))) {
+        if (payments.isEmpty() || (hasCapacity() && context.drawChance(0.7))) {
             KeyedPayment payment = KeyedPayment.draw(context, next);
             payments.add(payment);
             unsettledCount++;

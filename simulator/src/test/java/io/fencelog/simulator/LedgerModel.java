@@ -13,6 +13,7 @@ import io.fencelog.ledger.LedgerTotals;
 import io.fencelog.ledger.Leg;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Request;
+import io.fencelog.replica.state.ShardState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -21,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +34,7 @@ final class LedgerModel {
 
     private final long[] accounts;
     private final Map<AccountKey, Account> accountsByKey = new HashMap<>();
+    private final HoldModel holds = new HoldModel();
 
     /** By end offset: the balances of {@link #accounts} in the unnamed currency. */
     private final List<long[]> balanceHistory = new ArrayList<>();
@@ -122,13 +123,20 @@ final class LedgerModel {
     }
 
     /** Checks every account of a replica that has applied every record. */
-    void checkAccounts(UnaryOperator<byte[]> query) {
+    void checkAccounts(ShardState state) {
+        // An entry such as a hash check advances the time without releasing a hold.
+        long releasedThroughMillis = Math.min(state.getTimestampMillis(), state.getMachineDeadlineMillis() - 1);
         for (long number : accounts) {
             for (String currency : CURRENCIES) {
                 Account account = findAccount(number, currency);
+                long held = holds.getHeldAmount(number, currency, releasedThroughMillis);
                 AccountState expected = new AccountState(
-                        account.balance, 0, getAvailable(account), account.overdraftLimit, isFrozen(number, currency));
-                AccountState actual = AccountState.decode(query.apply(LedgerQuery.encodeAccount(number, currency)));
+                        account.balance,
+                        held,
+                        account.balance - held + account.overdraftLimit,
+                        account.overdraftLimit,
+                        isFrozen(number, currency));
+                AccountState actual = AccountState.decode(state.query(LedgerQuery.encodeAccount(number, currency)));
                 if (!actual.equals(expected)) {
                     throw new Violation(
                             "ledger-account",
@@ -170,6 +178,15 @@ final class LedgerModel {
     }
 
     private LedgerStatus applyOperation(LogRecord record, LedgerOperation operation) {
+        if (operation instanceof LedgerOperation.Capture capture) {
+            return applyCapture(record, capture);
+        }
+        if (operation instanceof LedgerOperation.VoidHold voidHold) {
+            return applyVoid(record, voidHold);
+        }
+        if (operation instanceof LedgerOperation.Hold) {
+            holds.checkNotVoided(record);
+        }
         Account account = findAccount(operation.getKeyAccount(), operation.currency());
         if (operation instanceof LedgerOperation.Deposit) {
             account.balance += operation.amount();
@@ -179,14 +196,45 @@ final class LedgerModel {
             account.frozen = Objects.requireNonNullElse(settings.frozen(), account.frozen);
         } else if (isFrozen(operation.getKeyAccount(), operation.currency())) {
             return LedgerStatus.ACCOUNT_FROZEN;
-        } else if (getAvailable(account) < operation.amount()) {
+        } else if (account.balance + account.overdraftLimit
+                < operation.amount()
+                        + holds.getHeldAmount(
+                                operation.getKeyAccount(), operation.currency(), record.timestampMillis())) {
             return LedgerStatus.INSUFFICIENT_FUNDS;
+        } else if (operation instanceof LedgerOperation.Hold hold) {
+            holds.addHold(record, hold);
         } else if (operation instanceof LedgerOperation.Payment payment) {
             postLegs(record.offset(), payment);
         } else {
             account.balance -= operation.amount();
             depositedAmount -= operation.amount();
         }
+        return LedgerStatus.OK;
+    }
+
+    private LedgerStatus applyCapture(LogRecord record, LedgerOperation.Capture capture) {
+        LedgerOperation.Hold hold = holds.findOpenHold(record, capture.holdKey());
+        if (hold == null || !Objects.equals(hold.currency(), capture.currency())) {
+            return LedgerStatus.HOLD_NOT_FOUND;
+        }
+        if (isFrozen(hold.account(), hold.currency())) {
+            return LedgerStatus.ACCOUNT_FROZEN;
+        }
+        if (capture.amount() > hold.amount()) {
+            return LedgerStatus.EXCEEDS_HOLD;
+        }
+        holds.endHold(record, capture.holdKey());
+        postLegs(record.offset(), capture);
+        return LedgerStatus.OK;
+    }
+
+    private LedgerStatus applyVoid(LogRecord record, LedgerOperation.VoidHold voidHold) {
+        holds.addVoid(record, voidHold.holdKey());
+        LedgerOperation.Hold hold = holds.findOpenHold(record, voidHold.holdKey());
+        if (hold == null || (voidHold.currency() != null && !voidHold.currency().equals(hold.currency()))) {
+            return LedgerStatus.HOLD_NOT_FOUND;
+        }
+        holds.endHold(record, voidHold.holdKey());
         return LedgerStatus.OK;
     }
 
@@ -223,10 +271,6 @@ final class LedgerModel {
 
     private boolean isFrozen(long account, @Nullable String currency) {
         return findAccount(account, currency).frozen || findAccount(account, null).frozen;
-    }
-
-    private static long getAvailable(Account account) {
-        return account.balance + account.overdraftLimit;
     }
 
     private boolean isPayable(LogRecord record, LedgerOperation.Credit credit) {

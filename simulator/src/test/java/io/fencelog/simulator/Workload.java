@@ -75,7 +75,7 @@ final class Workload {
 
     /** Requires that every node runs the current release. */
     void useAllOperations() {
-        allOperations = new LedgerWorkload(context, () -> drawAccount(drawShard()));
+        allOperations = new LedgerWorkload(context, keyedCaller, () -> drawAccount(drawShard()));
     }
 
     /** Starts no more requests. Those in progress continue. */

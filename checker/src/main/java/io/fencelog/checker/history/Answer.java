@@ -41,6 +41,8 @@ public record Answer(State state, long offset, Result result, List<Long> pairNum
         WRONG_SHARD,
         ALREADY_CREDITED,
         CREDIT_OUT_OF_ORDER,
-        ACCOUNT_FROZEN
+        ACCOUNT_FROZEN,
+        HOLD_NOT_FOUND,
+        EXCEEDS_HOLD
     }
 }

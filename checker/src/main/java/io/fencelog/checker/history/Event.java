@@ -50,7 +50,7 @@ public sealed interface Event {
     /** A record of the final log. */
     record Logged(RequestKey request, Operation operation, Answer answer) implements RequestEvent {}
 
-    /** A balance before the first write, of an account without settings. An account without one is not checked. */
+    /** A balance before the first write, of an account without settings or holds. An account without one is not checked. */
     record InitialBalance(int shard, long account, long balance) implements Event {}
 
     /** A balance after the last write. */

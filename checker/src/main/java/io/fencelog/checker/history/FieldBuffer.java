@@ -71,6 +71,7 @@ final class FieldBuffer {
         if (hasDetails) {
             put(details.currency()).put(details.legs().size());
             details.legs().forEach(leg -> put(leg.account()).put(leg.amount()));
+            put(details.holdId());
         }
         return this;
     }
@@ -142,7 +143,8 @@ final class FieldBuffer {
                 getText(),
                 IntStream.range(0, getInt())
                         .mapToObj(index -> new Operation.Leg(getLong(), getLong()))
-                        .toList());
+                        .toList(),
+                getLong());
     }
 
     Answer getAnswer() {

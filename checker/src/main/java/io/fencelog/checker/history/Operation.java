@@ -6,7 +6,8 @@ import java.util.List;
  * The contents of a ledger record.
  *
  * @param account the account whose shard has the record
- * @param counterparty the first credited account of a transfer, the source shard of a credit, or 1 to freeze and 0 to unfreeze
+ * @param counterparty the first credited account of a transfer, the source shard of a credit, the timeout of a hold in
+ *     milliseconds, or 1 to freeze and 0 to unfreeze
  * @param amount the total, or an overdraft limit
  * @param pairNumber the number that a credit carries, otherwise 0
  * @param checksum of the record's key and whole payload
@@ -21,9 +22,9 @@ public record Operation(
         this(kind, account, counterparty, amount, pairNumber, checksum, Details.NONE);
     }
 
-    /** Returns the legs of a transfer, and none for any other kind. */
+    /** Returns the legs of a transfer or a capture, and none for any other kind. */
     public List<Leg> getLegs() {
-        return kind == Kind.TRANSFER && details.legs().isEmpty()
+        return (kind == Kind.TRANSFER || kind == Kind.CAPTURE) && details.legs().isEmpty()
                 ? List.of(new Leg(counterparty, amount))
                 : details.legs();
     }
@@ -38,7 +39,10 @@ public record Operation(
         /** A credit that a client appended, which must move no money. */
         CLIENT_CREDIT,
         WITHDRAWAL,
-        SETTINGS
+        SETTINGS,
+        HOLD,
+        CAPTURE,
+        VOID
     }
 
     /** One payee of a transfer. */
@@ -49,8 +53,13 @@ public record Operation(
      *
      * @param currency empty for the unnamed one
      * @param legs empty unless there are several
+     * @param holdId identifies the hold that the operation places or names, or is 0
      */
-    public record Details(String currency, List<Leg> legs) {
+    public record Details(String currency, List<Leg> legs, long holdId) {
         public static final Details NONE = new Details("", List.of());
+
+        public Details(String currency, List<Leg> legs) {
+            this(currency, legs, 0);
+        }
     }
 }

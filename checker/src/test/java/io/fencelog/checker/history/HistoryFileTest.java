@@ -45,7 +45,7 @@ class HistoryFileTest {
                                 0,
                                 0,
                                 new Operation.Details(
-                                        "EUR", List.of(new Operation.Leg(2, 3), new Operation.Leg(5, 4)))),
+                                        "EUR", List.of(new Operation.Leg(2, 3), new Operation.Leg(5, 4)), 77)),
                         new Answer(Answer.State.COMMITTED, 8, Answer.Result.OK, List.of(6L, 1L))),
                 new Event.InitialCurrencyBalance(1, 2, "EUR", 3),
                 new Event.FinalCurrencyBalance(1, 2, "EUR", -4),

@@ -5,8 +5,10 @@ import io.fencelog.api.MessageStream;
 import io.fencelog.checker.history.Operation;
 import io.fencelog.checker.history.Operation.Kind;
 import io.fencelog.ledger.LedgerOperation;
+import io.fencelog.protocol.KeyId;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Translates a ledger record into the checker's {@link Operation}. */
 final class RecordedOperations {
@@ -21,10 +23,16 @@ final class RecordedOperations {
         }
         long account = operation.getKeyAccount();
         long amount = operation.amount();
-        Operation.Details details = createDetails(operation);
+        Operation.Details details = createDetails(record, operation);
         if (operation instanceof LedgerOperation.Payment payment) {
             return new Operation(
-                    Kind.TRANSFER, account, payment.legs().get(0).creditAccount(), amount, 0, checksum, details);
+                    payment instanceof LedgerOperation.Capture ? Kind.CAPTURE : Kind.TRANSFER,
+                    account,
+                    payment.legs().get(0).creditAccount(),
+                    amount,
+                    0,
+                    checksum,
+                    details);
         }
         if (operation instanceof LedgerOperation.Credit credit) {
             Kind kind = MessageStream.isStreamEpoch(record.requestId().epoch()) ? Kind.CREDIT : Kind.CLIENT_CREDIT;
@@ -42,17 +50,44 @@ final class RecordedOperations {
                     checksum,
                     details);
         }
+        if (operation instanceof LedgerOperation.Hold hold) {
+            return new Operation(
+                    details.holdId() == 0 ? Kind.MALFORMED : Kind.HOLD,
+                    account,
+                    hold.timeoutMillis(),
+                    amount,
+                    0,
+                    checksum,
+                    details);
+        }
+        if (operation instanceof LedgerOperation.VoidHold) {
+            return new Operation(Kind.VOID, account, 0, 0, 0, checksum, details);
+        }
         Kind kind = operation instanceof LedgerOperation.Withdrawal ? Kind.WITHDRAWAL : Kind.DEPOSIT;
         return new Operation(kind, account, 0, amount, 0, checksum, details);
     }
 
-    private static Operation.Details createDetails(LedgerOperation operation) {
+    private static Operation.Details createDetails(LogRecord record, LedgerOperation operation) {
         List<Operation.Leg> legs = operation instanceof LedgerOperation.Payment payment
                         && payment.legs().size() > 1
                 ? payment.legs().stream()
                         .map(leg -> new Operation.Leg(leg.creditAccount(), leg.amount()))
                         .toList()
                 : List.of();
-        return new Operation.Details(Objects.requireNonNullElse(operation.currency(), ""), legs);
+        String holdKey = findHoldKey(record, operation);
+        return new Operation.Details(
+                Objects.requireNonNullElse(operation.currency(), ""),
+                legs,
+                holdKey == null ? 0 : KeyId.of(record.key(), holdKey).getSequence());
+    }
+
+    private static @Nullable String findHoldKey(LogRecord record, LedgerOperation operation) {
+        if (operation instanceof LedgerOperation.Capture capture) {
+            return capture.holdKey();
+        }
+        if (operation instanceof LedgerOperation.VoidHold voidHold) {
+            return voidHold.holdKey();
+        }
+        return operation instanceof LedgerOperation.Hold ? record.idempotencyKey() : null;
     }
 }
