@@ -63,6 +63,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Credits as messages, and an exact audit](ledger-credits.md)
 - [Posting cross-shard credits](ledger-relay.md)
 - [The ledger's machine version 2](ledger-version-2.md)
+- [Holds and their expiry](ledger-holds.md)
 
 ## Backup, and recovery from a lost majority
 

@@ -67,8 +67,7 @@ cannot share a package, so the server depends on `ledger-client`, whose tests ag
 
 A hold is state of the payer's shard under the request ID of its idempotency key, which has 115 bits. Offsets cannot name it, because a recovery reuses them.
 A capture is a payment with a `holdKey`, so its record has all that `recoverMessages` needs. It ends the hold and releases the rest.
-A capture compares the hold's deadline with its own logged time. The leader logs a bounded sweep when a deadline has passed, which also serves an idle shard. Nothing expires on a closed shard,
-whose captures may still be replayed. A void of an unknown hold must keep a delayed hold from appearing later. A tombstone would stay for good, so the leader first resolves `holdKey`.
+[Holds and their expiry](ledger-holds.md) has the rest.
 
 ## Statements
 

@@ -1,0 +1,56 @@
+# Holds and their expiry
+
+## The problem
+
+Holds built from an escrow account captured each other's money, and nothing released a forgotten one. A hold must end exactly once, whatever the order of its retries,
+a void, a capture and its timeout. Ten million open holds must fit a 4 GiB heap, and their expiry must cause no stall. [Machine version 2](ledger-version-2.md) has the records.
+
+## A void that overtakes its hold
+
+A terminal that times out sends a reversal, and its authorization may arrive afterwards. `apply` sees no open hold, and cannot tell one that has ended from one that is still to come.
+
+| Option | Verdict |
+| --- | --- |
+| A tombstone in the ledger | Each void of an ended or unknown hold would keep heap for good |
+| The client resolves `holdKey` first | A raw append, or a client in another language, would skip it |
+| The leader resolves `holdKey` first | Chosen. The key index already stores a never verdict for good, on disk. A void of a known hold costs one lookup |
+
+`StateMachine.findPrerequisiteKey` names the key. The append waits in the per-session queue of `DestinationChecks`, so later records of its session keep their order.
+Resolving inside the void's own key reservation would deadlock two voids that name each other. Outside it, the void could cancel a hold and then be refused, so the leader first looks
+up the void's key, and runs the machine's checks. That also protects recoveries: a void that is replayed before its hold is refused, and the hold can still be replayed.
+
+A session has no error for one record except `STATE_FULL`, and `HISTORY_LOST` would end the whole session. So a final error of the Resolve arrives there under that code, with its own in the message.
+
+## Expiry
+
+| Option | Verdict |
+| --- | --- |
+| Compare the time when an account is used | Needs a list of holds per account, and a query has no time, so an idle account would show its hold for good |
+| A periodic sweep alone | A capture could succeed after the deadline, until the next sweep |
+| A record for each expiry | Subscribers would see it, but it needs a message to the own shard, and a state for a hold whose message is skipped |
+| `onDeadline` before an entry's first append, and `AdvanceTime` on an idle shard | Chosen. A busy shard logs nothing for it, and a shard without holds pays one comparison per entry |
+
+`onDeadline` advances a clock in the ledger's state, and releases at most 128 holds. A hold counts as expired by that clock, so a backlog delays the release but allows no capture.
+A closed shard makes no call, so the clock stands still, and the machine needs no notion of recovery. The first design called it for every entry. That was wrong: an entry with
+the time of a recovery can precede the one that closes the shard, and would expire the holds whose captures are about to be replayed.
+
+## Memory
+
+A hold is a row of 7 values in a `LongArena`, an entry in a `LongTable` from 59 bits of its request ID, and an entry of 2 values in a 4-ary heap. `LongTable` gained removal by backward shift, so no tombstone
+accumulates. Rows with the same 59 bits form a chain, because a caller can find such keys with 2^30 digests. Ended holds leave their rows to later ones, and no page is freed.
+
+`HoldCost 10000000`, with 40 ledgers and random deadlines, on a busy 32-core machine:
+
+| Measure | Result |
+| --- | --- |
+| Live heap per hold | 104 bytes, so 1.04 GB; the ledger's estimate is 106 |
+| Snapshot per hold | 84 bytes |
+| Expiry of all at once, in two runs | 3.1 and 3.4 µs per hold. Per entry: median 0.40 and 0.43 ms, maximum 4.0 and 3.4 ms |
+
+Shenandoah reported 153 used bytes per hold after `System.gc()`; the 104 are the serial collector's.
+
+## Open
+
+- A hold can outlast the retention of a key with a time. Its retry then gets `KEY_EXPIRED`, and a capture or a void still ends it. If an expired key ever becomes usable again, an open hold must pin its key.
+- The `int64` after a void's account is 0. It is meant for the hold's creation time, which the Resolve needs once a key's time can be given beside the key.
+- The checker's model knows every operation, but `bench` generates only transfers, and records no balance in a named currency.
