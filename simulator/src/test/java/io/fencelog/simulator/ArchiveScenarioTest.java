@@ -274,6 +274,23 @@ class ArchiveScenarioTest extends MessageScenario {
     }
 
     @Test
+    void pruneKeepsTrimmedEntriesThatFollowTheSnapshot() throws IOException {
+        FollowerProcess follower = new FollowerProcess(
+                simulation,
+                checker,
+                new BackupOptions(true, Generation.UNSPECIFIED, FILE_BYTES),
+                new FollowOptions(100, 4, Long.MAX_VALUE));
+        followers.add(follower);
+        for (int count = 0; count < 4; count++) {
+            archivePayments(follower, 30);
+        }
+
+        checker.prune(MemoryBucket.Faults.NONE, 0, true);
+
+        checker.checkArchive();
+    }
+
+    @Test
     void killedPruneLeavesAValidArchiveAndTheNextFinishesIt() throws IOException {
         FollowerProcess follower = startFollower();
         for (int count = 0; count < 4; count++) {
