@@ -49,6 +49,19 @@ accumulates. Rows with the same 59 bits form a chain, because a caller can find 
 
 Shenandoah reported 153 used bytes per hold after `System.gc()`; the 104 are the serial collector's.
 
+## Cost on a cluster
+
+`CardCost` ran twice on five nodes with 40 shards, while other work kept a load average near 90 on the 32 cores. Each run has four alternating rounds of 150,000 payments with random keys, of which the first warms up.
+
+| Measure | Run 1, on 11 cores | Run 2, on at most as many, with 32 releases per entry |
+| --- | --- | --- |
+| CPU time of a hold with its capture, in keyed transfers | 1.62, 1.34, 1.96 | 2.13, 1.57, 1.98 |
+| p99 and maximum wait at 2,000 transfers/s, before a million holds expire at once | 13 and 23 ms | 49 and 109 ms |
+| The same in the 10 s from just before that expiry | 63 and 113 ms | 59 and 101 ms |
+
+In both runs the sampled accounts had no hold left after those 10 s. The noise is larger than the difference between 32 and 128 releases, so the limit stayed at 128.
+Ten million holds have expired only in `HoldCost`, without a cluster.
+
 ## Open
 
 - A hold can outlast the retention of a key with a time. Its retry then gets `KEY_EXPIRED`, and a capture or a void still ends it. If an expired key ever becomes usable again, an open hold must pin its key.

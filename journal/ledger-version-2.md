@@ -63,6 +63,22 @@ Freezing without a currency covers all currencies. The alternative, in which it 
 The audit over HTTP is the Java client's code, on an interface that the gateway implements too. `AuditReport` is in the documented package `ledger.client`, and two modules
 cannot share a package, so the server depends on `ledger-client`, whose tests against a cluster moved to `testkit`.
 
+## The cost for plain transfers
+
+`ApplyCost 16 400` ran with the ledger of 0.5.0 and with this one, holds included, on the same other classes. Both were loaded into one process, and alternated for 31 rounds on a busy machine.
+
+| Run | Median ns per transfer and credit, 0.5.0 | Version 2 |
+| --- | --- | --- |
+| 1 | 1,655 | 1,712 |
+| 2 | 1,575 | 1,673 |
+| 3 | 1,544 | 1,635 |
+
+That is 3 to 6% of a replica's apply. On five replicas it adds 0.3 to 0.5 µs to about 46 µs per transfer, so about 1% of the capacity by calculation. The leader's search for prerequisite keys is not in these figures,
+and no run has isolated the ledger's effect on a cluster's capacity. Separate processes could not resolve the difference: their medians varied from 1,144 to 1,743 ns.
+
+The `bench` of 0.5.0, as a client of wire version 4, funded 12 million accounts in the default heap and checked 74,954 transfers without a violation. A node's live heap was then 483 MiB.
+Its command line printed `insufficient_funds` for a frozen account, and its audit passed, with the totals of all currencies added up.
+
 ## Holds
 
 A hold is state of the payer's shard under the request ID of its idempotency key, which has 115 bits. Offsets cannot name it, because a recovery reuses them.
@@ -74,14 +90,15 @@ A capture is a payment with a `holdKey`, so its record has all that `recoverMess
 A balance stores the offset of its last entry, and each entry the previous offset and the new balance. The newest 50 entries are then 50 reads by offset, however long the log is.
 
 - The links are no part of the result: an old client could not decode it, and the key index would store it for good. They follow the last result of an applied entry,
-  where `AppliedRecordCursor` of 0.5.0 never reads, and count in the hash of the results. A record has one link for each local balance that it changes, so at most 17.
+  where `AppliedRecordCursor` of 0.5.0 never reads, and before the spilled messages that may be there too. They count in the hash of the results. A record has one link for each local balance that it changes, so at most 17.
 - The last offset needs 8 more bytes per account. A second `LongTable` would double the 24 to 29 bytes and the cache misses; a third value in each slot adds half. That is 36 to 44 bytes,
   or up to 530 MB for 12 million accounts, against a state limit of about 570 MB in the default heap. Measure it first.
 - A held credit that a later debit pays changes the balance without a record. That debit's link needs one more item per paid credit, or the shard sends itself a message for each.
+- Fifty reads in sequence from a client are 50 round trips with a ReadIndex each, and each returns a whole entry. For 20 ms the leader must follow the chain in one call.
 - A balance from before the upgrade has no last offset, and a link below the trim offset ends the chain. The reply says which.
 
 ## The feed
 
-A cursor holds each shard's generation and next offset. Decoding is `LedgerFields`, moved to `ledger-client` beside the audit, so that HTTP, the command line and a connector share it.
+A cursor holds each shard's generation and next offset. Decoding is `LedgerFields`, which the lookup of a posting and the command line share; a connector needs it in `ledger-client`.
 The credit of a plain transfer has no room for the payment's key. The feed reads it from the transfer's record, by the credit's source shard and `transferOffset`, in one page per source.
 An expiry has no record; a consumer has each hold's deadline from its event.
