@@ -1,5 +1,7 @@
 package io.fencelog.cli;
 
+import io.fencelog.api.Limits;
+import io.fencelog.api.LogRecord;
 import io.fencelog.client.FencelogTransport;
 import io.fencelog.ledger.AccountState;
 import io.fencelog.ledger.CreditDecision;
@@ -7,6 +9,7 @@ import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.ledger.LedgerStatus;
 import io.fencelog.ledger.Leg;
 import io.fencelog.ledger.client.AuditReport;
+import io.fencelog.ledger.client.KeyedLedgerClient;
 import io.fencelog.ledger.client.LedgerAudit;
 import io.fencelog.ledger.client.LedgerClient;
 import io.fencelog.server.http.AccountJson;
@@ -14,6 +17,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -71,7 +75,7 @@ final class LedgerCommand {
                     Long debitAccount,
             @Parameters(
                             index = "1..*",
-                            arity = "2..*",
+                            arity = "1..*",
                             paramLabel = LEGS_LABEL,
                             hideParamSyntax = true,
                             description = LEGS_DESCRIPTION)
@@ -115,7 +119,7 @@ final class LedgerCommand {
                     String holdKey,
             @Parameters(
                             index = "2..*",
-                            arity = "2..*",
+                            arity = "1..*",
                             paramLabel = LEGS_LABEL,
                             hideParamSyntax = true,
                             description = LEGS_DESCRIPTION)
@@ -187,6 +191,30 @@ final class LedgerCommand {
                 json.propertyStream()
                         .map(field -> field.getKey() + "=" + field.getValue().asString())
                         .collect(Collectors.joining(" ")));
+    }
+
+    @Command(
+            name = "posting",
+            description =
+                    "Prints the record of an idempotency key, as `read` does. A key without a record exits with 1.",
+            footer = "Example: fencelog ledger posting 1001 payment-17")
+    int printPosting(
+            @Mixin ClusterOptions cluster,
+            @Mixin Output output,
+            @Parameters(paramLabel = "ACCOUNT", description = "Its debited or funded account.") Long account,
+            @Parameters(paramLabel = "IDEMPOTENCY_KEY", description = "The key that it was sent with.") String key)
+            throws IOException {
+        UsageException.checkMinimum("account", account, 0);
+        UsageException.checkArguments(() -> Limits.checkIdempotencyKey(key));
+        try (FencelogTransport transport = cluster.connectTransport()) {
+            Optional<LogRecord> record =
+                    new KeyedLedgerClient(transport).readPosting(key, account).join();
+            record.ifPresentOrElse(
+                    found -> new RecordFormat(transport).printRecords(output, List.of(found)),
+                    () -> Output.printProgress(
+                            "the key has no record, which is not a verdict; see `fencelog keys lookup`"));
+            return ExitCodes.of(record.isPresent());
+        }
     }
 
     @Command(

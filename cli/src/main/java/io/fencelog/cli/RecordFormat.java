@@ -13,6 +13,7 @@ import io.fencelog.ledger.Leg;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.KeyScope;
 import io.fencelog.server.http.JsonIntegers;
+import io.fencelog.server.http.LedgerFields;
 import io.fencelog.server.http.RecordJson;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;

@@ -1,9 +1,12 @@
 package io.fencelog.ledger.client;
 
+import io.fencelog.api.Committed;
+import io.fencelog.api.LogRecord;
 import io.fencelog.client.LogOperations;
 import io.fencelog.ledger.AccountState;
 import io.fencelog.ledger.Accounts;
 import io.fencelog.ledger.LedgerOperation;
+import io.fencelog.ledger.LedgerResult;
 import io.fencelog.ledger.Leg;
 import io.fencelog.protocol.KeyScope;
 import java.time.Duration;
@@ -151,5 +154,20 @@ public final class KeyedLedgerClient {
                 .thenCompose(found -> found.map(verdict ->
                                 Postings.readOutcome(log, verdict, key).thenApply(Optional::of))
                         .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty())));
+    }
+
+    /**
+     * Reads the record of a committed operation, whose payload and result {@link LedgerOperation#decode} and {@link LedgerResult#decode}
+     * accept. It completes with nothing if the key has no verdict or the verdict never, and fails with {@code OFFSET_TRIMMED} after a trim.
+     */
+    public CompletableFuture<Optional<LogRecord>> readPosting(String idempotencyKey, long account) {
+        return new PaymentKey(account, idempotencyKey)
+                .toScope(KeyScope.ANY_PAYMENT)
+                .annotateFailure(log.lookUp(Accounts.getKey(account), idempotencyKey))
+                .thenCompose(verdict -> verdict.orElse(null) instanceof Committed committed
+                        ? new ClientLedgerCalls(log.withoutSession())
+                                .readRecord(committed.requestId(), committed.offset())
+                                .thenApply(Optional::of)
+                        : CompletableFuture.completedFuture(Optional.empty()));
     }
 }

@@ -1,6 +1,7 @@
 package io.fencelog.ledger.client;
 
 import io.fencelog.api.ErrorCode;
+import io.fencelog.api.LogRecord;
 import io.fencelog.api.RequestId;
 import io.fencelog.api.Verdict;
 import io.fencelog.ledger.CreditCalls;
@@ -14,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
-/** The calls of the audit and of a wait for a credit, which the Java client and a node's HTTP API share. Applications need not implement it. */
+/** The calls of the audit, of a wait for a credit and of a lookup, which the Java client and a node's HTTP API share. Applications need not implement it. */
 public interface LedgerCalls extends CreditCalls {
     int getShardCount();
 
@@ -57,5 +58,24 @@ public interface LedgerCalls extends CreditCalls {
 
     default CompletableFuture<PairRanges> describePair(int shard, int otherShard) {
         return call(shard, new Request.DescribePair(otherShard)).thenApply(PairRanges::decode);
+    }
+
+    /** Reads the record of a verdict. If the shard has lost history since, another record may have its offset, which fails the call. */
+    default CompletableFuture<LogRecord> readRecord(RequestId id, long offset) {
+        return describe(id.shard())
+                .thenCompose(shard -> read(shard, offset, 1))
+                .thenApply(page -> page.records().stream()
+                        .filter(record -> hasRequestId(record, id))
+                        .findFirst()
+                        .orElseThrow(() -> Postings.createLoss(offset)));
+    }
+
+    /** A record of release 0.4.0 has the request ID of its key as that was spelled. */
+    private boolean hasRequestId(LogRecord record, RequestId id) {
+        String idempotencyKey = record.idempotencyKey();
+        return record.requestId().equals(id)
+                || (idempotencyKey != null
+                        && getRequestId(id.shard(), record.key(), idempotencyKey)
+                                .equals(id));
     }
 }

@@ -4,8 +4,6 @@ import io.fencelog.api.Committed;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.FencelogException;
 import io.fencelog.api.HistoryLostException;
-import io.fencelog.api.LogRecord;
-import io.fencelog.api.RecordPage;
 import io.fencelog.api.RequestId;
 import io.fencelog.api.Verdict;
 import io.fencelog.api.internal.Futures;
@@ -39,9 +37,9 @@ final class Postings {
         LedgerOutcome trimmed = KeyId.isKeyEpoch(id.epoch())
                 ? LedgerRecords.toLedgerOutcome(verdict, NO_PAYLOAD, key)
                 : new LedgerOutcome.DetailsTrimmed(id);
-        return log.describe(id.shard())
-                .thenCompose(shard -> log.withoutSession().read(id.shard(), committed.offset(), 1, shard.generation()))
-                .thenApply(page -> LedgerRecords.toLedgerOutcome(verdict, getPayload(page, committed), key))
+        return new ClientLedgerCalls(log.withoutSession())
+                .readRecord(id, committed.offset())
+                .thenApply(record -> LedgerRecords.toLedgerOutcome(verdict, record.payload(), key))
                 .exceptionallyCompose(failure -> isTrimmedOrAbandoned(failure, committed.offset())
                         ? CompletableFuture.completedFuture(trimmed)
                         : CompletableFuture.failedFuture(failure));
@@ -53,26 +51,7 @@ final class Postings {
                         && loss.getSurvivingOffset() > offset);
     }
 
-    /** If the shard has lost history since the verdict, another record may have its offset. */
-    private static byte[] getPayload(RecordPage page, Committed verdict) {
-        return page.records().stream()
-                .filter(record -> hasRequestId(record, verdict.requestId()))
-                .findFirst()
-                .orElseThrow(() -> createLoss(verdict.offset()))
-                .payload();
-    }
-
-    /** A record of release 0.4.0 has the request ID of its key as that was spelled. */
-    private static boolean hasRequestId(LogRecord record, RequestId id) {
-        String idempotencyKey = record.idempotencyKey();
-        return record.requestId().equals(id)
-                || (idempotencyKey != null
-                        && KeyId.of(record.key(), idempotencyKey)
-                                .toRequestId(id.shard())
-                                .equals(id));
-    }
-
-    private static FencelogException createLoss(long offset) {
+    static FencelogException createLoss(long offset) {
         return new FencelogException(
                 ErrorCode.HISTORY_LOST, "the surviving history lacks the transfer at offset=" + offset);
     }

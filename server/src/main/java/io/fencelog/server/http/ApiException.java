@@ -70,7 +70,11 @@ final class ApiException extends RuntimeException {
     }
 
     boolean hasCode(ErrorCode code) {
-        return body.required("error").asString().equals(code.name());
+        return getError().equals(code.name());
+    }
+
+    String getError() {
+        return body.required("error").asString();
     }
 
     boolean isRetriable() {

@@ -2,6 +2,7 @@ package io.fencelog.server.http;
 
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.RequestId;
+import io.fencelog.api.internal.Futures;
 import io.fencelog.ledger.AccountState;
 import io.fencelog.ledger.Accounts;
 import io.fencelog.ledger.LedgerOperation;
@@ -13,6 +14,7 @@ import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.IdempotencyKey;
 import io.fencelog.protocol.KeyScope;
+import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.SessionId;
@@ -183,7 +185,29 @@ final class LedgerRoutes {
                 exchange.getLong("account", 0, Long.MAX_VALUE),
                 KeyScope.ANY_PAYMENT,
                 exchange.parameters().getOrDefault("idempotencyKey", ""));
-        return Settlement.lookUpKey(exchange, scope).thenApply(LedgerRoutes::toResponse);
+        return Settlement.lookUpKey(exchange, scope)
+                .thenCompose(settlement -> settlement.verdict().status() == RecordVerdict.Status.DUPLICATE
+                        ? readPosting(exchange.gateway(), settlement)
+                        : CompletableFuture.completedFuture(toResponse(settlement)));
+    }
+
+    /** No failure of the read becomes an error, because the verdict outlasts its record. */
+    private static CompletableFuture<Response> readPosting(Gateway gateway, Settlement settlement) {
+        return new GatewayLedgerCalls(gateway)
+                .readRecord(settlement.requestId(), settlement.verdict().offset())
+                .handle((record, failure) -> settlement.toResponse((json, result) -> {
+                    putResult(json, result);
+                    if (failure == null) {
+                        json.put("timestampMillis", record.timestampMillis())
+                                .putPOJO("posting", LedgerFields.decodeRecord(record));
+                    } else {
+                        json.put(
+                                "postingError",
+                                Futures.unwrapFailure(failure) instanceof ApiException refusal
+                                        ? refusal.getError()
+                                        : ErrorCode.HISTORY_LOST.name());
+                    }
+                }));
     }
 
     private static CompletableFuture<Response> readAccount(Exchange exchange) {

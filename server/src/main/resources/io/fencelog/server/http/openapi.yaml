@@ -692,7 +692,7 @@ paths:
     get:
       operationId: lookUpPosting
       tags: [ledger]
-      summary: Reads the verdict of an idempotency key linearizably, and settles nothing. 404 is not a verdict
+      summary: Reads the verdict and the posting of an idempotency key linearizably, and settles nothing. 404 is not a verdict
       parameters:
         - $ref: '#/components/parameters/account'
         - $ref: '#/components/parameters/idempotencyKey'
@@ -1394,6 +1394,9 @@ components:
         result: {$ref: '#/components/schemas/LedgerStatus'}
         pairNumber: {type: integer, format: int64, description: 'The number for the credit, or the next expected one'}
         pairNumbers: {type: array, items: {type: integer, format: int64}, description: 'With several legs, the number for the credit of each, or 0 for a payee on this shard'}
+        timestampMillis: {type: integer, format: int64, description: 'In a lookup with posting, its logged time'}
+        posting: {type: object, description: 'In a lookup: operation, result, and the fields of the call that posted it'}
+        postingError: {type: string, description: 'In a lookup, the error of reading posting, such as OFFSET_TRIMMED'}
         credited: {type: boolean, description: 'With waitForCredit: whether every payee has the money'}
         duplicate: {type: boolean, description: 'An earlier attempt committed the request'}
         detailsTrimmed: {type: boolean, description: 'Replaces offset and result after a trim'}

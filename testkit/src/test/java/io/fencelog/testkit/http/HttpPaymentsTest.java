@@ -110,6 +110,32 @@ class HttpPaymentsTest {
     }
 
     @Test
+    void lookupReturnsThePostingUntilATrimAndItsVerdictAfterwards() throws InterruptedException {
+        String fields =
+                "'debitAccount':6,'legs':[{'creditAccount':7,'amount':2},{'creditAccount':1,'amount':3}],'currency':'SEK','memo':'AQI='";
+        long offset = post("transfers", "sek-1", "{" + fields + "}")
+                .assertSuccess()
+                .required("offset")
+                .asLong();
+        String lookup = "GET /v1/ledger/accounts/6/postings/sek-1";
+
+        JsonNode found = node.callUntil(lookup, "", response -> response.body().has("posting"))
+                .body();
+        new JsonClient.JsonResponse(200, found.required("posting"))
+                .assertBody("{'operation':'transfer','amount':5,'result':'insufficient_funds'," + fields + "}");
+        assertThat(found.required("timestampMillis").asLong()).isPositive();
+        node.callUntil(
+                "POST /v1/shards/0/trim?generation=0&trimLimit=" + (offset + 1),
+                "{'beforeOffset':%d}".formatted(offset + 1),
+                response -> response.body().path("trimOffset").asLong(0) > offset);
+
+        JsonNode trimmed = node.call(lookup).assertSuccess();
+        assertThat(List.of("result", "postingError"))
+                .map(name -> trimmed.required(name).asString())
+                .containsExactly("insufficient_funds", "OFFSET_TRIMMED");
+    }
+
+    @Test
     void oneLegIsTheSamePaymentInEitherForm() throws InterruptedException {
         postResult("transfers", "one-leg", "{'debitAccount':5,'creditAccount':6,'amount':1}");
 

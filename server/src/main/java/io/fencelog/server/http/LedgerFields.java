@@ -1,4 +1,4 @@
-package io.fencelog.cli;
+package io.fencelog.server.http;
 
 import io.fencelog.api.LogRecord;
 import io.fencelog.ledger.CreditOrigin;
@@ -10,12 +10,12 @@ import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Decodes a ledger record for {@code read} and {@code tail}. */
-final class LedgerFields {
+/** The decoded form of a ledger record, shared by the HTTP API and the command line. */
+public final class LedgerFields {
     private LedgerFields() {}
 
     /** Returns the operation's fields in order, with the memo as bytes, or no field for a malformed payload. */
-    static Map<String, Object> decodeRecord(LogRecord record) {
+    public static Map<String, Object> decodeRecord(LogRecord record) {
         Map<String, Object> fields = new LinkedHashMap<>();
         LedgerOperation operation;
         try {
