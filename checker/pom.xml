@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.fencelog</groupId>
     <artifactId>fencelog-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>fencelog-checker</artifactId>
   <description>Checks a recorded history against the promises</description>

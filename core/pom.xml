@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.fencelog</groupId>
     <artifactId>fencelog-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>fencelog-core</artifactId>
   <description>Consensus, storage, replica and node logic</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.fencelog</groupId>
     <artifactId>fencelog-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>fencelog-ledger-client</artifactId>
   <description>The typed ledger client and the audit</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.fencelog</groupId>
     <artifactId>fencelog-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>fencelog-testkit-shaded</artifactId>
   <description>The embedded cluster, with its own copies of the libraries whose versions applications manage</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.fencelog</groupId>
     <artifactId>fencelog-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>fencelog-testkit</artifactId>
   <description>An embedded cluster for application tests</description>
