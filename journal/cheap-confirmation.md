@@ -38,7 +38,26 @@ A late check goes out with the current commit index, because the further voters 
 Workers used to start only at a tick, so an awaited follower applied on the loop. Now the loop applies the first 2 KiB of awaited entries of an iteration, and lends the other states
 at the end of the flush. A worker takes those first, and wakes the loop when it has finished them.
 
+## Each step by itself
+
+A switch chose the variant at random for each second of a run, on 32 idle cores with a million accounts. All variants have the keyed append without `CheckSession`.
+Cells are the median of the seconds' p50 in ms, for three runs with two to five seconds per variant. The host withheld 31, 20 and 1 s of processor time from them.
+
+| | `production` with TLS | `peak` | random keys, 150,000/s |
+| --- | --- | --- | --- |
+| 1e01aa45, in alternate runs | 2.9, 2.8, 2.2 | 1.3, 1.8, 1.0 | |
+| none of the steps | 8.2, 7.2, 5.0 | 1.6, 1.5, 1.6 | 17, 17, 8.5 |
+| **all steps** | 7.7, 8.6, 5.1 | 1.8, 1.6, 1.7 | **11, 11, 6.1** |
+| but queries wait for a round | 7.5, 6.7, 5.3 | | |
+| but all followers are asked | 8.0, 7.3, 5.1 | 1.8, 1.5, 1.7 | 9.6, 9.3, 5.6 |
+| but the loop applies awaited entries | 7.7, 6.5, 4.6 | 1.8, 1.8, 1.7 | 14, 15, 6.1 |
+| but workers take every awaited entry | 7.6, 7.3, 5.5 | 2.1, 2.3, 2.1 | |
+| no confirmation and no round, as a bound | 3.7, 3.5, 2.8 | 1.2, 1.1, 1.2 | |
+
+**The steps did not lower the median of transfers at 25,000/s.** They gain near capacity, mostly through the workers. A hand-off of every entry costs `peak` 0.5 ms.
+
 ## Wrong guesses
 
+- Fewer rows were to shorten the iterations. In one run on a busy machine, rows fell from 20.6 to 12.1 per transfer, but the socket writes that carry them only from 1.73 to 1.60.
 - The selector first limited each measured delay to 25 ms and a round trip, so that an outage would leave no long timeout. Once the majority needed over 12 ms, no follower
   could then count as late, and every call waited for the slow one. Only the timeout is limited now.

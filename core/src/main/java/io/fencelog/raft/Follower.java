@@ -5,6 +5,7 @@ import io.fencelog.protocol.EntrySlice;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.RaftMessage;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +25,9 @@ final class Follower implements Role {
 
     /** The end of the first entries that this untrusted replica did not store, because they were uncommitted. */
     private long deferredIndex = Long.MAX_VALUE;
+
+    /** Null until a message of the current leader needs it. */
+    private @Nullable DelegatedCommit delegatedCommit;
 
     private long acknowledgedIndex;
     private long readRound;
@@ -89,6 +93,13 @@ final class Follower implements Role {
         }
     }
 
+    DelegatedCommit getDelegatedCommit() {
+        if (delegatedCommit == null) {
+            delegatedCommit = new DelegatedCommit(context);
+        }
+        return delegatedCommit;
+    }
+
     void onSnapshotRequired(RaftMessage.SnapshotRequired required) {
         replyDue = true;
         log.restoreCommitIndex(required.baseIndex(), required.baseTerm());
@@ -119,6 +130,7 @@ final class Follower implements Role {
         // A shard that has lost history can use this term again, with another log.
         verifiedIndex = 0;
         acknowledgedIndex = 0;
+        delegatedCommit = null;
         readRound = 0;
         electionMillis = 0;
         deferElection(0);
@@ -168,6 +180,9 @@ final class Follower implements Role {
         if (leaderId != NodeInfo.NO_NODE && (replyDue || durableIndex > acknowledgedIndex)) {
             acknowledgedIndex = durableIndex;
             sendReply(true, durableIndex, 0);
+        }
+        if (delegatedCommit != null && isCountedByLeader()) {
+            delegatedCommit.flush(durableIndex);
         }
     }
 

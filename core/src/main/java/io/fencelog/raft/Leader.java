@@ -99,6 +99,31 @@ public final class Leader implements Role, Leadership {
         return readRound + 1;
     }
 
+    /**
+     * Lets {@code followerIds} commit what this replica has fsynced, once all of them have too. Returns false, and sends nothing, unless they
+     * are voters that complete a majority.
+     */
+    public boolean tryDelegateCommit(List<Integer> followerIds) {
+        if (getMajorityValue(1, follower -> followerIds.contains(follower.nodeId) ? 1 : 0) == 0) {
+            return false;
+        }
+        RaftMessage request = new RaftMessage.CommitRequest(
+                context.shard(), context.getTerm(), context.bootId(), log.getDurableIndex(), followerIds);
+        followerIds.forEach(nodeId -> context.send(nodeId, request));
+        return true;
+    }
+
+    /** Returns whether {@code nodeId} has recovered, and has acknowledged the entry at {@code index}. */
+    public boolean hasAcknowledged(int nodeId, long index) {
+        Progress follower = findFollower(nodeId);
+        return follower != null && follower.getCountedIndex() >= index;
+    }
+
+    /** See {@link ShardContext#getMajorityRoundTripMillis}. */
+    public long getMajorityRoundTripMillis() {
+        return context.getMajorityRoundTripMillis();
+    }
+
     public long getConfirmedReadRound() {
         return confirmedReadRound;
     }

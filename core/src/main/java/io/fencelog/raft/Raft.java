@@ -71,7 +71,15 @@ public final class Raft {
         } else if (message instanceof RaftMessage.ResultQuery query) {
             onCommitNotice(senderId, currentTerm, query.index());
         } else if (message instanceof RaftMessage.QueryCheck check) {
-            onCommitNotice(senderId, currentTerm, check.index());
+            onCommitNotice(senderId, currentTerm, check.commitIndex());
+        } else if (message instanceof RaftMessage.CommitRequest request) {
+            if (currentTerm && roles.getRole() instanceof Follower follower && follower.getLeaderId() == senderId) {
+                follower.getDelegatedCommit().onRequest(request);
+            }
+        } else if (message instanceof RaftMessage.StoredNotice notice) {
+            if (currentTerm && roles.getRole() instanceof Follower follower) {
+                follower.getDelegatedCommit().onNotice(senderId, notice);
+            }
         } else if (message instanceof RaftMessage.SnapshotRequired required) {
             Follower follower = follow(senderId, required.term());
             if (follower != null) {

@@ -104,7 +104,9 @@ public final class Replica extends ReplicaCore {
             requestFlush();
         } else if (haltReason == null && !dropped) {
             if (message instanceof RaftMessage.ResultQuery query) {
-                confirmation.onResultQuery(senderId, query);
+                confirmation.onResultQuery(senderId, query.index());
+            } else if (message instanceof RaftMessage.CommitRequest request) {
+                confirmation.onResultQuery(senderId, request.index());
             }
             raft.onMessage(senderId, message);
             onRaftInput();
@@ -278,6 +280,9 @@ public final class Replica extends ReplicaCore {
             due |= !confirmation.isSaturated()
                     && service.reads.serveConfirmed(confirmation::isSaturated, confirmation::areQueriesSaturated);
             service.deliveryWaits.serveDelivered();
+        }
+        if (service != null && service.proposals.getWaitingCount() > 0) {
+            confirmation.requestEarlyReports(service.leader);
         }
         if (haltReason == null) {
             confirmation.flush();

@@ -48,6 +48,16 @@ public sealed interface RaftMessage extends PeerMessage {
             boolean historyComplete)
             implements Row {}
 
+    /**
+     * Tells a follower that the leader has fsynced its log through {@code index}, and that it is a majority together with {@code followerIds}.
+     * Those exchange {@link StoredNotice}s, commit what all of them have fsynced, and then answer as to a {@link ResultQuery}.
+     */
+    record CommitRequest(int shard, long term, long leaderBootId, long index, List<Integer> followerIds)
+            implements Row {}
+
+    /** Tells another follower of a {@link CommitRequest} that the sender has recovered, and has fsynced that leader's log through {@code index}. */
+    record StoredNotice(int shard, long term, long leaderBootId, long index) implements Row {}
+
     /** Tells a follower that {@code index} is committed, and asks for a {@link ResultReport} once it has applied that entry. */
     record ResultQuery(int shard, long term, long index) implements Row {}
 
@@ -60,13 +70,20 @@ public sealed interface RaftMessage extends PeerMessage {
             implements Row {}
 
     /**
-     * Tells a follower that {@code index} is committed, and asks it to run clients' {@code queries} after that entry, or at once if it is further.
+     * Tells a follower the {@code commitIndex}, and asks it to run clients' {@code queries} after the entry at {@code index}, or at once if it is further.
      *
      * @param answerHash that of all the leader's answers
      * @param recovery whether the only query is instead a page of stored entries, and its answer the hash of their messages
      */
     record QueryCheck(
-            int shard, long term, long index, long checkId, long answerHash, boolean recovery, List<byte[]> queries)
+            int shard,
+            long term,
+            long commitIndex,
+            long index,
+            long checkId,
+            long answerHash,
+            boolean recovery,
+            List<byte[]> queries)
             implements Row {
         public int countQueryBytes() {
             int byteCount = 0;

@@ -43,6 +43,9 @@ final class CommittedLog {
     /** By uncommitted index and then by term: the nodes that have fsynced that entry. */
     private final Map<Long, Map<Long, BitSet>> durableHolders = new HashMap<>();
 
+    /** The highest commit index of any leader so far. */
+    private long leaderCommitIndex;
+
     private long firstOwedOffset;
     private long firstFormat3Index = Long.MAX_VALUE;
     private Membership membership = Membership.EMPTY;
@@ -130,6 +133,15 @@ final class CommittedLog {
         }
     }
 
+    void recordLeaderCommit(long commitIndex) {
+        leaderCommitIndex = Math.max(leaderCommitIndex, commitIndex);
+    }
+
+    /** Returns the end of the records that a client can know of. Followers may have committed further ones, but only leaders answer. */
+    long getVisibleEndOffset() {
+        return getEndOffset(Math.min(leaderCommitIndex, getLastIndex()));
+    }
+
     /** Notes that {@code nodeId} has fsynced an uncommitted entry. Returns false if that was known. */
     boolean recordDurableEntry(int nodeId, LogEntry entry) {
         BitSet holders = durableHolders
@@ -144,6 +156,9 @@ final class CommittedLog {
     void recordCommittedEntry(int nodeId, LogEntry entry, Membership quorum) {
         if (entry.index() > getLastIndex()) {
             checkDurableOnMajority(nodeId, entry, quorum);
+            if (entry.index() > leaderCommitIndex && leaderByTerm.getOrDefault(entry.term(), nodeId) != nodeId) {
+                coverage.count(RareState.FOLLOWER_COMMITTED_BEFORE_LEADER);
+            }
             applyEntry(entry);
             return;
         }

@@ -72,6 +72,11 @@ final class RecordHistory {
         return isApplied(id) || neverIds.contains(id);
     }
 
+    /** Returns whether {@code id} was answered never, or has a record below {@code endOffset}. */
+    boolean isSettledBefore(RequestId id, long endOffset) {
+        return neverIds.contains(id) || (isApplied(id) && findOffset(id) < endOffset);
+    }
+
     /** Returns the requests with an idempotency key that are applied or were answered never. */
     List<RequestId> findKeyedIds() {
         return Stream.concat(records.stream().map(LogRecord::requestId), neverIds.stream())

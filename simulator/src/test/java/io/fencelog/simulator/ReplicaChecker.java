@@ -220,9 +220,11 @@ final class ReplicaChecker {
         RaftLog log = replica.getRaft().getLog();
         if (replica.isLeading()) {
             committed.recordLeader(replica.getRaft().getTerm(), nodeId);
+            committed.recordLeaderCommit(log.getCommitIndex());
         }
         long index = log.getDurableIndex();
-        while (index > committed.getLastIndex() && committed.recordDurableEntry(nodeId, log.getEntry(index))) {
+        while (index > Math.max(committed.getLastIndex(), log.getBaseIndex())
+                && committed.recordDurableEntry(nodeId, log.getEntry(index))) {
             index--;
         }
         if (replica.getAppliedIndex() != progress.appliedIndex) {

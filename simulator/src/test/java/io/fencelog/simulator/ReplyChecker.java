@@ -33,12 +33,12 @@ final class ReplyChecker {
         this.call = call;
         this.coverage = coverage;
         history = log.getHistory();
-        arrivalEndOffset = history.getEndOffset();
+        arrivalEndOffset = log.getVisibleEndOffset();
         arrivalMetadataVersion = isMetadataRead()
                 ? MetadataCodec.decode(log.getState().query(new byte[0])).version()
                 : 0;
         wasKeySettled = call.request() instanceof Request.LookUpKey lookup
-                && history.isSettled(createId(lookup.session(), lookup.sequence()));
+                && history.isSettledBefore(createId(lookup.session(), lookup.sequence()), arrivalEndOffset);
     }
 
     void checkReply(Reply reply) {

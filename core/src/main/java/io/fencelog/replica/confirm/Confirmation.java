@@ -5,6 +5,7 @@ import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
+import io.fencelog.raft.Leader;
 import io.fencelog.raft.Leadership;
 import io.fencelog.replica.core.Applier;
 import io.fencelog.replica.core.MessageRecovery;
@@ -22,6 +23,7 @@ public final class Confirmation {
     private final Applier applier;
     private final QueryRunner queryRunner;
     private final ConfirmationQuorum quorum;
+    private final VoterSelector selector;
     private final UnconfirmedQueries unconfirmedQueries;
     private final UnconfirmedReplies unconfirmedReplies;
     private final ResultReporter resultReporter;
@@ -32,7 +34,7 @@ public final class Confirmation {
         this.applier = applier;
         this.queryRunner = queryRunner;
         quorum = new ConfirmationQuorum(replica, context);
-        VoterSelector selector = new VoterSelector(replica, context, quorum);
+        selector = new VoterSelector(replica, context, quorum);
         unconfirmedQueries = new UnconfirmedQueries(replica, context, quorum, selector, queryRunner);
         unconfirmedReplies = new UnconfirmedReplies(replica, context, applier, quorum, selector);
         resultReporter = new ResultReporter(replica, context, applier);
@@ -54,8 +56,8 @@ public final class Confirmation {
         unconfirmedQueries.onReport(senderId, report);
     }
 
-    public void onResultQuery(int senderId, RaftMessage.ResultQuery query) {
-        resultReporter.onQuery(senderId, query);
+    public void onResultQuery(int senderId, long index) {
+        resultReporter.onQuery(senderId, index);
     }
 
     /** Returns whether {@link #holdReply} releases the outcome of a query only after a majority has confirmed the leader's term. */
@@ -108,8 +110,16 @@ public final class Confirmation {
         });
     }
 
+    /** See {@link UnconfirmedReplies#requestEarlyReports}. */
+    public void requestEarlyReports(Leader leader) {
+        if (selector.areFollowersDistant()) {
+            unconfirmedReplies.requestEarlyReports(leader);
+        }
+    }
+
     /** Called by a serving leader. */
     public void tick() {
+        selector.tick();
         unconfirmedQueries.tick();
     }
 

@@ -25,12 +25,12 @@ final class ResultReporter {
         this.applier = applier;
     }
 
-    void onQuery(int senderId, RaftMessage.ResultQuery query) {
+    void onQuery(int senderId, long index) {
         if (!hasOpenQuery()) {
             reportedIndex = applier.getAppliedIndex();
             backlogStartMillis = context.getNowMillis();
         }
-        queriedIndexesByNode.merge(senderId, query.index(), Math::max);
+        queriedIndexesByNode.merge(senderId, index, Math::max);
     }
 
     boolean hasOpenQuery() {
@@ -42,6 +42,11 @@ final class ResultReporter {
             return;
         }
         long appliedIndex = applier.getAppliedIndex();
+        if (appliedIndex == reportedIndex
+                && appliedIndex >= replica.getRaft().getLog().getCommitIndex()) {
+            // The queries wait for a commit, not for the apply.
+            backlogStartMillis = context.getNowMillis();
+        }
         int backlogMillis = (int) Math.min(Integer.MAX_VALUE, context.getNowMillis() - backlogStartMillis);
         RaftMessage report = new RaftMessage.ResultReport(
                 replica.getShard(), 0, appliedIndex, applier.getResultsHash(), backlogMillis, replica.isStateCopied());

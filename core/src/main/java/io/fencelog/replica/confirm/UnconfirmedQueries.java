@@ -161,8 +161,10 @@ final class UnconfirmedQueries {
         if (isOwnAnswer || report.index() == held.getAnswerIndex()) {
             selector.onComparison(senderId, VoterSelector.Subject.QUERIES, isOwnAnswer);
         }
-        boolean hasMajority = (isOwnAnswer || hash != RaftMessage.QueryReport.FAILED)
-                && quorum.isMetBy(nodeId -> held.hasVote(nodeId, hash));
+        // A later read at this leader must not precede the state from which the answer is.
+        boolean hasMajority =
+                (isOwnAnswer || (hash != RaftMessage.QueryReport.FAILED && report.index() <= getCommitIndex()))
+                        && quorum.isMetBy(nodeId -> held.hasVote(nodeId, hash));
         if (hasMajority && isOwnAnswer) {
             completeCheck(held, HeldCheck.HeldQuery::answer);
         } else if (hasMajority || haveLiveVotersReported(held)) {
@@ -261,11 +263,13 @@ final class UnconfirmedQueries {
             }
         }
         long hash = values.isEmpty() ? RaftMessage.QueryReport.FAILED : QueryRunner.hashAnswers(digest, values);
+        long commitIndex = getCommitIndex();
         HeldCheck held = new HeldCheck(
                 new RaftMessage.QueryCheck(
                         replica.getShard(),
                         replica.getTerm(),
-                        getCommitIndex(),
+                        commitIndex,
+                        commitIndex,
                         ++lastCheckId,
                         hash,
                         isRecovery,
@@ -316,17 +320,21 @@ final class UnconfirmedQueries {
     }
 
     /**
-     * Sends the check to the voters that pass {@code filter}, with the current commit index. No voter has passed that index, so all of
-     * them can answer from the same state, however often it changes.
+     * Sends the check to the voters that pass {@code filter}. It names the commit index, which only the followers of a delegated commit
+     * can have passed. After a differing vote it names the last index if there are such, so that all answer from the same state, however often it changes.
      */
     private void sendCheck(HeldCheck held, IntPredicate filter) {
         RaftMessage.QueryCheck previous = held.check;
-        if (previous.index() != getCommitIndex()) {
+        long index = held.hasDissent && selector.areFollowersDistant()
+                ? replica.getRaft().getLog().getLastIndex()
+                : getCommitIndex();
+        if (previous.index() != index) {
             held.askedIds.clear();
             held.check = new RaftMessage.QueryCheck(
                     previous.shard(),
                     previous.term(),
                     getCommitIndex(),
+                    index,
                     previous.checkId(),
                     previous.answerHash(),
                     previous.recovery(),

@@ -3,20 +3,22 @@ package io.fencelog.replica.confirm;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.Reply;
+import io.fencelog.raft.Leader;
 import io.fencelog.raft.Peers;
+import io.fencelog.raft.RaftLog;
 import io.fencelog.replica.core.Applier;
 import io.fencelog.replica.core.ReplicaContext;
 import io.fencelog.replica.core.ReplicaCore;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Holds a leader's replies until a majority of the voters has computed the same results, so that a diverged leader returns none.
@@ -30,6 +32,7 @@ final class UnconfirmedReplies {
     private static final long FORMER_LEADER_TIMEOUT_MILLIS = 200;
 
     private static final long RETRY_MILLIS = 20;
+    private static final int MAX_PENDING_REPORTS = 64;
     private static final int OBJECT_BYTES = 48;
 
     private final ReplicaCore replica;
@@ -51,6 +54,10 @@ final class UnconfirmedReplies {
     /** The selected followers have a query for this index. It is 0 if the selection may have changed. */
     private long selectionIndex;
 
+    // The latest request for early reports.
+    private List<Integer> delegateIds = List.of();
+    private long delegatedIndex;
+
     private record HeldReply(
             long index,
             long resultsHash,
@@ -67,8 +74,8 @@ final class UnconfirmedReplies {
         long retryMillis;
         int backlogMillis;
 
-        /** The lowest report beyond this replica's applied index. */
-        RaftMessage.@Nullable ResultReport pendingReport;
+        /** The lowest reports beyond this replica's applied index, in the order of their indexes. */
+        final Deque<RaftMessage.ResultReport> pendingReports = new ArrayDeque<>(0);
 
         Voter(int nodeId) {
             this.nodeId = nodeId;
@@ -123,7 +130,7 @@ final class UnconfirmedReplies {
             return true;
         }
         long index = replies.getFirst().index();
-        return hasMajority(voter -> voter.matchedIndex >= index || voter.pendingReport != null);
+        return hasMajority(voter -> voter.matchedIndex >= index || !voter.pendingReports.isEmpty());
     }
 
     /** Returns whether the leader must pause its reads. */
@@ -141,10 +148,34 @@ final class UnconfirmedReplies {
         Voter voter = getVoter(senderId);
         voter.backlogMillis = report.backlogMillis();
         selector.onAnswer(senderId, VoterSelector.Subject.RESULTS, report.index());
+        comparePendingReports(voter);
         if (report.index() <= applier.getAppliedIndex()) {
             compareReport(voter, report);
-        } else if (voter.pendingReport == null || report.index() < voter.pendingReport.index()) {
-            voter.pendingReport = report;
+        } else if (voter.pendingReports.isEmpty()
+                || report.index() < voter.pendingReports.getFirst().index()) {
+            voter.pendingReports.clear();
+            voter.pendingReports.add(report);
+        } else if (report.index() > voter.pendingReports.getLast().index()
+                && voter.pendingReports.size() < MAX_PENDING_REPORTS) {
+            voter.pendingReports.add(report);
+        }
+    }
+
+    /** Asks followers for their results as soon as {@code leader} has fsynced an entry, so that they need not hear of its commit from it. */
+    void requestEarlyReports(Leader leader) {
+        RaftLog log = replica.getRaft().getLog();
+        long index = log.getDurableIndex();
+        if (index <= Math.max(log.getCommitIndex(), delegatedIndex) || !quorum.needsPeers()) {
+            return;
+        }
+        selector.selectFollowers(VoterSelector.Subject.RESULTS);
+        List<Integer> followerIds = selector.listRequiredFollowers();
+        delegatedIndex = index;
+        if (leader.tryDelegateCommit(followerIds)) {
+            delegateIds = followerIds;
+            followerIds.forEach(nodeId -> selector.onRequestSent(nodeId, VoterSelector.Subject.RESULTS, index));
+        } else {
+            delegateIds = List.of();
         }
     }
 
@@ -175,6 +206,7 @@ final class UnconfirmedReplies {
         votersById.clear();
         confirmedIndex = 0;
         selectionIndex = 0;
+        delegatedIndex = 0;
         while (!replies.isEmpty()) {
             completeFirst(createFailure());
         }
@@ -234,12 +266,30 @@ final class UnconfirmedReplies {
 
     private boolean hasMajorityAt(long index) {
         for (Voter voter : votersById.values()) {
-            if (voter.pendingReport != null && voter.pendingReport.index() <= applier.getAppliedIndex()) {
-                compareReport(voter, voter.pendingReport);
-                voter.pendingReport = null;
-            }
+            comparePendingReports(voter);
         }
         return hasMajority(voter -> voter.matchedIndex >= index);
+    }
+
+    private void comparePendingReports(Voter voter) {
+        while (!voter.pendingReports.isEmpty()
+                && voter.pendingReports.getFirst().index() <= applier.getAppliedIndex()) {
+            compareReport(voter, voter.pendingReports.removeFirst());
+        }
+    }
+
+    /** Returns whether the delegates can commit {@code index} without a query: all of them have what the leader has announced. */
+    private boolean isDelegated(long index) {
+        Leader leader = replica.getRaft().getLeader();
+        if (leader == null || index > delegatedIndex || delegateIds.isEmpty()) {
+            return false;
+        }
+        for (int nodeId : delegateIds) {
+            if (!leader.hasAcknowledged(nodeId, index)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Returns the longest reported backlog within the fastest majority. */
@@ -282,10 +332,13 @@ final class UnconfirmedReplies {
         selectionIndex = index;
         selector.selectFollowers(VoterSelector.Subject.RESULTS);
         Peers peers = context.raft().peers();
+        boolean isDelegated = !isLate && isDelegated(index);
         // A former leader's term may not be durable yet.
         long term = replica.isLeading() ? replica.getTerm() : 0;
         for (int nodeId : replica.getMembership().voters()) {
-            if (nodeId == context.raft().nodeId() || !(isLate || selector.isSelected(nodeId))) {
+            if (nodeId == context.raft().nodeId()
+                    || !(isLate || selector.isSelected(nodeId))
+                    || (isDelegated && delegateIds.contains(nodeId))) {
                 continue;
             }
             Voter voter = getVoter(nodeId);

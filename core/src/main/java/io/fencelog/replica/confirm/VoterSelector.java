@@ -1,8 +1,10 @@
 package io.fencelog.replica.confirm;
 
+import io.fencelog.raft.Leader;
 import io.fencelog.raft.Peers;
 import io.fencelog.replica.core.ReplicaContext;
 import io.fencelog.replica.core.ReplicaCore;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.EnumSet;
@@ -29,12 +31,19 @@ final class VoterSelector {
     /** With two round trips, the age at which a timed request counts as lost. */
     private static final long LOSS_MILLIS = 100;
 
+    /** From this round trip of a majority on, the hop that a delegated commit saves is worth its rows. */
+    private static final long DISTANT_MILLIS = 3;
+
+    private static final long DISTANCE_INTERVAL_MILLIS = 250;
+
     private final ReplicaCore replica;
     private final ReplicaContext context;
     private final ConfirmationQuorum quorum;
     private List<Integer> voterIds = List.of();
     private List<Follower> followers = List.of();
     private long[] sortedDelays = new long[0];
+    private long nextDistanceMillis = Long.MIN_VALUE;
+    private boolean areFollowersDistant;
     private long timeoutNanos = MIN_TIMEOUT_NANOS;
 
     /** What a request asks about. The requests of each subject have increasing numbers. */
@@ -58,6 +67,8 @@ final class VoterSelector {
         long delayNanos;
 
         boolean isSelected;
+        boolean isRequired;
+        boolean isNear;
 
         Follower(int nodeId, long nowNanos) {
             this.nodeId = nodeId;
@@ -71,6 +82,35 @@ final class VoterSelector {
         this.quorum = quorum;
     }
 
+    /** Orders the followers again. Those within half of a distant majority's round trip come first, since they share the leader's region. */
+    void tick() {
+        Leader leader = replica.getRaft().getLeader();
+        if (leader != null && context.getNowMillis() >= nextDistanceMillis) {
+            nextDistanceMillis = context.getNowMillis() + DISTANCE_INTERVAL_MILLIS;
+            long majorityMillis = leader.getMajorityRoundTripMillis();
+            areFollowersDistant = majorityMillis >= DISTANT_MILLIS;
+            followers.forEach(follower ->
+                    follower.isNear = areFollowersDistant && 2 * getRoundTripMillis(follower) < majorityMillis);
+            voterIds = List.of();
+            updateFollowers();
+        }
+    }
+
+    boolean areFollowersDistant() {
+        return areFollowersDistant;
+    }
+
+    /** Returns the selected followers on whose answers the leader relies. They are too few if several are suspect. */
+    List<Integer> listRequiredFollowers() {
+        List<Integer> nodeIds = new ArrayList<>(followers.size());
+        for (Follower follower : followers) {
+            if (follower.isRequired) {
+                nodeIds.add(follower.nodeId);
+            }
+        }
+        return nodeIds;
+    }
+
     /** Returns whether every voter should get a request that has been open since {@code startNanos}. */
     boolean isLate(long startNanos) {
         return getNowNanos() - startNanos > timeoutNanos;
@@ -82,11 +122,13 @@ final class VoterSelector {
         long nowNanos = getNowNanos();
         int missingCount = countRequiredFollowers();
         for (Follower follower : followers) {
+            follower.isRequired = false;
             if (isSuspect(follower, subject, nowNanos)) {
                 follower.isSelected = nowNanos - follower.timedSinceNanos >= PROBE_INTERVAL_NANOS
                         && canTimeRequest(follower, nowNanos);
             } else {
-                follower.isSelected = missingCount > 0 && isReachable(follower.nodeId);
+                follower.isRequired = missingCount > 0 && isReachable(follower.nodeId);
+                follower.isSelected = follower.isRequired;
                 missingCount -= follower.isSelected ? 1 : 0;
             }
         }
@@ -176,9 +218,10 @@ final class VoterSelector {
             // Each node thus confirms for as many leaders as any other, and always for the same ones.
             followers = voterIds.stream()
                     .filter(nodeId -> nodeId != ownId)
-                    .sorted(Comparator.comparingLong(nodeId -> Integer.toUnsignedLong(nodeId - ownId)))
                     .map(nodeId -> Objects.requireNonNullElseGet(
                             findFollower(nodeId), () -> new Follower(nodeId, getNowNanos())))
+                    .sorted(Comparator.<Follower, Boolean>comparing(follower -> !follower.isNear)
+                            .thenComparingLong(follower -> Integer.toUnsignedLong(follower.nodeId - ownId)))
                     .toList();
             sortedDelays = new long[followers.size()];
         }

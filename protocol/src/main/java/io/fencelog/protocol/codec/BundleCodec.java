@@ -13,6 +13,7 @@ import io.fencelog.protocol.codec.sbe.BundleDecoder;
 import io.fencelog.protocol.codec.sbe.BundleEncoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +29,9 @@ import org.jspecify.annotations.Nullable;
  *                int8 rejoinRequested, int8 historyComplete
  * ResultQuery:   int64 index
  * ResultReport:  int64 index, int64 resultsHash, int32 backlogMillis, int8 copied
- * QueryCheck:    int64 index, int64 checkId, int64 answerHash, int8 recovery, int32 queryCount; per query: int32 length, data
+ * CommitRequest: int64 leaderBootId, int64 index, int32 followerCount; per follower: int32 nodeId
+ * StoredNotice:  int64 leaderBootId, int64 index
+ * QueryCheck:    int64 commitIndex, int64 index, int64 checkId, int64 answerHash, int8 recovery, int32 queryCount; per query: int32 length, data
  * QueryReport:   int64 checkTerm, int64 checkId, int64 index, int64 answerHash, int8 copied, int32 length, answer
  * </pre>
  */
@@ -42,6 +45,8 @@ final class BundleCodec {
     private static final byte RESULT_REPORT = 3;
     private static final byte QUERY_CHECK = 4;
     private static final byte QUERY_REPORT = 5;
+    private static final byte COMMIT_REQUEST = 6;
+    private static final byte STORED_NOTICE = 7;
 
     private final BundleEncoder encoder = new BundleEncoder();
     private final BundleDecoder decoder = new BundleDecoder();
@@ -96,13 +101,24 @@ final class BundleCodec {
             buffer.putLong(report.index()).putLong(report.resultsHash()).putInt(report.backlogMillis());
             buffer.put(toFlag(report.copied()));
         } else if (row instanceof RaftMessage.QueryCheck check) {
-            buffer.putLong(check.index()).putLong(check.checkId()).putLong(check.answerHash());
+            buffer.putLong(check.commitIndex())
+                    .putLong(check.index())
+                    .putLong(check.checkId())
+                    .putLong(check.answerHash());
             buffer.put(toFlag(check.recovery())).putInt(check.queries().size());
             check.queries().forEach(this::encodeBytes);
         } else if (row instanceof RaftMessage.QueryReport report) {
             buffer.putLong(report.checkTerm()).putLong(report.checkId()).putLong(report.index());
             buffer.putLong(report.answerHash()).put(toFlag(report.copied()));
             encodeBytes(report.answer());
+        } else if (row instanceof RaftMessage.CommitRequest request) {
+            buffer.putLong(request.leaderBootId())
+                    .putLong(request.index())
+                    .putInt(request.followerIds().size());
+            reserveBytes(request.followerIds().size() * Integer.BYTES);
+            request.followerIds().forEach(buffer::putInt);
+        } else if (row instanceof RaftMessage.StoredNotice notice) {
+            buffer.putLong(notice.leaderBootId()).putLong(notice.index());
         }
     }
 
@@ -115,6 +131,10 @@ final class BundleCodec {
             return QUERY_CHECK;
         } else if (row instanceof RaftMessage.QueryReport) {
             return QUERY_REPORT;
+        } else if (row instanceof RaftMessage.CommitRequest) {
+            return COMMIT_REQUEST;
+        } else if (row instanceof RaftMessage.StoredNotice) {
+            return STORED_NOTICE;
         }
         return row instanceof RaftMessage.ResultQuery ? RESULT_QUERY : RESULT_REPORT;
     }
@@ -140,6 +160,7 @@ final class BundleCodec {
                         bytes.getLong(),
                         bytes.getLong(),
                         bytes.getLong(),
+                        bytes.getLong(),
                         bytes.get() != 0,
                         decodeQueries(bytes));
             case QUERY_REPORT ->
@@ -152,6 +173,11 @@ final class BundleCodec {
                         bytes.getLong(),
                         bytes.get() != 0,
                         decodeBytes(bytes));
+            case COMMIT_REQUEST ->
+                new RaftMessage.CommitRequest(
+                        bytes.getInt(), bytes.getLong(), bytes.getLong(), bytes.getLong(), decodeNodeIds(bytes));
+            case STORED_NOTICE ->
+                new RaftMessage.StoredNotice(bytes.getInt(), bytes.getLong(), bytes.getLong(), bytes.getLong());
             default -> throw new IllegalArgumentException("a bundle has a row of unknown type=" + type);
         };
     }
@@ -177,6 +203,14 @@ final class BundleCodec {
             queries.add(decodeBytes(bytes));
         }
         return queries;
+    }
+
+    private static List<Integer> decodeNodeIds(ByteBuffer bytes) {
+        int nodeCount = bytes.getInt();
+        Limits.checkRange("followerCount", nodeCount, 0, bytes.remaining() / Integer.BYTES);
+        Integer[] nodeIds = new Integer[nodeCount];
+        Arrays.setAll(nodeIds, unused -> bytes.getInt());
+        return List.of(nodeIds);
     }
 
     private void reserveBytes(int byteCount) {

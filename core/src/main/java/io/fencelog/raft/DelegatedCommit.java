@@ -1,0 +1,72 @@
+package io.fencelog.raft;
+
+import io.fencelog.protocol.RaftMessage;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets a follower learn of a commit from other followers, one hop before its leader could tell it. See journal/delegated-commit.md.
+ *
+ * <p>Invariant: it commits only an entry of the current term that the leader and every follower of one {@link RaftMessage.CommitRequest} have
+ * reported as fsynced, after they had recovered. The leader could have committed on the same reports.
+ */
+final class DelegatedCommit {
+    private final ShardContext context;
+    private final Int2ObjectHashMap<RaftMessage.StoredNotice> noticesBySender = new Int2ObjectHashMap<>();
+    private RaftMessage.@Nullable CommitRequest request;
+
+    /** What the other followers of {@link #request} have been told. */
+    private long announcedIndex;
+
+    DelegatedCommit(ShardContext context) {
+        this.context = context;
+    }
+
+    void onRequest(RaftMessage.CommitRequest received) {
+        if (request == null || !request.followerIds().equals(received.followerIds())) {
+            announcedIndex = 0;
+        }
+        request = received;
+    }
+
+    /** A notice may overtake its request. */
+    void onNotice(int senderId, RaftMessage.StoredNotice notice) {
+        noticesBySender.put(senderId, notice);
+    }
+
+    /** Sends the notices that are due, and commits. This replica has recovered, and has fsynced the leader's log through {@code storedIndex}. */
+    void flush(long storedIndex) {
+        if (request == null) {
+            return;
+        }
+        if (announcedIndex < Math.min(storedIndex, request.index())) {
+            announcedIndex = storedIndex;
+            RaftMessage notice =
+                    new RaftMessage.StoredNotice(context.shard(), request.term(), request.leaderBootId(), storedIndex);
+            for (int nodeId : request.followerIds()) {
+                if (nodeId != context.getNodeId()) {
+                    context.send(nodeId, notice);
+                }
+            }
+        }
+        RaftLog log = context.log();
+        if (log.getCommitIndex() < request.index()) {
+            long index = Math.min(request.index(), storedIndex);
+            for (int nodeId : request.followerIds()) {
+                if (nodeId != context.getNodeId()) {
+                    index = Math.min(index, getStoredIndex(nodeId, request.leaderBootId()));
+                }
+            }
+            // An entry of an older term is never committed by counting replicas (Raft section 5.4.2).
+            if (index > log.getCommitIndex() && log.getTerm(index) == request.term()) {
+                log.commitThrough(index);
+            }
+        }
+    }
+
+    /** A shard that has lost history can use one term twice, with different logs. */
+    private long getStoredIndex(int nodeId, long leaderBootId) {
+        RaftMessage.StoredNotice notice = noticesBySender.get(nodeId);
+        return notice != null && notice.leaderBootId() == leaderBootId ? notice.index() : 0;
+    }
+}

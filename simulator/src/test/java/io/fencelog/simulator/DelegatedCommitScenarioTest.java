@@ -1,0 +1,219 @@
+package io.fencelog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencelog.ledger.LedgerOperation;
+import io.fencelog.ledger.LedgerQuery;
+import io.fencelog.node.Node;
+import io.fencelog.protocol.Command;
+import io.fencelog.protocol.RaftMessage;
+import io.fencelog.protocol.RecordBatch;
+import io.fencelog.protocol.RecordVerdict;
+import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nodes 1 and 4, nodes 2 and 5, and node 3 are three regions, so the leader delegates its commits to nodes 4 and 2. */
+class DelegatedCommitScenarioTest extends Scenario {
+    private static final int ROUND_TRIP_MILLIS = 20;
+
+    private long committedIndex;
+
+    @BeforeEach
+    void separateRegions() {
+        network.raiseDelayGradually(
+                packet -> packet.senderId() <= 5
+                        && packet.receiverId() <= 5
+                        && packet.senderId() % 3 != packet.receiverId() % 3,
+                ROUND_TRIP_MILLIS / 2,
+                200);
+        events.runFor(3000);
+        commitPayments(10);
+        // The next hash check is then far off, so that the test's entry is the only one.
+        long lastIndex = getLog(1).getLastIndex();
+        simulation.waitUntil("hash-checked", () -> getLog(1).getLastIndex() > lastIndex);
+        events.runFor(100);
+        committedIndex = getLog(1).getLastIndex();
+    }
+
+    @Test
+    void appendTakesOneRoundTrip() {
+        for (int sequence = 1; sequence <= 20; sequence++) {
+            CompletableFuture<Reply> reply = sendAppend(1, sequence);
+            events.runFor(ROUND_TRIP_MILLIS + 8);
+
+            assertThat(reply).isCompletedWithValueMatching(Reply.Applied.class::isInstance);
+        }
+    }
+
+    @Test
+    void lostNoticesDelayTheRepliesOnlyByATimeout() {
+        network.dropPackets(packet -> packet.message() instanceof RaftMessage.StoredNotice);
+        CompletableFuture<Reply> reply = sendAppend(1, 1);
+        events.runFor(6 * ROUND_TRIP_MILLIS);
+
+        assertThat(reply).isCompletedWithValueMatching(Reply.Applied.class::isInstance);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 4})
+    void noFollowerCommitsBeforeEachOfTheMajorityHasFsynced(int nodeId) {
+        dropAcknowledgements();
+        ActiveFault hang = cluster.getNode(nodeId).getProcess().hangDisk();
+        var unused = sendAppend(1, 1);
+        events.runFor(60);
+        assertThat(listCommittedNodes()).isEmpty();
+
+        hang.heal();
+        events.runFor(30);
+        assertThat(listCommittedNodes()).containsExactly(2, 4);
+    }
+
+    @Test
+    void requestCommitsNothingBeyondTheLeadersFsync() {
+        dropAcknowledgements();
+        network.dropPackets(packet -> packet.message() instanceof RaftMessage.CommitRequest);
+        var unused = sendAppend(1, 1);
+        events.runFor(30);
+        unused = sendAppend(1, 2);
+        events.runFor(30);
+
+        requestCommit(4, committedIndex + 1, 7);
+        sendNotice(4, committedIndex + 2, 7);
+
+        assertThat(getLog(4).getCommitIndex()).isEqualTo(committedIndex + 1);
+    }
+
+    @Test
+    void noticeForAnotherBootOfTheLeaderCommitsNothing() {
+        dropAcknowledgements();
+        network.dropPackets(packet -> packet.message() instanceof RaftMessage.CommitRequest);
+        var unused = sendAppend(1, 1);
+        events.runFor(30);
+
+        requestCommit(4, committedIndex + 1, 7);
+        sendNotice(4, committedIndex + 1, 8);
+        assertThat(listCommittedNodes()).isEmpty();
+
+        sendNotice(4, committedIndex + 1, 7);
+        assertThat(listCommittedNodes()).containsExactly(4);
+    }
+
+    @Test
+    void recoveringFollowerNeitherCommitsNorSendsNotices() {
+        network.dropPackets(packet -> packet.message() instanceof RaftMessage.RejoinGranted);
+        crashNodes(List.of(4));
+        startNodes(List.of(4));
+        events.runFor(500);
+        committedIndex = getLog(1).getLastIndex();
+        dropAcknowledgements();
+        List<Packet> notices = new ArrayList<>();
+        network.dropPackets(packet -> packet.message() instanceof RaftMessage.StoredNotice
+                && (packet.senderId() != 4 || notices.add(packet)));
+        var unused = sendAppend(1, 1);
+        events.runFor(30);
+        assertThat(getReplica(4).isRecovering()).isTrue();
+        assertThat(getLog(4).getDurableIndex()).isGreaterThan(committedIndex);
+
+        requestCommit(4, committedIndex + 1, 7);
+        sendNotice(4, committedIndex + 1, 7);
+
+        assertThat(listCommittedNodes()).isEmpty();
+        assertThat(notices).isEmpty();
+    }
+
+    @Test
+    void entryThatOnlyFollowersHaveCommittedOutlastsTheLeaderAndAnOldDisk() {
+        var oldDisk = cluster.getNode(2).disk.getFiles().copy(true);
+        ActiveFault loss = dropAcknowledgements();
+        ActiveFault lag = network.dropPackets(packet -> packet.message() instanceof RaftMessage.AppendEntries
+                && (packet.receiverId() == 3 || packet.receiverId() == 5));
+        CompletableFuture<Reply> reply = sendAppend(1, 1);
+        events.runFor(30);
+        assertThat(listCommittedNodes()).containsExactly(2, 4);
+        assertThat(reply).isNotDone();
+
+        crashNodes(List.of(1));
+        cluster.getNode(2).replaceDirectory(oldDisk);
+        startNodes(List.of(2));
+        loss.heal();
+        lag.heal();
+
+        assertThat(resolveSequences(1)).containsExactly(RecordVerdict.Status.DUPLICATE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void balanceThatEveryEntryChangesIsAnswered(boolean hasOnlyDelegates) {
+        crashNodes(hasOnlyDelegates ? List.of(3, 5) : List.of());
+        List<CompletableFuture<Reply>> replies = new ArrayList<>();
+        for (int round = 0; round < 300; round++) {
+            depositIntoQueriedAccount(round + 1);
+            if (round < 200) {
+                replies.add(sendQuery());
+            }
+            events.runFor(1);
+        }
+
+        replies.forEach(reply -> assertThat(reply).isCompletedWithValueMatching(Reply.Value.class::isInstance));
+    }
+
+    @Test
+    void leaderReturnsNoAnswerFromAStateBeyondItsCommitIndex() {
+        ActiveFault loss = dropAcknowledgements();
+        depositIntoQueriedAccount(1);
+        events.runFor(30);
+        getReplica(5)
+                .onMessage(1, new RaftMessage.ResultQuery(SHARD, getReplica(1).getTerm(), committedIndex + 1));
+        assertThat(listCommittedNodes()).containsExactly(2, 4, 5);
+
+        CompletableFuture<Reply> reply = sendQuery();
+        events.runFor(80);
+
+        // A read of the log that followed this answer would lack the deposit.
+        assertThat(reply).isNotDone();
+        loss.heal();
+        assertThat(awaitReply(reply)).isInstanceOf(Reply.Value.class);
+    }
+
+    private ActiveFault dropAcknowledgements() {
+        return network.dropPackets(
+                packet -> packet.message() instanceof RaftMessage.AppendReply reply && reply.shard() == SHARD);
+    }
+
+    private void requestCommit(int nodeId, long index, long leaderBootId) {
+        getReplica(nodeId)
+                .onMessage(
+                        1,
+                        new RaftMessage.CommitRequest(
+                                SHARD, getReplica(1).getTerm(), leaderBootId, index, List.of(4, 2)));
+    }
+
+    private void sendNotice(int nodeId, long index, long leaderBootId) {
+        getReplica(nodeId)
+                .onMessage(2, new RaftMessage.StoredNotice(SHARD, getReplica(1).getTerm(), leaderBootId, index));
+        events.runFor(2 * Node.TICK_MILLIS);
+    }
+
+    private List<Integer> listCommittedNodes() {
+        return ALL_NODE_IDS.stream()
+                .filter(nodeId -> getLog(nodeId).getCommitIndex() > committedIndex)
+                .toList();
+    }
+
+    private void depositIntoQueriedAccount(long sequence) {
+        long account = cluster.getHistory(SHARD).getLedger().getAccount(0);
+        Payment deposit = Payment.create(simulation.context, new LedgerOperation.Deposit(account, 1), 0);
+        var unused = sendCall(1, new Command.Append(RecordBatch.encode(SESSION, sequence, List.of(deposit))));
+    }
+
+    private CompletableFuture<Reply> sendQuery() {
+        return sendCall(1, new Request.Query(LedgerQuery.encodeBalances(LedgerModel.findAccounts(SHARD, 1))));
+    }
+}
