@@ -195,6 +195,7 @@ public final class Confirmation {
 
     /** Fails the held answers of queries, at the end of the leader's term. */
     public void failQueries(Reply.Failure failure) {
+        unconfirmedReplies.forgetDelegation();
         unconfirmedQueries.failAll(failure);
     }
 }

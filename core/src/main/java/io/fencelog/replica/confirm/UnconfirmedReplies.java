@@ -179,6 +179,11 @@ final class UnconfirmedReplies {
         }
     }
 
+    /** Follows the end of a term as leader, whose uncommitted indexes a later term may use again. */
+    void forgetDelegation() {
+        delegatedIndex = 0;
+    }
+
     /** Sends the replies that are confirmed or have expired, and asks the voters about the others. */
     void flush() {
         long timeoutMillis = replica.isServing() ? TIMEOUT_MILLIS : FORMER_LEADER_TIMEOUT_MILLIS;
@@ -206,7 +211,6 @@ final class UnconfirmedReplies {
         votersById.clear();
         confirmedIndex = 0;
         selectionIndex = 0;
-        delegatedIndex = 0;
         while (!replies.isEmpty()) {
             completeFirst(createFailure());
         }
