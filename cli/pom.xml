@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.fencelog</groupId>
     <artifactId>fencelog-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>fencelog-cli</artifactId>
   <description>The fencelog command and the distribution</description>
@@ -18,11 +18,6 @@
     <dependency>
       <groupId>io.fencelog</groupId>
       <artifactId>fencelog-testkit</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.fencelog</groupId>
-      <artifactId>fencelog-s3</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
