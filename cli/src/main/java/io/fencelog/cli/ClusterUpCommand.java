@@ -2,7 +2,7 @@ package io.fencelog.cli;
 
 import io.fencelog.harness.cluster.ClusterSpec;
 import io.fencelog.harness.cluster.LocalCluster;
-import io.fencelog.harness.cluster.ZoneLayout;
+import io.fencelog.harness.cluster.NodeLayout;
 import io.fencelog.ledger.LedgerStateMachine;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.server.ClusterRestorer;
@@ -75,7 +75,17 @@ final class ClusterUpCommand implements Callable<Integer> {
     @Nullable
     Boolean proxied;
 
-    @Option(names = "--zones", paramLabel = "N", description = "Puts the nodes into zone-1 to zone-N in turn.")
+    @Option(
+            names = "--machines",
+            paramLabel = "M",
+            description = "Labels the nodes with machine-1 to machine-M in turn.")
+    @Nullable
+    Integer machines;
+
+    @Option(
+            names = "--zones",
+            paramLabel = "N",
+            description = "Puts the nodes, or their machines, into zone-1 to zone-N in turn.")
     @Nullable
     Integer zones;
 
@@ -121,8 +131,9 @@ final class ClusterUpCommand implements Callable<Integer> {
         checkUnchanged("--state-machine", stateMachine, config.stateMachine());
         checkUnchanged("--proxy", proxied, cluster.hasProxy());
         checkUnchanged("--tls", tls, cluster.findAdminTls() != null);
-        checkUnchanged("--zones", zones, cluster.readZones().count());
-        checkUnchanged("--zone-delay", zoneDelayMillis, cluster.readZones().delayMillis());
+        checkUnchanged("--machines", machines, cluster.readLayout().machineCount());
+        checkUnchanged("--zones", zones, cluster.readLayout().zoneCount());
+        checkUnchanged("--zone-delay", zoneDelayMillis, cluster.readLayout().delayMillis());
         cluster.startAll();
         Endpoints first = config.nodes().get(0).advertised();
         Map<String, Object> fields = new TreeMap<>(Map.of(
@@ -174,8 +185,10 @@ final class ClusterUpCommand implements Callable<Integer> {
 
     private ClusterSpec createSpec(int defaultShards, String defaultStateMachine) {
         int nodeCount = Objects.requireNonNullElse(nodes, DEFAULT_REPLICAS);
-        ZoneLayout layout =
-                new ZoneLayout(Objects.requireNonNullElse(zones, 0), Objects.requireNonNullElse(zoneDelayMillis, 0));
+        NodeLayout layout = new NodeLayout(
+                Objects.requireNonNullElse(machines, 0),
+                Objects.requireNonNullElse(zones, 0),
+                Objects.requireNonNullElse(zoneDelayMillis, 0));
         return new ClusterSpec(
                 nodeCount,
                 Objects.requireNonNullElse(shards, defaultShards),

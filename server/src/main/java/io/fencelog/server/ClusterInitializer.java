@@ -65,6 +65,8 @@ public final class ClusterInitializer {
         }
         List<NodeConfig> nodes =
                 nodeIds.stream().distinct().map(config::getNode).toList();
+        List<NodeInfo> founders = config.createSeedMetadata().nodes();
+        founders.forEach(node -> node.checkZoneBeside(founders));
         StateMachines.loadFactory(config);
         for (NodeConfig node : nodes) {
             checkDirectoryUnused(node);

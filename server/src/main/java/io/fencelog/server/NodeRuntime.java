@@ -114,6 +114,7 @@ final class NodeRuntime implements NodeService {
                         4 * tuning.quorumTimeoutMillis(),
                         PEER_IDLE_TIMEOUT_MILLIS + tuning.heartbeatMillis()));
         authorizer = new CallAuthorizer(config, TimeSource.SYSTEM, auditLog, loop, sockets::mayBeRevoked);
+        authorizer.setNodeSource(() -> getStatus().node().metadata().nodes());
         clients = new ClientTransport(sockets, driver, authorizer, config, TimeSource.SYSTEM, options.replyFilter());
         inProcessCalls = new InProcessCalls(loop, driver, authorizer, config);
     }

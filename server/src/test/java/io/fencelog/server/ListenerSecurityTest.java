@@ -27,8 +27,8 @@ class ListenerSecurityTest {
         CertificateAuthority authority = CertificateAuthority.create(directory, "test-ca", VALIDITY);
         TlsFiles files = authority.issueCertificate(new Caller("node-1", CallerRole.NODE), List.of(HOST), VALIDITY);
         Endpoints endpoints = new Endpoints(HOST, 1, 2, 3);
-        NodeConfig node =
-                new NodeConfig(1, endpoints, endpoints, "", Files.createDirectory(directory.resolve("data")), files, 0);
+        NodeConfig node = new NodeConfig(
+                1, endpoints, endpoints, "", "", Files.createDirectory(directory.resolve("data")), files, 0);
         try (BackgroundThreads threads = new BackgroundThreads(1, Throwable::printStackTrace)) {
             TlsContexts tls = ListenerSecurity.loadTls(node, threads);
             String subject = tls.getSubject();

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,12 @@ public final class MembershipChecks {
      * observations must follow a {@link NodeObservation#probeDisk} on every node.
      */
     public List<String> findStopBlockers(int nodeId) {
-        return findBlockers(leader -> findStopBlocker(nodeId, leader));
+        return findStopBlockers(Set.of(nodeId));
+    }
+
+    /** Like {@link #findStopBlockers(int)}, for nodes that stop together, as those of one machine do. */
+    public List<String> findStopBlockers(Set<Integer> nodeIds) {
+        return findBlockers(leader -> findStopBlocker(nodeIds, leader));
     }
 
     /** Like {@link #findStopBlockers}. A draining node votes until its successor does, so only failed voters block it. */
@@ -76,7 +82,7 @@ public final class MembershipChecks {
     }
 
     private Optional<String> findDrainBlocker(int nodeId, ReplicaStatus leader) {
-        return findStopBlocker(nodeId, leader)
+        return findStopBlocker(Set.of(nodeId), leader)
                 .filter(reason -> countConnectedNodes(findHealthyVoters(leader))
                         < leader.voters().size());
     }
@@ -108,9 +114,9 @@ public final class MembershipChecks {
                         : Optional.empty());
     }
 
-    private Optional<String> findStopBlocker(int nodeId, ReplicaStatus leader) {
+    private Optional<String> findStopBlocker(Set<Integer> nodeIds, ReplicaStatus leader) {
         int remainingCount = countConnectedNodes(findHealthyVoters(leader).stream()
-                .filter(voter -> voter.nodeId() != nodeId)
+                .filter(voter -> !nodeIds.contains(voter.nodeId()))
                 .toList());
         int majority = leader.voters().size() / 2 + 1;
         return remainingCount >= majority

@@ -110,6 +110,9 @@ final class MetadataEditor {
                         target.httpPort(),
                         target.peerPort(),
                         node.zone(),
+                        target.machine().isEmpty() && target.host().equals(node.host())
+                                ? node.machine()
+                                : target.machine(),
                         node.draining()));
     }
 
@@ -169,6 +172,13 @@ final class MetadataEditor {
 
     private static NodeInfo copyAsDraining(NodeInfo node) {
         return new NodeInfo(
-                node.id(), node.host(), node.clientPort(), node.httpPort(), node.peerPort(), node.zone(), true);
+                node.id(),
+                node.host(),
+                node.clientPort(),
+                node.httpPort(),
+                node.peerPort(),
+                node.zone(),
+                node.machine(),
+                true);
     }
 }

@@ -17,6 +17,7 @@ final class NodeValidator {
         Limits.checkRange("nodeId", node.id(), 1, Integer.MAX_VALUE);
         checkText("host", node.host(), 1);
         checkText("zone", node.zone(), 0);
+        checkText("machine", node.machine(), 0);
         Limits.checkPort("clientPort", node.clientPort());
         Limits.checkPort("httpPort", node.httpPort());
         Limits.checkPort("peerPort", node.peerPort());

@@ -46,12 +46,14 @@ public final class Placement {
     }
 
     /**
-     * Returns one sentence for each host or zone whose loss would leave shards without a majority. A cluster on a single
-     * host, or in a single zone, is not reported for that kind of failure domain.
+     * Returns one sentence for each machine or zone whose loss would leave shards without a majority. A cluster on a single
+     * machine, or in a single zone, is not reported for that kind of failure domain.
      */
     public static List<String> findProblems(ClusterMetadata metadata) {
+        boolean hasMachines =
+                metadata.nodes().stream().anyMatch(node -> !node.machine().isEmpty());
         List<String> problems = new ArrayList<>(findDomainProblems(metadata, "zone", NodeInfo::zone));
-        problems.addAll(findDomainProblems(metadata, "host", NodeInfo::host));
+        problems.addAll(findDomainProblems(metadata, hasMachines ? "machine" : "host", NodeInfo::resolveMachine));
         return problems;
     }
 

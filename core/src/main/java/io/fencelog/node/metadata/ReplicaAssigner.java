@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
 
 /**
  * Chooses the nodes of each shard. In order of priority: no zone holds more replicas of a shard than the shard can
- * lose, replicas of a shard share as few hosts as possible, and nodes hold equal numbers of data replicas. An existing
+ * lose, replicas of a shard share as few machines as possible, and nodes hold equal numbers of data replicas. An existing
  * replica moves only if that improves one of the three, which also bounds the number of moves.
  */
 final class ReplicaAssigner {
@@ -118,16 +118,16 @@ final class ReplicaAssigner {
                 .orElseThrow();
     }
 
-    /** Returns the cost of sharing failure domains with {@code others}. Any excess in a zone outweighs all hosts. */
+    /** Returns the cost of sharing failure domains with {@code others}. Any excess in a zone outweighs all machines. */
     private static int getOverlap(Candidate candidate, List<Candidate> others, int replicaCount) {
         int sameZoneCount = 0;
-        int sameHostCount = 0;
+        int sameMachineCount = 0;
         for (Candidate other : others) {
             sameZoneCount += other.node.zone().equals(candidate.node.zone()) ? 1 : 0;
-            sameHostCount += other.node.host().equals(candidate.node.host()) ? 1 : 0;
+            sameMachineCount += other.node.resolveMachine().equals(candidate.node.resolveMachine()) ? 1 : 0;
         }
         int toleratedFailures = (replicaCount - 1) / 2;
-        return Math.max(0, sameZoneCount + 1 - toleratedFailures) * replicaCount + sameHostCount;
+        return Math.max(0, sameZoneCount + 1 - toleratedFailures) * replicaCount + sameMachineCount;
     }
 
     /** The metadata shard is nearly idle, so it adds no load. */

@@ -19,12 +19,16 @@ import io.fencelog.protocol.admin.MetadataChange.ReplaceNode;
 import io.fencelog.protocol.admin.MetadataChange.SetSetting;
 import io.fencelog.protocol.admin.MetadataResult;
 import io.fencelog.protocol.admin.MetadataResult.Status;
+import io.fencelog.protocol.codec.MetadataCodec;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -44,6 +48,46 @@ class MetadataMachineTest {
     void initializeCluster() {
         assertThat(machine.getMetadata()).isNull();
         assertThat(applyChange(new InitializeCluster(INITIAL))).isEqualTo(new MetadataResult(Status.APPLIED, 1, ""));
+    }
+
+    @Test
+    void keepsTheMachineOfANodeUntilItsHostChanges() {
+        applyChange(new MetadataChange.AddNode(1, new NodeInfo(6, "new", 1, 2, 3, "zone", "rack-1", false)));
+        applyChange(new MetadataChange.MoveNode(2, new NodeInfo(6, "new", 4, 5, 6, "", false)));
+        applyChange(new MetadataChange.DrainNode(3, 6));
+        assertThat(readStoredNode(6)).isEqualTo(new NodeInfo(6, "new", 4, 5, 6, "zone", "rack-1", true));
+
+        applyChange(new MetadataChange.MoveNode(4, new NodeInfo(6, "other", 4, 5, 6, "", false)));
+        assertThat(readStoredNode(6).resolveMachine()).isEqualTo("other");
+        applyChange(new MetadataChange.MoveNode(5, new NodeInfo(6, "other", 4, 5, 6, "", "rack-2", false)));
+        applyChange(new MetadataChange.ReplaceNode(6, 1, new NodeInfo(7, "other", 7, 8, 9, "", "rack-3", false)));
+        assertThat(List.of(readStoredNode(6).machine(), readStoredNode(7).machine()))
+                .containsExactly("rack-2", "rack-3");
+    }
+
+    @Test
+    void placesNoTwoReplicasOfAShardOnOneMachine() {
+        List<NodeInfo> nodes = IntStream.range(0, 15)
+                .mapToObj(index -> new NodeInfo(index + 1, "host-" + index, 1, 2, 3, "", "machine-" + index / 3, false))
+                .toList();
+        ClusterMetadata metadata = Placement.createInitial("test", 45, 5, "log", nodes);
+
+        assertThat(metadata.placement().values())
+                .allSatisfy(replicas -> assertThat(replicas.stream().map(nodeId -> (nodeId - 1) / 3))
+                        .doesNotHaveDuplicates());
+        assertThat(metadata.placement().tailMap(0).values().stream()
+                        .collect(Collectors.groupingBy(replicas -> (replicas.get(0) - 1) / 3, Collectors.counting()))
+                        .values())
+                .containsExactly(9L, 9L, 9L, 9L, 9L);
+        assertThat(Placement.findProblems(Placement.createInitial("test", 1, 5, "log", nodes.subList(0, 5))))
+                .singleElement()
+                .satisfies(problem -> assertThat(problem).startsWith("losing machine=\"machine-0\""));
+    }
+
+    private NodeInfo readStoredNode(int nodeId) {
+        return MetadataCodec.decode(MetadataCodec.encode(Objects.requireNonNull(machine.getMetadata())))
+                .findNode(nodeId)
+                .orElseThrow();
     }
 
     @Test

@@ -34,7 +34,7 @@ public record ClusterSpec(
         int heapMebibytes,
         boolean proxied,
         boolean tls,
-        ZoneLayout zones) {
+        NodeLayout layout) {
     static final int PORTS_PER_NODE = PortReservation.PORTS_PER_BLOCK;
 
     private static final int PROXY_PORT_OFFSET = 5;
@@ -67,13 +67,14 @@ public record ClusterSpec(
     public ClusterSpec {
         Limits.checkRange("nodes", nodes, 1, 1000);
         Limits.checkRange("heapMebibytes", heapMebibytes, 0, Integer.MAX_VALUE);
-        Limits.checkRange("zones", zones.count(), 0, nodes);
-        if (zones.delayMillis() > 0 && !proxied) {
-            throw new IllegalArgumentException("zoneDelayMillis=" + zones.delayMillis() + " requires the fault proxy");
+        Limits.checkRange("zones", layout.zoneCount(), 0, nodes);
+        Limits.checkRange("machines", layout.machineCount(), 0, nodes);
+        if (layout.delayMillis() > 0 && !proxied) {
+            throw new IllegalArgumentException("zoneDelayMillis=" + layout.delayMillis() + " requires the fault proxy");
         }
     }
 
-    /** Returns a cluster without zones. */
+    /** Returns a cluster without machines and zones. */
     public ClusterSpec(
             int nodes,
             int shards,
@@ -94,7 +95,7 @@ public record ClusterSpec(
                 heapMebibytes,
                 proxied,
                 tls,
-                ZoneLayout.NONE);
+                NodeLayout.NONE);
     }
 
     /** Returns a ledger cluster with a replica of every shard on every node. */
@@ -107,14 +108,15 @@ public record ClusterSpec(
         return PortReservation.reserveBlocks(nodeCount + 1).getBasePort();
     }
 
-    static NodeConfig createNode(Path directory, int basePort, int nodeId, boolean proxied, ZoneLayout zones) {
+    static NodeConfig createNode(Path directory, int basePort, int nodeId, boolean proxied, NodeLayout layout) {
         int port = basePort + PORTS_PER_NODE * nodeId;
         int advertisedPort = proxied ? port + PROXY_PORT_OFFSET : port;
         return new NodeConfig(
                 nodeId,
                 new Endpoints("127.0.0.1", advertisedPort, port + 1, advertisedPort + 2),
                 new Endpoints("127.0.0.1", port, port + 1, port + 2),
-                zones.getZone(nodeId),
+                layout.getZone(nodeId),
+                layout.getMachine(nodeId),
                 directory.resolve("node-" + nodeId).resolve("data"),
                 null,
                 0);
@@ -122,7 +124,7 @@ public record ClusterSpec(
 
     ClusterConfig createConfig(Path directory) {
         List<NodeConfig> nodeConfigs = IntStream.rangeClosed(1, nodes)
-                .mapToObj(nodeId -> createNode(directory, basePort, nodeId, proxied, zones))
+                .mapToObj(nodeId -> createNode(directory, basePort, nodeId, proxied, layout))
                 .toList();
         ClusterConfig config = ClusterConfig.of(
                         "local-" + UUID.randomUUID(), shards, replicas, stateMachine, nodeConfigs)

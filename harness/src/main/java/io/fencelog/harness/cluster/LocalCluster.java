@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster in one directory, with one background process per node. All state is in the directory, so any process can
- * control the cluster: {@code cluster.yaml}, {@code jvm.options}, {@code certs}, {@code zones.json}, and {@code node-N} with data, pid and server.log.
+ * control the cluster: {@code cluster.yaml}, {@code jvm.options}, {@code certs}, {@code layout.json}, and {@code node-N} with data, pid and server.log.
  */
 public final class LocalCluster {
     public static final String CONFIG_FILE = "cluster.yaml";
@@ -86,7 +86,7 @@ public final class LocalCluster {
         Files.write(
                 directory.resolve(JVM_OPTIONS_FILE),
                 spec.createJvmOptions(Runtime.getRuntime().availableProcessors()));
-        spec.zones().write(directory);
+        spec.layout().write(directory);
         ConfigFile.save(config, directory.toAbsolutePath().resolve(CONFIG_FILE));
         return new LocalCluster(directory);
     }
@@ -111,8 +111,8 @@ public final class LocalCluster {
         }
     }
 
-    public ZoneLayout readZones() {
-        return ZoneLayout.read(directory);
+    public NodeLayout readLayout() {
+        return NodeLayout.read(directory);
     }
 
     public List<NodeInfo> getNodes() {
@@ -220,7 +220,7 @@ public final class LocalCluster {
         if (config.nodes().stream().noneMatch(node -> node.id() == nodeId)) {
 
             List<NodeConfig> nodes = new ArrayList<>(config.nodes());
-            NodeConfig node = ClusterSpec.createNode(directory, getBasePort(config), nodeId, hasProxy(), readZones());
+            NodeConfig node = ClusterSpec.createNode(directory, getBasePort(config), nodeId, hasProxy(), readLayout());
             nodes.add(findAdminTls() == null ? node : addCertificate(directory, node));
             config = config.withNodes(nodes);
             ConfigFile.save(config, directory.resolve(CONFIG_FILE));

@@ -38,7 +38,7 @@ public final class ProxyMain {
                     control.controlPort(),
                     tls,
                     () -> readRoutes(cluster),
-                    () -> cluster.readZones().createRules(cluster.getNodes()))) {
+                    () -> cluster.readLayout().createRules(cluster.getNodes()))) {
                 proxy.serveControlPort();
             }
         } catch (IOException e) {

@@ -10,7 +10,7 @@ import io.fencelog.harness.bench.workload.FaultTarget;
 import io.fencelog.harness.bench.workload.Workload;
 import io.fencelog.harness.cluster.ClusterSpec;
 import io.fencelog.harness.cluster.LocalCluster;
-import io.fencelog.harness.cluster.ZoneLayout;
+import io.fencelog.harness.cluster.NodeLayout;
 import io.fencelog.ledger.LedgerStateMachine;
 import io.fencelog.testkit.Polling;
 import java.io.IOException;
@@ -41,7 +41,7 @@ class ZonesTest {
                         256,
                         true,
                         true,
-                        new ZoneLayout(NODE_COUNT, DELAY_MILLIS)));
+                        new NodeLayout(0, NODE_COUNT, DELAY_MILLIS)));
         try {
             cluster.startAll();
             Workload workload = Workload.parse("""

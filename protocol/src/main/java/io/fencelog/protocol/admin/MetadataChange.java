@@ -50,7 +50,7 @@ public sealed interface MetadataChange {
     /** Adds a node and moves its share of replicas to it. Adding a draining node again cancels the drain. */
     record AddNode(long expectedVersion, NodeInfo node) implements MetadataChange {}
 
-    /** Changes the host and ports of a node. Its zone, its replicas and its directory stay. */
+    /** Changes the host, the ports and the machine of a node. Without a machine, it keeps its own while its host stays. Its zone, replicas and directory stay. */
     record MoveNode(long expectedVersion, NodeInfo node) implements MetadataChange {}
 
     /** Moves all replicas off a node, which keeps its addresses until {@link RemoveNode}. */

@@ -50,6 +50,11 @@ final class MetadataChangeCodec {
     /** Starts a {@link TimedChange}, which {@link #decode} refuses. */
     static final int TIMED_CHANGE = 32;
 
+    // Like the types above, with the node's machine after its zone.
+    private static final int ADD_NODE_ON_MACHINE = 40;
+    private static final int REPLACE_NODE_ON_MACHINE = 41;
+    private static final int MOVE_NODE_ON_MACHINE = 42;
+
     private MetadataChangeCodec() {}
 
     static byte[] encode(MetadataChange change) {
@@ -79,6 +84,9 @@ final class MetadataChangeCodec {
     }
 
     static int getMinFormatVersion(byte[] bytes) {
+        if (bytes[0] >= ADD_NODE_ON_MACHINE && bytes[0] <= MOVE_NODE_ON_MACHINE) {
+            return ReplicatedFormat.V5;
+        }
         if (bytes[0] == OPEN_SHARD || bytes[0] == SET_FORMAT_4_SETTING) {
             return ReplicatedFormat.V4;
         }
@@ -108,10 +116,10 @@ final class MetadataChangeCodec {
             writeHeader(output, REINSTATE, change);
             output.write(MetadataCodec.encode(reinstate.metadata()));
         } else if (change instanceof AddNode add) {
-            writeHeader(output, ADD_NODE, change);
+            writeHeader(output, add.node().machine().isEmpty() ? ADD_NODE : ADD_NODE_ON_MACHINE, change);
             writeNode(output, add.node());
         } else if (change instanceof MetadataChange.MoveNode move) {
-            writeHeader(output, MOVE_NODE, change);
+            writeHeader(output, move.node().machine().isEmpty() ? MOVE_NODE : MOVE_NODE_ON_MACHINE, change);
             writeNode(output, move.node());
         } else if (change instanceof DrainNode drain) {
             writeHeader(output, DRAIN_NODE, change);
@@ -120,7 +128,7 @@ final class MetadataChangeCodec {
             writeHeader(output, REMOVE_NODE, change);
             output.writeInt(remove.nodeId());
         } else if (change instanceof ReplaceNode replace) {
-            writeHeader(output, REPLACE_NODE, change);
+            writeHeader(output, replace.node().machine().isEmpty() ? REPLACE_NODE : REPLACE_NODE_ON_MACHINE, change);
             output.writeInt(replace.oldNodeId());
             writeNode(output, replace.node());
         } else if (change instanceof MetadataChange.Enroll enroll) {
@@ -147,11 +155,13 @@ final class MetadataChangeCodec {
             case START_GENERATION -> new MetadataChange.StartGeneration(input.readLong(), input.readInt());
             case OPEN_SHARD -> new MetadataChange.OpenShard(input.readLong(), input.readInt());
             case REINSTATE -> new MetadataChange.Reinstate(MetadataCodec.decode(input.readAllBytes()));
-            case ADD_NODE -> new AddNode(expectedVersion, readNode(input));
-            case MOVE_NODE -> new MetadataChange.MoveNode(expectedVersion, readNode(input));
+            case ADD_NODE, ADD_NODE_ON_MACHINE -> new AddNode(expectedVersion, readNode(input, type != ADD_NODE));
+            case MOVE_NODE, MOVE_NODE_ON_MACHINE ->
+                new MetadataChange.MoveNode(expectedVersion, readNode(input, type != MOVE_NODE));
             case DRAIN_NODE -> new DrainNode(expectedVersion, input.readInt());
             case REMOVE_NODE -> new RemoveNode(expectedVersion, input.readInt());
-            case REPLACE_NODE -> new ReplaceNode(expectedVersion, input.readInt(), readNode(input));
+            case REPLACE_NODE, REPLACE_NODE_ON_MACHINE ->
+                new ReplaceNode(expectedVersion, input.readInt(), readNode(input, type != REPLACE_NODE));
             case PREFER_LEADER -> new PreferLeader(expectedVersion, input.readInt(), input.readInt());
             case ENROLL -> new MetadataChange.Enroll(expectedVersion, input.readLong(), readDirectoryIds(input));
             case SET_SETTING, SET_LATER_SETTING, SET_FORMAT_4_SETTING ->
@@ -189,9 +199,12 @@ final class MetadataChangeCodec {
         output.writeInt(node.httpPort());
         output.writeInt(node.peerPort());
         output.writeUTF(node.zone());
+        if (!node.machine().isEmpty()) {
+            output.writeUTF(node.machine());
+        }
     }
 
-    private static NodeInfo readNode(DataInput input) throws IOException {
+    private static NodeInfo readNode(DataInput input, boolean hasMachine) throws IOException {
         return new NodeInfo(
                 input.readInt(),
                 input.readUTF(),
@@ -199,6 +212,7 @@ final class MetadataChangeCodec {
                 input.readInt(),
                 input.readInt(),
                 input.readUTF(),
+                hasMachine ? input.readUTF() : "",
                 false);
     }
 }

@@ -21,6 +21,9 @@ import java.util.TreeMap;
 
 /** Encodes {@link ClusterMetadata} as a Topology message, for the wire and for storage. Thread-safe. */
 public final class MetadataCodec {
+    /** A machine follows the zone in its field, so that clients of wire version 4 read the same layout. No zone has a control character. */
+    private static final String MACHINE_SEPARATOR = "\t";
+
     private MetadataCodec() {}
 
     public static byte[] encode(ClusterMetadata metadata) {
@@ -46,7 +49,7 @@ public final class MetadataCodec {
                     .peerPort(node.peerPort())
                     .draining(toFlag(node.draining()))
                     .host(node.host())
-                    .zone(node.zone());
+                    .zone(node.machine().isEmpty() ? node.zone() : node.zone() + MACHINE_SEPARATOR + node.machine());
         }
         TopologyEncoder.PlacementEncoder placement =
                 fields.placementCount(metadata.placement().size());
@@ -99,14 +102,15 @@ public final class MetadataCodec {
         while (group.hasNext()) {
             group.next();
             String host = input.readText();
-            String zone = input.readText();
+            String[] zoneAndMachine = input.readText().split(MACHINE_SEPARATOR, 2);
             nodes.add(new NodeInfo(
                     group.nodeId(),
                     host,
                     group.clientPort(),
                     group.httpPort(),
                     group.peerPort(),
-                    zone,
+                    zoneAndMachine[0],
+                    zoneAndMachine.length > 1 ? zoneAndMachine[1] : "",
                     group.draining() != 0));
         }
         return List.copyOf(nodes);

@@ -72,6 +72,13 @@ public record ClusterConfig(
                         .formatted(id, nodes.stream().map(NodeConfig::id).toList())));
     }
 
+    /** Returns the nodes of one machine, or throws {@link IllegalArgumentException} if it has none. */
+    public List<NodeConfig> getMachineNodes(String machine) {
+        return NodeInfo.selectMachine(nodes.stream().map(NodeConfig::toNodeInfo).toList(), machine).stream()
+                .map(node -> getNode(node.id()))
+                .toList();
+    }
+
     public int getLimit(Limit limit) {
         return limits.getOrDefault(limit, limit.getDefaultValue());
     }

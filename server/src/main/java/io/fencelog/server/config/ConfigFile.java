@@ -40,7 +40,17 @@ public final class ConfigFile {
             "limits",
             "tuning");
     private static final List<String> NODE_KEYS = List.of(
-            "id", "host", "clientPort", "httpPort", "peerPort", "probePort", "listen", "zone", "dataDirectory", "tls");
+            "id",
+            "host",
+            "clientPort",
+            "httpPort",
+            "peerPort",
+            "probePort",
+            "listen",
+            "zone",
+            "machine",
+            "dataDirectory",
+            "tls");
     private static final List<String> LISTEN_KEYS = List.of("host", "clientPort", "httpPort", "peerPort");
     private static final List<String> TLS_KEYS = List.of("ca", "certificate", "key", "crl");
     private static final Endpoints DEFAULT_ENDPOINTS = new Endpoints("127.0.0.1", 7410, 7411, 7412);
@@ -109,6 +119,7 @@ public final class ConfigFile {
                         .map(listen -> readEndpoints(listen, advertised))
                         .orElse(advertised),
                 node.getText("zone", ""),
+                node.getText("machine", ""),
                 readPath(node, "dataDirectory"),
                 readTls(node).orElse(sharedTls),
                 node.getInt("probePort", 0));
@@ -182,6 +193,9 @@ public final class ConfigFile {
         }
         if (!node.zone().isEmpty()) {
             section.put("zone", node.zone());
+        }
+        if (!node.machine().isEmpty()) {
+            section.put("machine", node.machine());
         }
         section.put("dataDirectory", formatPath(node.dataDirectory()));
         TlsFiles tls = node.tls();

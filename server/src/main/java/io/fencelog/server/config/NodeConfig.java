@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param advertised where clients and peers connect
  * @param listen where the node binds; differs from {@code advertised} behind a proxy or NAT
- * @param zone the failure domain above the host; may be empty
+ * @param zone the failure domain above the machine; may be empty
+ * @param machine the failure domain that several nodes can share; empty if that is the advertised host
  * @param probePort where probes and metrics are served without TLS, on the host of {@code listen}; 0 for nowhere
  */
 public record NodeConfig(
@@ -19,6 +20,7 @@ public record NodeConfig(
         Endpoints advertised,
         Endpoints listen,
         String zone,
+        String machine,
         Path dataDirectory,
         @Nullable TlsFiles tls,
         int probePort) {
@@ -28,27 +30,30 @@ public record NodeConfig(
         if (!zone.isEmpty()) {
             Limits.checkName("zone", zone);
         }
+        if (!machine.isEmpty()) {
+            Limits.checkName("machine", machine);
+        }
     }
 
     /** Returns a node without a zone or TLS that listens on its advertised addresses. */
     public static NodeConfig of(int id, Endpoints advertised, Path dataDirectory) {
-        return new NodeConfig(id, advertised, advertised, "", dataDirectory, null, 0);
+        return new NodeConfig(id, advertised, advertised, "", "", dataDirectory, null, 0);
     }
 
     public NodeConfig withListen(Endpoints listen) {
-        return new NodeConfig(id, advertised, listen, zone, dataDirectory, tls, probePort);
+        return new NodeConfig(id, advertised, listen, zone, machine, dataDirectory, tls, probePort);
     }
 
     public NodeConfig withDataDirectory(Path dataDirectory) {
-        return new NodeConfig(id, advertised, listen, zone, dataDirectory, tls, probePort);
+        return new NodeConfig(id, advertised, listen, zone, machine, dataDirectory, tls, probePort);
     }
 
     public NodeConfig withTls(@Nullable TlsFiles tls) {
-        return new NodeConfig(id, advertised, listen, zone, dataDirectory, tls, probePort);
+        return new NodeConfig(id, advertised, listen, zone, machine, dataDirectory, tls, probePort);
     }
 
     public NodeConfig withProbePort(int probePort) {
-        return new NodeConfig(id, advertised, listen, zone, dataDirectory, tls, probePort);
+        return new NodeConfig(id, advertised, listen, zone, machine, dataDirectory, tls, probePort);
     }
 
     /** Returns the control file that {@link ClusterConfig#faultInjection()} enables. */
@@ -64,6 +69,7 @@ public record NodeConfig(
                 advertised.httpPort(),
                 advertised.peerPort(),
                 zone,
+                machine,
                 false);
     }
 }

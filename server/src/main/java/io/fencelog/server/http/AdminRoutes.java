@@ -40,7 +40,7 @@ final class AdminRoutes {
     }
 
     List<Route> getRoutes() {
-        String[] nodeFields = {"id", "host", "clientPort", "httpPort", "peerPort", "zone"};
+        String[] nodeFields = {"id", "host", "clientPort", "httpPort", "peerPort", "zone", "machine"};
         String[] recoveryFields = {"node", "generation", "lastTerm", "lastIndex", "keptIndex", "deadlineMillis"};
         return List.of(
                 Route.of("GET /v1/cluster", exchange -> readMetadata(exchange).thenApply(Response::ofJson)),
@@ -52,7 +52,8 @@ final class AdminRoutes {
                         "host",
                         "clientPort",
                         "httpPort",
-                        "peerPort"),
+                        "peerPort",
+                        "machine"),
                 Route.of("POST /v1/nodes/{node}/drain?expectedVersion", AdminRoutes::drainNode),
                 Route.of("DELETE /v1/nodes/{node}?expectedVersion", AdminRoutes::removeNode),
                 Route.of("GET /v1/nodes/{node}/safe-to-stop", this::checkSafeToStop),
@@ -219,6 +220,7 @@ final class AdminRoutes {
                 body.getInt("httpPort", 1, Limits.MAX_PORT),
                 body.getInt("peerPort", 1, Limits.MAX_PORT),
                 body.hasField("zone") ? body.getText("zone") : "",
+                body.hasField("machine") ? body.getText("machine") : "",
                 false);
     }
 

@@ -7,6 +7,7 @@ import io.fencelog.protocol.BackupRequest;
 import io.fencelog.protocol.CallClass;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Message;
+import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.TimeSource;
@@ -18,9 +19,11 @@ import io.fencelog.server.security.AuditLog;
 import io.fencelog.server.security.Caller;
 import io.fencelog.server.security.CallerRole;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the rights and the quota of each caller, and records administrative actions. */
@@ -40,6 +43,8 @@ public final class CallAuthorizer {
     private long auditedBytes;
     private volatile MoveCheck moveCheck = move -> new Reply.Failure(ErrorCode.UNAVAILABLE, "the node is starting");
 
+    private volatile Supplier<List<NodeInfo>> nodeSource = List::of;
+
     /** Decides whether a node may change its address. */
     public interface MoveCheck {
         Reply.@Nullable Failure findRefusal(MetadataChange.MoveNode move);
@@ -58,6 +63,11 @@ public final class CallAuthorizer {
     /** Called from any thread. */
     public void setMoveCheck(MoveCheck check) {
         moveCheck = check;
+    }
+
+    /** Sets where the cluster's current nodes are read. Called from any thread. */
+    public void setNodeSource(Supplier<List<NodeInfo>> source) {
+        nodeSource = source;
     }
 
     /** Passes the call to {@code target}, or answers it with a failure. The node repeats only {@link #findRevocation}. */
@@ -126,6 +136,11 @@ public final class CallAuthorizer {
         if (request instanceof Command.Administer administer) {
             MetadataChange change = MetadataChange.decode(administer.change());
             checkNewHost(change);
+            if (change instanceof MetadataChange.AddNode addition) {
+                checkNewZone(addition.node(), NodeInfo.NO_NODE);
+            } else if (change instanceof MetadataChange.ReplaceNode replacement) {
+                checkNewZone(replacement.node(), replacement.oldNodeId());
+            }
             return change instanceof MetadataChange.MoveNode move ? moveCheck.findRefusal(move) : null;
         }
         if (request instanceof BackupRequest.HoldMessages hold && caller.role() == CallerRole.CONSUMER) {
@@ -146,6 +161,16 @@ public final class CallAuthorizer {
             Limits.checkHost(replacement.node().host());
         } else if (change instanceof MetadataChange.MoveNode move) {
             Limits.checkHost(move.node().host());
+        }
+    }
+
+    /** A node that is listed already may be added again, which cancels its drain. */
+    private void checkNewZone(NodeInfo node, int replacedNodeId) {
+        List<NodeInfo> nodes = nodeSource.get();
+        if (nodes.stream().noneMatch(other -> other.id() == node.id())) {
+            node.checkZoneBeside(nodes.stream()
+                    .filter(other -> other.id() != replacedNodeId && !other.draining())
+                    .toList());
         }
     }
 

@@ -700,6 +700,7 @@ paths:
                 httpPort: {type: integer, minimum: 1, maximum: 65535}
                 peerPort: {type: integer, minimum: 1, maximum: 65535}
                 zone: {type: string}
+                machine: {type: string, description: 'The failure domain that several nodes can share; empty or absent if that is the host'}
       responses:
         '200':
           description: Success
@@ -760,6 +761,7 @@ paths:
                 httpPort: {type: integer, minimum: 1, maximum: 65535}
                 peerPort: {type: integer, minimum: 1, maximum: 65535}
                 zone: {type: string}
+                machine: {type: string, description: 'The failure domain that several nodes can share; empty or absent if that is the host'}
       responses:
         '200':
           description: Success
@@ -788,6 +790,7 @@ paths:
                 clientPort: {type: integer, minimum: 1, maximum: 65535}
                 httpPort: {type: integer, minimum: 1, maximum: 65535}
                 peerPort: {type: integer, minimum: 1, maximum: 65535}
+                machine: {type: string, description: 'If absent, the node keeps its machine while its host stays'}
       responses:
         '200':
           description: Success
@@ -1353,6 +1356,7 @@ components:
         httpPort: {type: integer, minimum: 1, maximum: 65535}
         peerPort: {type: integer, minimum: 1, maximum: 65535}
         zone: {type: string}
+        machine: {type: string, description: 'The failure domain that several nodes can share; empty or absent if that is the host'}
         draining: {type: boolean}
     NodeReport:
       type: object

@@ -47,6 +47,7 @@ class ConfigFileTest {
                 new Endpoints("::1", 1, 2, 3),
                 new Endpoints("0.0.0.0", 4, 5, 6),
                 "true",
+                "db1",
                 directory.resolve("d"),
                 tls,
                 8);

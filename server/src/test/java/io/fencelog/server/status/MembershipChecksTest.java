@@ -8,6 +8,7 @@ import io.fencelog.node.membership.NodeObservation;
 import io.fencelog.protocol.Health;
 import io.fencelog.replica.ReplicaRole;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -25,6 +26,15 @@ class MembershipChecksTest {
         assertThat(createChecks(ReplicaRole.LEADER, ReplicaRole.FOLLOWER, ReplicaRole.RECOVERING, ReplicaRole.LEARNER)
                         .findStopBlockers(2))
                 .hasSize(2);
+    }
+
+    @Test
+    void countsAllNodesOfAMachineAsStopped() {
+        MembershipChecks checks =
+                createChecks(ReplicaRole.LEADER, ReplicaRole.FOLLOWER, ReplicaRole.FOLLOWER, ReplicaRole.LEARNER);
+        assertThat(checks.findStopBlockers(Set.of(2, 4))).isEmpty();
+        assertThat(checks.findStopBlockers(Set.of(2, 3)))
+                .contains("shard 0 would have 1 healthy voters; a majority is 2");
     }
 
     @Test

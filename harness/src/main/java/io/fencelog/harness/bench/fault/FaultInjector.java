@@ -9,7 +9,7 @@ import io.fencelog.harness.bench.workload.Fault;
 import io.fencelog.harness.bench.workload.FaultTarget;
 import io.fencelog.harness.bench.workload.Workload;
 import io.fencelog.harness.cluster.LocalCluster;
-import io.fencelog.harness.cluster.ZoneLayout;
+import io.fencelog.harness.cluster.NodeLayout;
 import io.fencelog.harness.proxy.Link;
 import io.fencelog.harness.proxy.LinkRule;
 import io.fencelog.harness.proxy.ProxyClient;
@@ -231,7 +231,7 @@ public final class FaultInjector {
 
     private List<Integer> getZoneNodeIds(FaultTarget target) {
         return context.controlTransport.getMetadata().nodes().stream()
-                .filter(node -> node.zone().equals(ZoneLayout.formatZone(target.number())))
+                .filter(node -> node.zone().equals(NodeLayout.formatZone(target.number())))
                 .map(NodeInfo::id)
                 .toList();
     }

@@ -14,35 +14,43 @@ import java.util.stream.Collectors;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * The zones of a local cluster. Nodes take the zones {@code zone-1}, {@code zone-2} and so on in turn, and clients are in the first.
+ * The failure domains of a local cluster. Nodes take the machines {@code machine-1}, {@code machine-2} and so on in turn. Machines, or nodes without one, take the zones {@code zone-1}, {@code zone-2} and so on in turn, and clients are in the first.
  *
- * @param count 0 for nodes without a zone
+ * @param machineCount 0 for nodes without a machine
+ * @param zoneCount 0 for nodes without a zone
  * @param delayMillis what the fault proxy adds to each frame between two zones, in each direction
  */
-public record ZoneLayout(int count, int delayMillis) {
-    public static final ZoneLayout NONE = new ZoneLayout(0, 0);
+public record NodeLayout(int machineCount, int zoneCount, int delayMillis) {
+    public static final NodeLayout NONE = new NodeLayout(0, 0, 0);
 
-    private static final String FILE_NAME = "zones.json";
+    private static final String FILE_NAME = "layout.json";
     private static final int MAX_DELAY_MILLIS = 10_000;
 
-    public ZoneLayout {
-        Limits.checkRange("zones", count, delayMillis > 0 ? 2 : 0, Integer.MAX_VALUE);
+    public NodeLayout {
+        Limits.checkRange("machines", machineCount, 0, Integer.MAX_VALUE);
+        Limits.checkRange(
+                "zones", zoneCount, delayMillis > 0 ? 2 : 0, machineCount > 0 ? machineCount : Integer.MAX_VALUE);
         Limits.checkRange("zoneDelayMillis", delayMillis, 0, MAX_DELAY_MILLIS);
     }
 
-    static ZoneLayout read(Path directory) {
+    static NodeLayout read(Path directory) {
         Path file = directory.resolve(FILE_NAME);
-        return Files.exists(file) ? JsonMapper.shared().readValue(file, ZoneLayout.class) : NONE;
+        return Files.exists(file) ? JsonMapper.shared().readValue(file, NodeLayout.class) : NONE;
     }
 
     void write(Path directory) {
-        if (count > 0) {
+        if (!equals(NONE)) {
             JsonMapper.shared().writeValue(directory.resolve(FILE_NAME), this);
         }
     }
 
     String getZone(int nodeId) {
-        return count == 0 ? "" : formatZone((nodeId - 1) % count + 1);
+        int index = machineCount == 0 ? nodeId - 1 : (nodeId - 1) % machineCount;
+        return zoneCount == 0 ? "" : formatZone(index % zoneCount + 1);
+    }
+
+    String getMachine(int nodeId) {
+        return machineCount == 0 ? "" : "machine-" + ((nodeId - 1) % machineCount + 1);
     }
 
     public static String formatZone(int number) {
