@@ -79,6 +79,7 @@ Each entry records one design decision: the problem, the options with their numb
 
 ## Threads, scheduling and overload
 
+- [A machine runs several nodes](machines.md)
 - [One event loop per node](one-event-loop.md)
 - [Sockets on the event loop](server-event-loop.md)
 - [More threads for one node](threads.md)

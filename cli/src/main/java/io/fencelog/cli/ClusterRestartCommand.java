@@ -38,6 +38,11 @@ final class ClusterRestartCommand implements Callable<Integer> {
     @Nullable
     String program;
 
+    @Option(
+            names = "--by-machine",
+            description = "Restarts all nodes of a machine at once, and runs PROGRAM MACHINE HOST.")
+    boolean byMachine;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         RollingRestart restart = new RollingRestart(
@@ -51,7 +56,9 @@ final class ClusterRestartCommand implements Callable<Integer> {
                 firstNodeId,
                 1,
                 metadata.nodes().stream().mapToInt(NodeInfo::id).max().orElseThrow());
-        List<Integer> nodeIds = restart.restartNodes(metadata, firstNodeId);
+        List<Integer> nodeIds = byMachine
+                ? restart.restartMachines(metadata, firstNodeId)
+                : restart.restartNodes(metadata, firstNodeId);
         options.output.printResult(Map.of("restarted", nodeIds), "Restarted nodes " + nodeIds + ".");
         return ExitCodes.SUCCESS;
     }
@@ -59,15 +66,18 @@ final class ClusterRestartCommand implements Callable<Integer> {
     private RollingRestart.Restarter createRestarter() throws IOException {
         String executable = program;
         if (executable != null) {
-            return node -> runProgram(List.of(executable, Integer.toString(node.id()), node.host()));
+            return node -> runProgram(
+                    List.of(executable, byMachine ? node.resolveMachine() : Integer.toString(node.id()), node.host()));
         }
         LocalCluster local = options.cluster.findLocalCluster();
         if (local == null) {
             throw new IllegalArgumentException("--servers requires --exec PROGRAM, which restarts one node");
         }
         return node -> {
-            local.getProcess(node.id()).stop();
-            local.startNode(node.id());
+            List<NodeInfo> nodes =
+                    byMachine ? NodeInfo.selectMachine(local.getNodes(), node.resolveMachine()) : List.of(node);
+            nodes.forEach(member -> local.getProcess(member.id()).stop());
+            local.startNodes(nodes);
         };
     }
 

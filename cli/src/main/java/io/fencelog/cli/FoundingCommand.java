@@ -4,6 +4,7 @@ import io.fencelog.server.ClusterInitializer;
 import io.fencelog.server.FileSystemCheck;
 import io.fencelog.server.config.ClusterConfig;
 import io.fencelog.server.config.ConfigFile;
+import io.fencelog.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -24,6 +25,10 @@ abstract class FoundingCommand implements Callable<Integer> {
     @Nullable
     Integer nodeId;
 
+    @Option(names = "--machine", paramLabel = "NAME", description = "Formats only the nodes of this machine.")
+    @Nullable
+    String machine;
+
     @Option(names = "--data", paramLabel = "DIR", description = "Overrides the dataDirectory of --node.")
     @Nullable
     Path dataDirectory;
@@ -36,7 +41,7 @@ abstract class FoundingCommand implements Callable<Integer> {
     @Override
     public final Integer call() throws IOException {
         ClusterConfig config = ConfigFile.load(configFile);
-        List<Integer> nodeIds = nodeId == null ? ClusterInitializer.findLocalNodes(config) : List.of(nodeId);
+        List<Integer> nodeIds = selectNodeIds(config);
         Path directory = dataDirectory;
         if (directory != null) {
             if (nodeIds.size() != 1) {
@@ -51,5 +56,15 @@ abstract class FoundingCommand implements Callable<Integer> {
         }
         formatNodes(config, nodeIds);
         return ExitCodes.SUCCESS;
+    }
+
+    private List<Integer> selectNodeIds(ClusterConfig config) throws IOException {
+        if (machine == null) {
+            return nodeId == null ? ClusterInitializer.findLocalNodes(config) : List.of(nodeId);
+        }
+        if (nodeId != null) {
+            throw new UsageException("expected only one of --node and --machine");
+        }
+        return config.getMachineNodes(machine).stream().map(NodeConfig::id).toList();
     }
 }

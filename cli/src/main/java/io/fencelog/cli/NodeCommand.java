@@ -1,10 +1,12 @@
 package io.fencelog.cli;
 
+import io.fencelog.cli.admin.ClusterWatcher;
 import io.fencelog.cli.admin.NodeChanges;
 import io.fencelog.client.FencelogTransport;
 import io.fencelog.client.admin.ClusterAdmin;
 import io.fencelog.harness.cluster.LocalCluster;
 import io.fencelog.node.membership.MembershipChecks;
+import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.server.config.ConfigFile;
 import java.io.IOException;
@@ -12,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -127,16 +130,39 @@ final class NodeCommand {
 
     @Command(
             name = "safe-to-stop",
-            description = "Exits 0 if every shard keeps a healthy majority without a node, and 1 otherwise.")
+            description =
+                    "Exits 0 if every shard keeps a healthy majority without a node or a machine, and 1 otherwise.")
     int checkSafeToStop(
-            @Mixin ClusterOptions cluster, @Mixin Output output, @Parameters(paramLabel = "N") Integer nodeId)
+            @Mixin ClusterOptions cluster,
+            @Mixin Output output,
+            @Option(
+                            names = "--machine",
+                            paramLabel = "NAME",
+                            description = "Checks all nodes of this machine, in place of N.")
+                    @Nullable
+                    String machine,
+            @Parameters(paramLabel = "N", arity = "0..1") @Nullable Integer nodeId)
             throws IOException, InterruptedException {
+        if ((nodeId == null) == (machine == null)) {
+            throw new UsageException("expected exactly one of a node ID and --machine");
+        }
         try (FencelogTransport transport = cluster.connectTransport()) {
-            List<String> blockers = ProcedureOptions.createWatcher(cluster, Duration.ZERO)
-                    .findStopBlockers(transport.getMetadata(), nodeId);
+            ClusterWatcher watcher = ProcedureOptions.createWatcher(cluster, Duration.ZERO);
+            ClusterMetadata metadata = transport.getMetadata();
+            Object subject = machine == null ? Objects.requireNonNull(nodeId) : machine;
+            List<String> blockers = machine == null
+                    ? watcher.findStopBlockers(metadata, Objects.requireNonNull(nodeId))
+                    : watcher.findStopBlockers(metadata, NodeInfo.selectMachine(metadata.nodes(), machine));
             output.printResult(
-                    Map.of("node", nodeId, "safe", blockers.isEmpty(), "reasons", blockers),
-                    "Node " + nodeId
+                    Map.of(
+                            machine == null ? "node" : "machine",
+                            subject,
+                            "safe",
+                            blockers.isEmpty(),
+                            "reasons",
+                            blockers),
+                    (machine == null ? "Node " : "Machine ")
+                            + subject
                             + (blockers.isEmpty()
                                     ? " is safe to stop."
                                     : " is not safe to stop: " + MembershipChecks.summarizeBlockers(blockers)));

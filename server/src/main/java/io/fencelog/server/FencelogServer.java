@@ -137,17 +137,14 @@ public final class FencelogServer implements AutoCloseable {
                 tls,
                 auditLog,
                 BackgroundThreads.awaitResult(loop),
-                ApplyPool.create(
-                        threads,
-                        Runtime.getRuntime().availableProcessors(),
-                        BackgroundThreads.awaitResult(loop)::wakeUp));
+                ApplyPool.create(threads, options.processorCount(), BackgroundThreads.awaitResult(loop)::wakeUp));
         metrics.setLoopTimes(loop.join().getTimes());
         CompletableFuture<HttpListener> http =
                 threads.startStep("start-http", () -> HttpListener.start(runtime, metrics));
         resources.push(() -> closeIfStarted(http));
         runtime.bindPorts(address);
 
-        int threadCount = Math.min(MAX_RECOVERY_THREADS, Runtime.getRuntime().availableProcessors());
+        int threadCount = Math.min(MAX_RECOVERY_THREADS, options.processorCount());
         ExecutorService recoveryExecutor =
                 Executors.newFixedThreadPool(threadCount, threads.createThreadFactory("recovery"));
         try {

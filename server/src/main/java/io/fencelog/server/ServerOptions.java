@@ -8,7 +8,14 @@ import java.util.function.Predicate;
  * What differs between a node that owns its process and an embedded one.
  *
  * @param heapBytes the memory budget from which buffers and caches are sized
+ * @param processorCount the processors from which thread pools are sized
  * @param fatalErrorHandler called from any thread when the node can no longer be trusted; it must stop the node
  * @param replyFilter called on the event loop; a reply to a socket client that it does not accept is dropped
  */
-public record ServerOptions(long heapBytes, Consumer<Throwable> fatalErrorHandler, Predicate<Reply> replyFilter) {}
+public record ServerOptions(
+        long heapBytes, int processorCount, Consumer<Throwable> fatalErrorHandler, Predicate<Reply> replyFilter) {
+    /** Returns the options of a node that may use every processor. */
+    public ServerOptions(long heapBytes, Consumer<Throwable> fatalErrorHandler, Predicate<Reply> replyFilter) {
+        this(heapBytes, Runtime.getRuntime().availableProcessors(), fatalErrorHandler, replyFilter);
+    }
+}

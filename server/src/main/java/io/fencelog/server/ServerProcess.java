@@ -1,6 +1,7 @@
 package io.fencelog.server;
 
 import com.sun.jna.LastErrorException;
+import io.fencelog.api.internal.Futures;
 import io.fencelog.protocol.Health;
 import io.fencelog.server.affinity.ProcessorSet;
 import io.fencelog.server.affinity.ThreadAffinity;
@@ -11,12 +12,13 @@ import io.fencelog.server.security.NativeCryptography;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.slf4j.LoggerFactory;
 
-/** Runs one node as the owner of this process. */
+/** Runs one node, or all nodes of a machine, as the owner of this process. */
 public final class ServerProcess {
     /** Marks the line that a process writes before it halts. */
     public static final String FATAL_ERROR_MARKER = " FATAL error on thread ";
@@ -26,38 +28,45 @@ public final class ServerProcess {
 
     private ServerProcess() {}
 
-    /** Starts the node and blocks. SIGTERM and SIGINT stop it gracefully; a fatal error halts the JVM with status 1. */
-    public static void run(Path configFile, Function<ClusterConfig, NodeConfig> nodeSelector) throws IOException {
+    /**
+     * Starts the nodes, each with an equal share of the heap and the processors, and blocks. SIGTERM and SIGINT stop them gracefully; a fatal
+     * error of any halts the JVM with status 1.
+     */
+    public static void run(Path configFile, Function<ClusterConfig, List<NodeConfig>> nodeSelector) throws IOException {
         // Loading the classes of the logging backend takes as long as parsing the configuration.
         CompletableFuture<Void> logging = CompletableFuture.runAsync(
                 LoggerFactory::getILoggerFactory, task -> new Thread(task, "start-logging").start());
         ClusterConfig config = ConfigFile.load(configFile);
-        NodeConfig node = nodeSelector.apply(config);
-        FileSystemCheck.checkDataDirectory(config, node);
-        if (node.tls() != null) {
+        List<NodeConfig> nodes = nodeSelector.apply(config);
+        for (NodeConfig node : nodes) {
+            FileSystemCheck.checkDataDirectory(config, node);
+        }
+        if (nodes.stream().anyMatch(node -> node.tls() != null)) {
             NativeCryptography.install();
         }
         logging.join();
 
         Thread.setDefaultUncaughtExceptionHandler((thread, cause) -> haltProcess(cause));
-        ServerOptions options =
-                new ServerOptions(Runtime.getRuntime().maxMemory(), ServerProcess::haltProcess, reply -> true);
-        FencelogServer server = FencelogServer.start(config, node, options);
+        List<FencelogServer> servers = startServers(config, nodes);
         // Recovery has used every processor; from here on, latency matters more.
         int localNodeCount = (int) config.nodes().stream()
-                .filter(other ->
-                        other.advertised().host().equals(node.advertised().host()))
+                .filter(other -> other.advertised()
+                        .host()
+                        .equals(nodes.get(0).advertised().host()))
                 .count();
         ThreadAffinity affinity = ThreadAffinity.start(localNodeCount, ServerProcess::selectProcessors);
-        server.allowPollingWhile(affinity::isLoopConfined);
-        Thread heapPages = new Thread(() -> populateHeap(server), "heap-pages");
+        servers.forEach(server -> server.allowPollingWhile(affinity::isLoopConfined));
+        Thread heapPages = new Thread(() -> populateHeap(servers), "heap-pages");
         heapPages.setDaemon(true);
         heapPages.start();
         CompletableFuture<Void> stopped = new CompletableFuture<>();
         Runtime.getRuntime()
                 .addShutdownHook(new Thread(
                         () -> {
-                            CompletableFuture.runAsync(server::close, task -> new Thread(task, "stop").start())
+                            CompletableFuture.allOf(servers.stream()
+                                            .map(server -> CompletableFuture.runAsync(
+                                                    server::close, task -> new Thread(task, "stop").start()))
+                                            .toArray(CompletableFuture[]::new))
                                     .completeOnTimeout(null, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                                     .join();
                             stopped.complete(null);
@@ -66,10 +75,26 @@ public final class ServerProcess {
         stopped.join();
     }
 
+    /** Starts the nodes in parallel. A failure ends the process, and with it the others. */
+    private static List<FencelogServer> startServers(ClusterConfig config, List<NodeConfig> nodes) throws IOException {
+        Runtime runtime = Runtime.getRuntime();
+        ServerOptions options = new ServerOptions(
+                runtime.maxMemory() / nodes.size(),
+                Math.max(1, runtime.availableProcessors() / nodes.size()),
+                ServerProcess::haltProcess,
+                reply -> true);
+        return BackgroundThreads.awaitResult(Futures.collectResults(nodes.stream()
+                .map(node -> BackgroundThreads.runStep(
+                        () -> FencelogServer.start(config, node, options),
+                        task -> new Thread(task, "start-" + node.id()).start()))
+                .toList()));
+    }
+
     /** Takes up to a processor second per GiB, so it waits until no election or catch-up needs the processors. */
-    private static void populateHeap(FencelogServer server) {
+    private static void populateHeap(List<FencelogServer> servers) {
         try {
-            while (server.getService().getStatus().health() != Health.NORMAL) {
+            while (servers.stream()
+                    .anyMatch(server -> server.getService().getStatus().health() != Health.NORMAL)) {
                 TimeUnit.SECONDS.sleep(1);
             }
             HeapPages.populatePages(Runtime.getRuntime().totalMemory());

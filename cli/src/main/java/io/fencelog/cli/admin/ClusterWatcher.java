@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Evaluates conditions on the status of all nodes, and reports progress while it waits for one. */
 public final class ClusterWatcher {
@@ -34,8 +35,13 @@ public final class ClusterWatcher {
 
     /** Returns one reason for each shard that would have no healthy majority without the node. */
     public List<String> findStopBlockers(ClusterMetadata metadata, int nodeId) throws InterruptedException {
-        NodeInfo node = getNode(metadata, nodeId);
-        return probeCluster(metadata).findStopBlockers(node.id());
+        return findStopBlockers(metadata, List.of(getNode(metadata, nodeId)));
+    }
+
+    /** Returns one reason for each shard that would have no healthy majority without all of {@code nodes}. */
+    public List<String> findStopBlockers(ClusterMetadata metadata, List<NodeInfo> nodes) throws InterruptedException {
+        return probeCluster(metadata)
+                .findStopBlockers(nodes.stream().map(NodeInfo::id).collect(Collectors.toSet()));
     }
 
     /** Returns checks on statuses that also show the hung disks of idle nodes. It takes over a second. */

@@ -6,12 +6,14 @@ import io.fencelog.protocol.Setting;
 import io.fencelog.server.status.StatusReport;
 import java.io.IOException;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
-/** Restarts nodes one at a time, so that every shard keeps a healthy majority. */
+/** Restarts nodes or machines one at a time, so that every shard keeps a healthy majority. */
 public final class RollingRestart {
     private final ClusterWatcher watcher;
     private final Restarter restarter;
@@ -19,7 +21,7 @@ public final class RollingRestart {
     /** Controls the process of a node. */
     @FunctionalInterface
     public interface Restarter {
-        /** Stops the node gracefully, which transfers its leaders first, and starts it. It may be stopped already, and this may return before it has stopped. */
+        /** Stops the node gracefully, which transfers its leaders first, and starts it. It may be stopped already, and this may return before it has stopped. In a restart by machine, it does so for every node of that node's machine. */
         void restartNode(NodeInfo node) throws IOException, InterruptedException;
     }
 
@@ -31,32 +33,55 @@ public final class RollingRestart {
     /** Restarts the nodes whose ID is at least {@code firstNodeId}, and returns their IDs in the order of restart. */
     public List<Integer> restartNodes(ClusterMetadata metadata, int firstNodeId)
             throws IOException, InterruptedException {
+        return restartGroups(metadata, firstNodeId, node -> "node " + node.id());
+    }
+
+    /** Like {@link #restartNodes}, for all nodes of a machine at once. It skips the machines whose first node has a lower ID. */
+    public List<Integer> restartMachines(ClusterMetadata metadata, int firstNodeId)
+            throws IOException, InterruptedException {
+        return restartGroups(metadata, firstNodeId, node -> "machine " + node.resolveMachine());
+    }
+
+    private List<Integer> restartGroups(
+            ClusterMetadata metadata, int firstNodeId, Function<NodeInfo, String> getGroupName)
+            throws IOException, InterruptedException {
         Set<Integer> runningIds = watcher.fetchReports(metadata.nodes()).stream()
                 .map(StatusReport::node)
                 .collect(Collectors.toSet());
         // Stopped nodes come first: an interrupted run may have left one, and no other is safe to stop without it.
-        List<NodeInfo> nodes = metadata.nodes().stream()
-                .filter(node -> node.id() >= firstNodeId)
-                .sorted(Comparator.comparing(node -> runningIds.contains(node.id())))
+        List<List<NodeInfo>> groups = metadata.nodes().stream()
+                .collect(Collectors.groupingBy(getGroupName, LinkedHashMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .filter(nodes -> nodes.get(0).id() >= firstNodeId)
+                .sorted(Comparator.comparing(nodes -> nodes.stream().allMatch(node -> runningIds.contains(node.id()))))
                 .toList();
-        for (NodeInfo node : nodes) {
-            restartNode(node, metadata);
+        for (List<NodeInfo> nodes : groups) {
+            restartGroup(getGroupName.apply(nodes.get(0)), nodes, metadata);
         }
-        return nodes.stream().map(NodeInfo::id).toList();
+        return groups.stream().flatMap(List::stream).map(NodeInfo::id).toList();
     }
 
-    private void restartNode(NodeInfo node, ClusterMetadata metadata) throws IOException, InterruptedException {
-        int nodeId = node.id();
+    private void restartGroup(String name, List<NodeInfo> nodes, ClusterMetadata metadata)
+            throws IOException, InterruptedException {
         watcher.awaitCondition(
-                "node " + nodeId + " is safe to stop",
-                metadata,
-                unprobed -> watcher.findStopBlockers(metadata, nodeId));
-        watcher.reportProgress("restarting node " + nodeId);
+                name + " is safe to stop", metadata, unprobed -> watcher.findStopBlockers(metadata, nodes));
+        watcher.reportProgress("restarting " + name);
         long requestNanos = System.nanoTime();
-        restarter.restartNode(node);
+        restarter.restartNode(nodes.get(0));
         // Until it stops, the previous process satisfies both later conditions.
-        watcher.awaitCondition(
-                "node " + nodeId + " has restarted", metadata, checks -> findRestartBlockers(node, requestNanos));
+        for (NodeInfo node : nodes) {
+            watcher.awaitCondition(
+                    "node " + node.id() + " has restarted",
+                    metadata,
+                    checks -> findRestartBlockers(node, requestNanos));
+        }
+        for (NodeInfo node : nodes) {
+            awaitRecovery(node.id(), metadata);
+        }
+    }
+
+    private void awaitRecovery(int nodeId, ClusterMetadata metadata) throws InterruptedException {
         watcher.awaitCondition(
                 "node " + nodeId + " has recovered", metadata, checks -> checks.findJoinBlockers(nodeId, metadata));
         if (metadata.getSetting(Setting.LEADER_BALANCING) != 0) {
