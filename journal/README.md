@@ -63,6 +63,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Credits as messages, and an exact audit](ledger-credits.md)
 - [Posting cross-shard credits](ledger-relay.md)
 - [The ledger's machine version 2](ledger-version-2.md)
+- [Holds and their expiry](ledger-holds.md)
 
 ## Backup, and recovery from a lost majority
 
@@ -121,6 +122,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Capacity and overload](capacity.md)
 - [The cost of a transfer with many clients](call-cost.md)
 - [The cost of idempotency keys and TLS under load](keyed-load.md)
+- [Two filters per replica instead of one per run](key-filters.md)
 - [The slowest commits at peak](tail-latency.md)
 - [Reads, Resolves, subscribers and HTTP beside peak writes](other-paths.md)
 - [Scale](scale.md)
