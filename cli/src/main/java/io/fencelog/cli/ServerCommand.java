@@ -1,5 +1,6 @@
 package io.fencelog.cli;
 
+import io.fencelog.s3.StoreLocations;
 import io.fencelog.server.ServerProcess;
 import io.fencelog.server.config.ClusterConfig;
 import io.fencelog.server.config.NodeConfig;
@@ -43,7 +44,7 @@ final class ServerCommand implements Callable<Integer> {
         if (dataDirectory != null && nodeId == null) {
             throw new UsageException("--data requires --node");
         }
-        ServerProcess.run(configFile, this::selectNodes);
+        ServerProcess.run(configFile, this::selectNodes, StoreLocations::openStore);
         return ExitCodes.SUCCESS;
     }
 

@@ -9,6 +9,7 @@ import io.fencelog.server.config.ClusterConfig;
 import io.fencelog.server.config.ConfigFile;
 import io.fencelog.server.config.NodeConfig;
 import io.fencelog.server.security.NativeCryptography;
+import io.fencelog.storage.objects.StoreOpener;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -32,7 +33,8 @@ public final class ServerProcess {
      * Starts the nodes, each with an equal share of the heap and the processors, and blocks. SIGTERM and SIGINT stop them gracefully; a fatal
      * error of any halts the JVM with status 1.
      */
-    public static void run(Path configFile, Function<ClusterConfig, List<NodeConfig>> nodeSelector) throws IOException {
+    public static void run(Path configFile, Function<ClusterConfig, List<NodeConfig>> nodeSelector, StoreOpener stores)
+            throws IOException {
         // Loading the classes of the logging backend takes as long as parsing the configuration.
         CompletableFuture<Void> logging = CompletableFuture.runAsync(
                 LoggerFactory::getILoggerFactory, task -> new Thread(task, "start-logging").start());
@@ -47,7 +49,7 @@ public final class ServerProcess {
         logging.join();
 
         Thread.setDefaultUncaughtExceptionHandler((thread, cause) -> haltProcess(cause));
-        List<FencelogServer> servers = startServers(config, nodes);
+        List<FencelogServer> servers = startServers(config, nodes, stores);
         // Recovery has used every processor; from here on, latency matters more.
         int localNodeCount = (int) config.nodes().stream()
                 .filter(other -> other.advertised()
@@ -76,13 +78,15 @@ public final class ServerProcess {
     }
 
     /** Starts the nodes in parallel. A failure ends the process, and with it the others. */
-    private static List<FencelogServer> startServers(ClusterConfig config, List<NodeConfig> nodes) throws IOException {
+    private static List<FencelogServer> startServers(ClusterConfig config, List<NodeConfig> nodes, StoreOpener stores)
+            throws IOException {
         Runtime runtime = Runtime.getRuntime();
         ServerOptions options = new ServerOptions(
                 runtime.maxMemory() / nodes.size(),
                 Math.max(1, runtime.availableProcessors() / nodes.size()),
                 ServerProcess::haltProcess,
-                reply -> true);
+                reply -> true,
+                stores);
         return BackgroundThreads.awaitResult(Futures.collectResults(nodes.stream()
                 .map(node -> BackgroundThreads.runStep(
                         () -> FencelogServer.start(config, node, options),
