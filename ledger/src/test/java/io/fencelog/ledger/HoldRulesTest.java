@@ -171,7 +171,7 @@ class HoldRulesTest {
                             .isPosted())
                     .isEqualTo(deadlinesByAmount.remove(voidedAmount) != null);
             ledger.advanceTime(1);
-            long nowMillis = step + 1;
+            long nowMillis = step + 1L;
             deadlinesByAmount.values().removeIf(deadlineMillis -> deadlineMillis <= nowMillis);
             if (step % 1000 == 0) {
                 long stateHash = ledger.getMachine(0).getStateHash();
