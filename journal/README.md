@@ -19,6 +19,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Bundles and the log cache](bundles.md)
 - [Followers apply off the commit path](follower-apply.md)
 - [Confirmation with fewer hops and rows](cheap-confirmation.md)
+- [Followers learn of a commit from each other](delegated-commit.md)
 - [The longest wait when a node fails](failover.md)
 - [One health value](health.md)
 - [Slow, cold and silent nodes](slow-nodes.md)
@@ -63,12 +64,14 @@ Each entry records one design decision: the problem, the options with their numb
 - [Credits as messages, and an exact audit](ledger-credits.md)
 - [Posting cross-shard credits](ledger-relay.md)
 - [The ledger's machine version 2](ledger-version-2.md)
+- [Holds and their expiry](ledger-holds.md)
 
 ## Backup, and recovery from a lost majority
 
 - [Backup and restore](backup.md)
 - [Verifying that a backup restores, and is whole](backup-verification.md)
 - [A continuous archive in an object store](continuous-archive.md)
+- [Reading trimmed records from the archive](archived-reads.md)
 - [Generations](generations.md)
 - [What a generation keeps](kept-prefix.md)
 - [Uncommitted tails of a lost history](forked-tails.md)
@@ -79,6 +82,7 @@ Each entry records one design decision: the problem, the options with their numb
 
 ## Threads, scheduling and overload
 
+- [A machine runs several nodes](machines.md)
 - [One event loop per node](one-event-loop.md)
 - [Sockets on the event loop](server-event-loop.md)
 - [More threads for one node](threads.md)
@@ -99,6 +103,7 @@ Each entry records one design decision: the problem, the options with their numb
 
 - [Client batching and the in-flight window](client-batching.md)
 - [The client's backlog](client-backlog.md)
+- [The client refuses an overload](client-overload.md)
 - [Threads for the client's callbacks](client-callbacks.md)
 - [Client failover](client-failover.md)
 - [Wire codec](wire-codec.md)

@@ -1,5 +1,7 @@
 package io.fencelog.cli;
 
+import io.fencelog.api.Limits;
+import io.fencelog.api.LogRecord;
 import io.fencelog.client.FencelogTransport;
 import io.fencelog.ledger.AccountState;
 import io.fencelog.ledger.CreditDecision;
@@ -7,12 +9,16 @@ import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.ledger.LedgerStatus;
 import io.fencelog.ledger.Leg;
 import io.fencelog.ledger.client.AuditReport;
+import io.fencelog.ledger.client.KeyedLedgerClient;
 import io.fencelog.ledger.client.LedgerAudit;
 import io.fencelog.ledger.client.LedgerClient;
 import io.fencelog.server.http.AccountJson;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +28,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.node.ObjectNode;
 
-@Command(name = "ledger", description = "Moves money and reads balances. Amounts are positive integers in minor units.")
+@Command(
+        name = "ledger",
+        description = "Moves money and reads balances. Amounts are positive integers in minor units.",
+        subcommands = LedgerReplayCommand.class)
 final class LedgerCommand {
     private static final String LEGS_LABEL = "CREDIT_ACCOUNT AMOUNT...";
     private static final String LEGS_DESCRIPTION =
@@ -66,13 +75,69 @@ final class LedgerCommand {
                     Long debitAccount,
             @Parameters(
                             index = "1..*",
-                            arity = "2..*",
+                            arity = "1..*",
                             paramLabel = LEGS_LABEL,
                             hideParamSyntax = true,
                             description = LEGS_DESCRIPTION)
                     List<Long> legs)
             throws IOException {
         return posting.post(currency -> LedgerOperation.createTransfer(debitAccount, parseLegs(legs), currency));
+    }
+
+    @Command(
+            name = "hold",
+            description =
+                    "Reserves money until a capture, a void or its timeout. Needs --idempotency-key, which names the hold.",
+            footer = "Example: fencelog ledger hold 1001 1200 --expires-in 7d --idempotency-key auth-17")
+    int placeHold(
+            @Mixin PostingOptions posting,
+            @Option(
+                            names = "--expires-in",
+                            required = true,
+                            paramLabel = "DURATION",
+                            description = "The timeout of the hold.")
+                    Duration timeout,
+            @Parameters(paramLabel = "ACCOUNT", description = "An account number.") Long account,
+            @Parameters(paramLabel = "AMOUNT", description = "A positive integer, in minor units.") Long amount)
+            throws IOException {
+        if (!posting.clientId.hasIdempotencyKey()) {
+            throw new UsageException("a hold needs --idempotency-key, which names it");
+        }
+        return posting.post(currency ->
+                new LedgerOperation.Hold(account, amount, TimeUnit.MILLISECONDS.convert(timeout), currency));
+    }
+
+    @Command(
+            name = "capture",
+            description = "Pays from a hold, ends it and releases the rest. Returns once the payees have the money.",
+            footer = "Example: fencelog ledger capture 1001 auth-17 1002 990 9 30")
+    int captureHold(
+            @Mixin PostingOptions posting,
+            @Parameters(index = "0", paramLabel = "DEBIT_ACCOUNT", description = "The account of the hold.")
+                    Long debitAccount,
+            @Parameters(index = "1", paramLabel = "HOLD_KEY", description = "The idempotency key of the hold.")
+                    String holdKey,
+            @Parameters(
+                            index = "2..*",
+                            arity = "1..*",
+                            paramLabel = LEGS_LABEL,
+                            hideParamSyntax = true,
+                            description = LEGS_DESCRIPTION)
+                    List<Long> legs)
+            throws IOException {
+        return posting.post(currency -> new LedgerOperation.Capture(debitAccount, holdKey, parseLegs(legs), currency));
+    }
+
+    @Command(
+            name = "void",
+            description = "Ends a hold and releases its amount. A hold that has not arrived never commits.",
+            footer = "Example: fencelog ledger void 1001 auth-17")
+    int voidHold(
+            @Mixin PostingOptions posting,
+            @Parameters(paramLabel = "ACCOUNT", description = "The account of the hold.") Long account,
+            @Parameters(paramLabel = "HOLD_KEY", description = "The idempotency key of the hold.") String holdKey)
+            throws IOException {
+        return posting.post(currency -> new LedgerOperation.VoidHold(account, holdKey, currency));
     }
 
     @Command(
@@ -126,6 +191,30 @@ final class LedgerCommand {
                 json.propertyStream()
                         .map(field -> field.getKey() + "=" + field.getValue().asString())
                         .collect(Collectors.joining(" ")));
+    }
+
+    @Command(
+            name = "posting",
+            description =
+                    "Prints the record of an idempotency key, as `read` does. A key without a record exits with 1.",
+            footer = "Example: fencelog ledger posting 1001 payment-17")
+    int printPosting(
+            @Mixin ClusterOptions cluster,
+            @Mixin Output output,
+            @Parameters(paramLabel = "ACCOUNT", description = "Its debited or funded account.") Long account,
+            @Parameters(paramLabel = "IDEMPOTENCY_KEY", description = "The key that it was sent with.") String key)
+            throws IOException {
+        UsageException.checkMinimum("account", account, 0);
+        UsageException.checkArguments(() -> Limits.checkIdempotencyKey(key));
+        try (FencelogTransport transport = cluster.connectTransport()) {
+            Optional<LogRecord> record =
+                    new KeyedLedgerClient(transport).readPosting(key, account).join();
+            record.ifPresentOrElse(
+                    found -> new RecordFormat(transport).printRecords(output, List.of(found)),
+                    () -> Output.printProgress(
+                            "the key has no record, which is not a verdict; see `fencelog keys lookup`"));
+            return ExitCodes.of(record.isPresent());
+        }
     }
 
     @Command(

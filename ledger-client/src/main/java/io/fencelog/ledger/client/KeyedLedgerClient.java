@@ -1,14 +1,19 @@
 package io.fencelog.ledger.client;
 
+import io.fencelog.api.Committed;
+import io.fencelog.api.LogRecord;
 import io.fencelog.client.LogOperations;
 import io.fencelog.ledger.AccountState;
 import io.fencelog.ledger.Accounts;
 import io.fencelog.ledger.LedgerOperation;
+import io.fencelog.ledger.LedgerResult;
 import io.fencelog.ledger.Leg;
 import io.fencelog.protocol.KeyScope;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,6 +104,26 @@ public final class KeyedLedgerClient {
                 .thenCompose(outcome -> Postings.awaitCreditIfPosted(log, outcome));
     }
 
+    /** Reserves {@code amount} until a capture, a void or the timeout. {@code idempotencyKey} is their {@code holdKey}. */
+    public CompletableFuture<LedgerOutcome> placeHold(
+            String idempotencyKey, long account, long amount, Duration timeout, @Nullable String currency) {
+        return post(
+                idempotencyKey,
+                new LedgerOperation.Hold(account, amount, TimeUnit.MILLISECONDS.convert(timeout), currency),
+                NO_MEMO);
+    }
+
+    /** See {@link LedgerOperation.Capture}. Pass a {@code Posted} outcome to {@link #postCredit} to wait for the payees. */
+    public CompletableFuture<LedgerOutcome> captureHold(
+            String idempotencyKey, long debitAccount, String holdKey, List<Leg> legs, @Nullable String currency) {
+        return post(idempotencyKey, new LedgerOperation.Capture(debitAccount, holdKey, legs, currency), NO_MEMO);
+    }
+
+    /** Ends a hold in any currency. After {@code Posted} or {@code HOLD_NOT_FOUND}, that hold is not open, and never will be. */
+    public CompletableFuture<LedgerOutcome> voidHold(String idempotencyKey, long account, String holdKey) {
+        return post(idempotencyKey, new LedgerOperation.VoidHold(account, holdKey, null), NO_MEMO);
+    }
+
     /** Posts any operation. A repetition must have the same {@code operation} and {@code memo}. */
     public CompletableFuture<LedgerOutcome> post(String idempotencyKey, LedgerOperation operation, byte[] memo) {
         byte[] payload = operation.encode(memo);
@@ -129,5 +154,20 @@ public final class KeyedLedgerClient {
                 .thenCompose(found -> found.map(verdict ->
                                 Postings.readOutcome(log, verdict, key).thenApply(Optional::of))
                         .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty())));
+    }
+
+    /**
+     * Reads the record of a committed operation, whose payload and result {@link LedgerOperation#decode} and {@link LedgerResult#decode}
+     * accept. It completes with nothing if the key has no verdict or the verdict never, and fails with {@code OFFSET_TRIMMED} after a trim.
+     */
+    public CompletableFuture<Optional<LogRecord>> readPosting(String idempotencyKey, long account) {
+        return new PaymentKey(account, idempotencyKey)
+                .toScope(KeyScope.ANY_PAYMENT)
+                .annotateFailure(log.lookUp(Accounts.getKey(account), idempotencyKey))
+                .thenCompose(verdict -> verdict.orElse(null) instanceof Committed committed
+                        ? new ClientLedgerCalls(log.withoutSession())
+                                .readRecord(committed.requestId(), committed.offset())
+                                .thenApply(Optional::of)
+                        : CompletableFuture.completedFuture(Optional.empty()));
     }
 }

@@ -1,6 +1,7 @@
 package io.fencelog.server.config;
 
 import io.fencelog.protocol.transport.TlsFiles;
+import io.fencelog.storage.objects.StoreOpener;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.CharacterCodingException;
@@ -33,6 +34,9 @@ public final class ConfigFile {
             "replicas",
             "stateMachine",
             "stateMachineJar",
+            "archive",
+            "sourceArchives",
+            "s3PathStyle",
             "nodes",
             "tls",
             "insecure",
@@ -40,7 +44,17 @@ public final class ConfigFile {
             "limits",
             "tuning");
     private static final List<String> NODE_KEYS = List.of(
-            "id", "host", "clientPort", "httpPort", "peerPort", "probePort", "listen", "zone", "dataDirectory", "tls");
+            "id",
+            "host",
+            "clientPort",
+            "httpPort",
+            "peerPort",
+            "probePort",
+            "listen",
+            "zone",
+            "machine",
+            "dataDirectory",
+            "tls");
     private static final List<String> LISTEN_KEYS = List.of("host", "clientPort", "httpPort", "peerPort");
     private static final List<String> TLS_KEYS = List.of("ca", "certificate", "key", "crl");
     private static final Endpoints DEFAULT_ENDPOINTS = new Endpoints("127.0.0.1", 7410, 7411, 7412);
@@ -91,6 +105,7 @@ public final class ConfigFile {
                 root.getInt("replicas"),
                 root.getText("stateMachine"),
                 root.hasKey("stateMachineJar") ? readPath(root, "stateMachineJar") : null,
+                readArchive(root),
                 root.getSections("nodes", NODE_KEYS).stream()
                         .map(node -> node.construct(() -> readNode(node, sharedTls.orElse(null))))
                         .toList(),
@@ -98,6 +113,25 @@ public final class ConfigFile {
                 root.getBoolean("faultInjection"),
                 readNumbers(root, "limits", Limit.values(), Long::intValue),
                 readNumbers(root, "tuning", TuningKey.values(), Function.identity()));
+    }
+
+    private @Nullable ArchiveConfig readArchive(YamlSection root) {
+        if (!root.hasKey("archive")) {
+            if (root.hasKey("sourceArchives")) {
+                throw new IllegalArgumentException("sourceArchives requires archive");
+            }
+            return null;
+        }
+        return new ArchiveConfig(
+                resolveLocation("archive", root.getText("archive")),
+                root.getTexts("sourceArchives").stream()
+                        .map(text -> resolveLocation("sourceArchives", text))
+                        .toList(),
+                root.getBoolean("s3PathStyle"));
+    }
+
+    private String resolveLocation(String key, String text) {
+        return StoreOpener.isUrl(text) ? text : resolvePath(key, text).toString();
     }
 
     private NodeConfig readNode(YamlSection node, @Nullable TlsFiles sharedTls) {
@@ -109,6 +143,7 @@ public final class ConfigFile {
                         .map(listen -> readEndpoints(listen, advertised))
                         .orElse(advertised),
                 node.getText("zone", ""),
+                node.getText("machine", ""),
                 readPath(node, "dataDirectory"),
                 readTls(node).orElse(sharedTls),
                 node.getInt("probePort", 0));
@@ -130,7 +165,10 @@ public final class ConfigFile {
     }
 
     private Path readPath(YamlSection section, String key) {
-        String text = section.getText(key);
+        return resolvePath(key, section.getText(key));
+    }
+
+    private Path resolvePath(String key, String text) {
         if (text.isBlank() || text.startsWith("~")) {
             throw new IllegalArgumentException(
                     "%s=\"%s\" must be an absolute path or relative to this file".formatted(key, text));
@@ -162,6 +200,14 @@ public final class ConfigFile {
         if (config.stateMachineJar() != null) {
             root.put("stateMachineJar", formatPath(config.stateMachineJar()));
         }
+        ArchiveConfig archive = config.archive();
+        if (archive != null) {
+            root.put("archive", formatLocation(archive.location()));
+            root.put(
+                    "sourceArchives",
+                    archive.sourceLocations().stream().map(this::formatLocation).toList());
+            root.put("s3PathStyle", archive.usesS3PathStyle());
+        }
         root.put("insecure", config.insecure());
         root.put("faultInjection", config.faultInjection());
         root.put("limits", formatNumbers(config.limits()));
@@ -182,6 +228,9 @@ public final class ConfigFile {
         }
         if (!node.zone().isEmpty()) {
             section.put("zone", node.zone());
+        }
+        if (!node.machine().isEmpty()) {
+            section.put("machine", node.machine());
         }
         section.put("dataDirectory", formatPath(node.dataDirectory()));
         TlsFiles tls = node.tls();
@@ -208,6 +257,10 @@ public final class ConfigFile {
         section.put("httpPort", endpoints.httpPort());
         section.put("peerPort", endpoints.peerPort());
         return section;
+    }
+
+    private String formatLocation(String location) {
+        return StoreOpener.isUrl(location) ? location : formatPath(Path.of(location));
     }
 
     private String formatPath(Path path) {
