@@ -3,8 +3,79 @@
 ## Problem
 
 0.5.0 tested a random key against one Bloom filter per run. The filters took 2.5 bytes per key on the heap, so the default heap held those of 51 million keys. Each further run then
-cost every new key a page read, on the one reader of its shard. The group tables grew on the heap without a limit.
+cost every new key a page read, on the one reader of its shard. The group tables grew on the heap without a limit, by 6.5 bytes per 1,000 keys.
 
-## Decision
+## The limit
 
-One filter outside the heap covers the recent runs of a replica, and one file the older ones. Both derive from the runs, whose format is unchanged.
+With *m* bits of memory per key, no filter passes fewer than 2^-*m* of the absent keys. The default budget is 2.2 bits at 500 million keys and 0.22 at 5 billion, so at least 22% and 86% of new keys
+need a read: **one read per key** is the limit that matters. For one read to suffice, all evidence about a key must be on one page, so that structure is rewritten whenever memory fills.
+Each new key then costs *bytes per key of the structure* × *stored keys* / *keys that fit in memory*, and the least structure is a filter. The entries themselves need not move.
+
+## Layouts
+
+| layout | page reads per new key | written for one read, calculated for 500 million keys and the default budget |
+| --- | --- | --- |
+| A. 0.5.0: a filter per run | one per run whose filter is not in memory | |
+| B. [Leveled](../experiments/leveled-key-runs.patch): all runs of a shard are merged into one when memory fills | 1 | 58 B × 500 / 51 = 570 B per key |
+| C. **Kept:** the runs stay as they are, with one filter in memory and one on disk | 1 | 2.3 B × 500 / 87 = 13 B per key |
+| D. Not built: as C, with a fingerprint and a run number per key in place of the Bloom filter | 1, and 4 for a stored key | about twice C, and twice its page cache |
+
+A, B and C were measured on three processors of a busy machine, once each, with 50 million keys and a tenth of the default budget. The figures are of the second step, which is 120 s long:
+
+```sh
+benchmarks/keys/aged /data/aged create 1250000 random --nodes 1
+benchmarks/keys/aged /data/aged measure 15 32 idle random,warm,50000,100 random,warm,50000,120 stored,warm,10000,3     # 7 readers for A and B
+```
+
+| per key, at 50,000/s | A | B | C |
+| --- | --- | --- | --- |
+| page reads | 3.60 | 1.02 | 1.07 |
+| bytes written, flushes and merges included | 228 | 670 | 260 |
+| bytes read in the background | 181 | 928 | 378 |
+| page reads for a stored key, with 52 to 60 runs per shard | 5.2 | 3.0 | 27 |
+
+B's writes grow with the whole index, and its one filter is spread over the run's groups. C changes no run, chunk or backup, and its files can be deleted at any time.
+
+## How C works
+
+- A key's block in both filters is its digest, scaled to their size. Runs are sorted by that digest, so a spill is one pass that copies the old disk filter and adds the recent runs.
+  A filter that would exceed its capacity is built again from all runs, 1.3 to 1.7 times as large. That also drops the keys that have expired.
+- A flush adds its keys to the memory filter on the snapshot writer, so the event loop pays nothing for them. Followers keep both filters, so a new leader is fast at once.
+- **Coverage is a list of runs, not a range of ordinals.** A range was the first idea. But a recovery gives the same ordinals to other keys, a fetch fills a range below the filters,
+  and a damaged run returns: each would have made a settled key absent. A run that the list does not name is searched, and then added.
+- The heap has 256 rows of each group table, and up to 1,024 of a run above 8 GiB. The rest is read with the run.
+- Lookups go to the readers in batches of up to 64. One reader takes a batch, and wakes others only while reads take as long as a device's.
+
+## Measurements
+
+MEASUREMENTS
+
+## What stands in the way
+
+- **A stored key costs more than before**: a filter page for each newer run, and a table page for each large one. That grows with the logarithm of the keys, and is not constant. So does a false positive.
+  Retries are nearly always of the newest runs. Layout D would bound it.
+- **A spill rewrites the whole disk filter.** With at least one byte of `keyMemoryBytes` per 32 keys, that is at most 130 bytes per new key. With less, it grows in proportion; once spills fall behind,
+  the memory filters overfill, and lookups search the recent runs. A second disk filter would trade that for a second read.
+- A shard with a disk filter passes every random key to a reader, which adds an iteration of the event loop to its latency. `preadv2` with `RWF_NOWAIT` on the loop would avoid that for cached pages, and is untried.
+- One merge runs at a time, so small ones wait for a large one. A flush has only about 12,000 keys; larger memory tables would save one rewrite of each key.
+- The event loop still allocates the ID, the callback and a search per lookup. The cache misses of the memory filter could overlap in a batch, which is untried.
+
+## Wrong guesses
+
+- The first comparison of an aged node with an empty one showed no difference, for 0.5.0 too. The tool's snapshot preceded the entry that raises the replicated format, so it had no key count, and
+  the node had deleted every run. `aged load` now prints the size of the runs.
+- The first cold runs showed 0.13 device reads per key. The eviction had not finished its first pass over the files.
+- With one growth factor, all shards outgrew their disk filters in the same spill. A run that was merged from both filters also counted twice, which made that happen early.
+- A seeded bug that skips the copy of the old disk filter survives the simulator's scenario, probably because its small runs all merge, so that each spill reads every key. `KeyFilterTest` finds it.
+
+## The stored entry of a key that expires by `createdAtMillis`
+
+This is designed, and not built. It needs no other change of the run format.
+
+- Bit 14 of an entry's `tailLength` is free. It announces 12 bytes at the start of the tail: int48 `createdAtMillis`, and int48 `expiryMillis`, which is the later of that time and the record's log time,
+  or 0 for a key that never expires. Neither is part of the ID, so such an entry sorts and filters as a random key does.
+- An entry with an `expiryMillis` below the horizon counts as absent, and **does not end the search**. The writer drops it, as it drops an expired UUIDv7.
+- The key can then be in the log twice. Flushes and merges already keep the highest ordinal, and lookups go from the newest run to the oldest.
+- Such entries are not sorted by time, so the footer gains optional quantiles of `expiryMillis`, from which a merge estimates the expired share.
+- A run's `horizonMillis` may exceed the state's after a restore. So an absent key gets `KEY_EXPIRED` if its time is below either one, and the lookup must take that time.
+- The disk filter keeps expired keys until it is built again, which a constant rate causes about twice per retention.
