@@ -48,7 +48,35 @@ B's writes grow with the whole index, and its one filter is spread over the run'
 
 ## Measurements
 
-MEASUREMENTS
+The index by itself, with `aged measure`: 200 million keys and 60 MiB, which is the ratio of 500 million keys and the default budget. Each figure is one closed-loop run on three processors of a
+busy machine. *Cold* evicts every file above 4 MiB from the page cache each 100 ms.
+
+| | 0.5.0 | C |
+| --- | --- | --- |
+| page reads per new key | 2.80 | 1.003 |
+| device reads per new key, cold | 2.69 | 0.95 |
+| absent keys per second, warm; the event loop's time for each | 232,000; 2.8 µs | 1,082,000; 0.12 µs |
+| absent keys per second, cold | 13,000 | 96,000; with 7 readers 38,000, and with one 10,500 |
+| new keys looked up and added per second, warm | 143,000 | 414,000 |
+| page reads and device reads per stored key, cold | 4.0 and 3.8 | 11.3 and 5.6 |
+| heap of the idle process | 64 MB | 11 MB |
+
+The rows for 7 readers and for one separate the gain of the filter from that of the parallel reads. Memory tables that grow by chunks, not by copies, cut the loop's allocation from 395 to 215 bytes per new key,
+the benchmark's own ID and callback included. Time-ordered keys read no page, and were looked up and added at 685,000/s.
+
+With the default budget, the index took **170,000 new keys per second for ten minutes**, from 200 to 302 million. Per key and minute, it read 1.001 to 1.035 pages, wrote 201 to 389 bytes, and used 0.9 to 2.0 µs of
+the snapshot writer and 4.3 to 5.5 µs of the readers. The p99 of a lookup was 4 to 9 ms, and 344 ms in the first minute, whose cause is unknown. The heap ended at 32 MB. No commit ran beside it.
+
+An index of 0.5.0 opened in 0.15 s, and had its filters after 20 to 29 s. Until then it answered about 50,000 lookups per second, with 10 to 12 page reads each.
+
+One node with that index and budget, in the closed loop of `aged load`, alternating with a new node. Client and node shared three processors of an overloaded machine, and each run had 700,000 keys
+after as many for warm-up. The aged node stored 65,000, 51,000 and 62,000 keys per second, and the new one 65,000, 78,000 and 68,000: **90% by the medians, and 66% in the worst pair**.
+**The goal of 90% with 500 million keys is not shown**, and neither is the commit latency of an aged cluster. Both need an idle machine:
+
+```sh
+benchmarks/keys/aged /data/aged create 12500000 random --nodes 1 --heap 1200     # about 100 s; 0 keys per shard for the new node
+benchmarks/keys/aged /data/aged load 2500000 random                              # repeat until all 40 diskfilter_ files exist
+```
 
 ## What stands in the way
 
