@@ -90,7 +90,7 @@
       <field name="nodeId" id="4" type="int32"/>
     </group>
   </sbe:message>
-  <sbe:message name="Heartbeat" id="7" description="Followed by Leaders">
+  <sbe:message name="Heartbeat" id="7" description="Followed by Leaders and LoadReport">
     <field name="diskPosition" id="2" type="int64"/>
     <field name="observedDiskPosition" id="3" type="int64"/>
     <field name="metadataVersion" id="4" type="int64"/>
@@ -104,6 +104,16 @@
     <field name="echoMicros" id="24" type="optionalSequence"/>
     <field name="delayMicros" id="25" type="optionalSize"/>
     <field name="lossCount" id="26" type="optionalSize"/>
+  </sbe:message>
+  <sbe:message name="LoadReport" id="84">
+    <field name="queueWaitMicros" id="1" type="int32"/>
+    <field name="serviceDelayMicros" id="2" type="int32"/>
+    <field name="loopDelayMicros" id="7" type="int32"/>
+    <field name="requestedShard" id="3" type="int32"/>
+    <group name="rates" id="4">
+      <field name="shard" id="5" type="int32"/>
+      <field name="bytesPerSecond" id="6" type="int64"/>
+    </group>
   </sbe:message>
   <sbe:message name="Readiness" id="40">
     <field name="ready" id="1" type="flag"/>

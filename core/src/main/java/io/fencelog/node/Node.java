@@ -1,5 +1,6 @@
 package io.fencelog.node;
 
+import io.fencelog.node.balance.BacklogBalancer;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.StateMachine;
 import io.fencelog.node.call.CallHandler;
@@ -25,7 +26,7 @@ import io.fencelog.node.flow.TimeSlice;
 import io.fencelog.node.generation.GenerationStarter;
 import io.fencelog.node.health.HealthMonitor;
 import io.fencelog.node.health.HeartbeatSender;
-import io.fencelog.node.health.LeaderPolicy;
+import io.fencelog.node.balance.LeaderPolicy;
 import io.fencelog.node.health.LoopMeter;
 import io.fencelog.node.health.SlownessDetector;
 import io.fencelog.node.maintenance.ShardMaintenance;
@@ -124,6 +125,7 @@ public final class Node {
     private final GrowthChecks growthChecks;
     private final MessageDelivery delivery;
     private final LeaderPolicy leaderPolicy;
+    private final BacklogBalancer backlogBalancer;
     private final HealthMonitor health;
     private final MembershipReconciler reconciler;
     private final HeartbeatSender heartbeats;
@@ -203,6 +205,7 @@ public final class Node {
                 seedMetadata.shardCount(),
                 admission::getMemoryUsage,
                 environment.storage()::getWalBacklogBytes);
+        backlogBalancer = new BacklogBalancer(context, callScheduler, peers, loop);
         callHandler = new CallHandler(context, callScheduler, router, shardCalls, generations::forceRecovery);
         growthChecks = new GrowthChecks(replicas, stateLimit, shardCalls);
         delivery = new MessageDelivery(new NodeDeliveryHost(context, peers, stateLimit, directory));
@@ -391,10 +394,12 @@ public final class Node {
         shardCalls.tick();
         delivery.tick();
         leaderPolicy.tick();
+        backlogBalancer.tick(health.getHealth(), heartbeats.getPeerIds());
         if (placementInterval.tryRestart(nowMillis)) {
             generations.tick();
             reconciler.reconcile();
             leaderPolicy.balance();
+            
             heartbeats.updatePeers();
             callScheduler.setRoundTripMillis(peers.getMeanRoundTripMillis());
             forwarder.expireCalls();
@@ -404,7 +409,7 @@ public final class Node {
         if (heartbeatInterval.tryRestart(nowMillis)) {
             stateLimit.update(heartbeats.getPeerIds());
             diskLimit.update(heartbeats.getPeerIds());
-            heartbeats.send(health.getHealth(), callHandler.getWaitingPeers());
+            heartbeats.send(health.getHealth(), backlogBalancer.getReport(), callHandler.getWaitingPeers());
         }
         if (maintenanceInterval.tryRestart(nowMillis)) {
             maintenance.run();

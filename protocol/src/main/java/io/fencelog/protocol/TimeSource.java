@@ -27,7 +27,7 @@ public interface TimeSource {
 
     long getWallMillis();
 
-    /** Returns the processor time that the calling thread has used. Simulated threads use none. */
+    /** Returns the processor time that the calling thread has used.  */
     default long getThreadCpuNanos() {
         return 0;
     }

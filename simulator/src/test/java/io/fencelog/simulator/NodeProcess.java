@@ -210,7 +210,7 @@ final class NodeProcess {
 
     /** The other threads have processors of their own, and their delays stand for their work. */
     private void chargeStep() {
-        machine.clock.chargeMicros(isInLoopIteration ? cluster.stepMicros : 0);
+        machine.chargeMicros(isInLoopIteration ? cluster.stepMicros : 0);
     }
 
     private boolean isScheduled() {
@@ -222,7 +222,7 @@ final class NodeProcess {
         for (Queue<Consumer<Node>> inputs : List.copyOf(clientInputs.values())) {
             int inputCount = 0;
             do {
-                machine.clock.chargeMicros(cluster.stepMicros / DECODED_CALLS_PER_STEP);
+                machine.chargeMicros(cluster.stepMicros / DECODED_CALLS_PER_STEP);
                 inputs.remove().accept(node);
             } while (!inputs.isEmpty() && (++inputCount % TimeSlice.INPUTS_PER_CHECK != 0 || !inputSlice.isOver()));
         }

@@ -122,6 +122,18 @@ record Profile(
         return copy(nodeCount, replicaCount, changed, storageOptions);
     }
 
+    Profile withMaxUncommittedBytes(long maxUncommittedBytes) {
+        Tuning changed = createTuning(
+                tuning.warmUpMillis(),
+                tuning.proposalIntervalMillis(),
+                maxUncommittedBytes,
+                tuning.maxWaitingCalls(),
+                tuning.maxInFlightBytes(),
+                tuning.chunkBytes(),
+                tuning.logCacheBytes());
+        return copy(nodeCount, replicaCount, changed, storageOptions);
+    }
+
     Profile withTimeouts(int failureTimeoutMillis, int quorumTimeoutMillis) {
         Tuning changed = new Tuning(
                 tuning.heartbeatMillis(),

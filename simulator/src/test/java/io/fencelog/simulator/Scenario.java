@@ -139,7 +139,7 @@ abstract class Scenario {
                                 StateGrowth.GROWING_RECORD.getMask(),
                                 sent.wallMillis(),
                                 sent.timing(),
-                                sent.leaders()));
+                                sent.leaders(), sent.load()));
         events.runFor(60);
         return interception;
     }

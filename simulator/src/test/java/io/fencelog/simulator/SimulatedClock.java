@@ -13,6 +13,7 @@ final class SimulatedClock implements TimeSource {
     private long wallOffsetMillis;
     private boolean shifted;
     private long busyUntilMicros;
+    private long chargedMicros;
 
     SimulatedClock(EventQueue events) {
         this.events = events;
@@ -25,6 +26,7 @@ final class SimulatedClock implements TimeSource {
     /** Advances the monotonic clock within an event. Simulated time catches up before the event loop runs again. */
     void chargeMicros(long micros) {
         busyUntilMicros = events.getNowMicros() + getBusyMicros() + micros;
+        chargedMicros += micros;
     }
 
     /** Returns how far the work so far has taken the event loop ahead of simulated time. */
@@ -49,6 +51,11 @@ final class SimulatedClock implements TimeSource {
     @Override
     public long getMonotonicNanos() {
         return (events.getNowMicros() + getBusyMicros() + monotonicOffsetMicros) * 1000;
+    }
+
+    @Override
+    public long getThreadCpuNanos() {
+        return chargedMicros * 1000;
     }
 
     @Override

@@ -36,6 +36,9 @@ final class SimulatedCluster {
     /** The processor time of one message or applied record in a node. */
     int stepMicros;
 
+    /** The processor time of a call in each node that replies to it, which is what a leader does beyond a follower. */
+    int replyMicros;
+
     /** The processor time of one call or reply in a client. */
     int clientStepMicros;
 
@@ -55,7 +58,7 @@ final class SimulatedCluster {
         this.foundingRelease = foundingRelease;
         installedRelease = foundingRelease;
         this.context = context;
-        network = new SimulatedNetwork(context);
+        network = new SimulatedNetwork(context, this::chargeReply);
         replicaChecker = new ReplicaChecker(this::getLog, context.coverage());
         ClusterMetadata metadata = createInitialMetadata(context.profile());
         initialMetadata = foundingRelease != Release.PREVIOUS ? ClusterIdentity.toFoundingMetadata(metadata) : metadata;
@@ -166,6 +169,12 @@ final class SimulatedCluster {
                                 && replica.hasAllKeys())
                 && node.getProcess().getNode().getStatus().metadata().version()
                         == getMetadata().version();
+    }
+
+    private void chargeReply(Packet packet) {
+        if (replyMicros > 0 && packet.message() instanceof Message.CallReply) {
+            getNode(packet.senderId()).chargeMicros(replyMicros);
+        }
     }
 
     private static ClusterMetadata createInitialMetadata(Profile profile) {

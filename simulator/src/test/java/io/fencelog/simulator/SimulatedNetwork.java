@@ -24,6 +24,7 @@ final class SimulatedNetwork {
     private static final long DROPPED = -1;
 
     private final SimulationContext context;
+    private final Consumer<Packet> sendListener;
     private final Long2ObjectHashMap<Channel> channels = new Long2ObjectHashMap<>();
     private final Long2ObjectHashMap<SimulatedClock> senderClocks = new Long2ObjectHashMap<>();
     private final List<Rule> rules = new ArrayList<>();
@@ -44,8 +45,9 @@ final class SimulatedNetwork {
         int inFlightCount;
     }
 
-    SimulatedNetwork(SimulationContext context) {
-        this.context = context;
+    SimulatedNetwork(SimulationContext context, Consumer<Packet> sendListener) {
+ this.context = context;
+ this.sendListener = sendListener;
     }
 
     int allocateClientId() {
@@ -59,6 +61,7 @@ final class SimulatedNetwork {
 
     /** Runs {@code delivery} when {@code packet} arrives. */
     void transmit(Packet packet, Runnable delivery) {
+        sendListener.accept(packet);
         scheduleDelivery(packet, applyRules(packet, delivery), delivery);
     }
 

@@ -30,6 +30,9 @@ final class SimulatedNode {
     /** Applies {@link DivergentMachine#invertOddTransfers} to each new state machine, and so to its replay. */
     boolean invertsTransfers;
 
+    /** How many times longer than assumed the work of the event loop takes on this machine. */
+    int slowdownFactor = 1;
+
     /** How a process ends. */
     enum CrashMode {
         /** The operating system closes its connections and keeps its unsynced writes in the page cache. */
@@ -44,6 +47,10 @@ final class SimulatedNode {
         this.cluster = cluster;
         disk = new SimulatedDisk(context.coverage(), this::runRemoval);
         clock = new SimulatedClock(context.events());
+    }
+
+    void chargeMicros(long micros) {
+        clock.chargeMicros(micros * slowdownFactor);
     }
 
     /** Returns the running process, or null. */

@@ -45,6 +45,7 @@ final class CallQueue {
     }
 
     void addCall(QueuedCall call) {
+        call.arrivalNanos = scheduler.time.getMonotonicNanos();
         unansweredBytes += call.costBytes;
         classScheduler.onCallQueued(call);
         Queue<QueuedCall> calls = callsBySlot.computeIfAbsent(call.slot, unused -> new ArrayDeque<>(2));
@@ -75,6 +76,7 @@ final class CallQueue {
                 turns.add(calls);
             }
             call.startMillis = nowMillis;
+            call.startNanos = scheduler.time.getMonotonicNanos();
             classScheduler.onCallDequeued(call);
             if (isExpired) {
                 finishCall(call, EXPIRY);
@@ -91,6 +93,9 @@ final class CallQueue {
         classScheduler.onCallFinished(call);
         if (!(reply instanceof Reply.Failure)) {
             classScheduler.budget.recordAnswer(call.costBytes, scheduler.clockMillis.getAsLong() - call.startMillis);
+            if (classScheduler.callClass == CallClass.APPEND) {
+                scheduler.recordAppend(call);
+            }
         }
         unansweredBytes -= call.costBytes;
         grantWindow();

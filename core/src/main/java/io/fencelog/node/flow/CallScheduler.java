@@ -1,5 +1,7 @@
 package io.fencelog.node.flow;
 
+import org.agrona.collections.Int2ObjectHashMap;
+import java.util.Map;
 import io.fencelog.protocol.CallClass;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.TimeSource;
@@ -28,6 +30,7 @@ public final class CallScheduler {
     private final ClassScheduler appends;
     private final ClassScheduler reads;
     private final ClassScheduler polls;
+    private Int2ObjectHashMap<AppendTotals> appendTotalsByShard = new Int2ObjectHashMap<>();
 
     /**
      * @param clockMillis the clock of the node's timeouts
@@ -107,6 +110,21 @@ public final class CallScheduler {
     /** Returns the status of each class that has a budget. */
     public List<FlowStatus> getStatus() {
         return List.of(fences.getStatus(), appends.getStatus(), reads.getStatus());
+    }
+
+    /** Returns the totals of the appends that have succeeded since the last call, by shard. */
+    public Map<Integer, AppendTotals> takeAppendTotals() {
+        Map<Integer, AppendTotals> totalsByShard = appendTotalsByShard;
+        appendTotalsByShard = new Int2ObjectHashMap<>();
+        return totalsByShard;
+    }
+
+    void recordAppend(QueuedCall call) {
+        // A forwarded call costs nothing in the budget, but loads its leader all the same.
+        int costBytes = call.costBytes > 0 ? call.costBytes : CallClass.getCost(call.message.request());
+        appendTotalsByShard
+                .computeIfAbsent(call.slot, unused -> new AppendTotals())
+                .addCall(costBytes, call.startNanos - call.arrivalNanos, time.getMonotonicNanos() - call.startNanos);
     }
 
     ClassScheduler getClassScheduler(CallClass callClass) {

@@ -163,7 +163,7 @@ final class ClassScheduler {
 
     void onCallDequeued(QueuedCall call) {
         queuedBytes -= call.costBytes;
-        maxWaitMillis = Math.max(maxWaitMillis, call.startMillis - call.arrivalMillis);
+        maxWaitMillis = Math.max(maxWaitMillis, (call.startNanos - call.arrivalNanos) / 1_000_000);
         call.usesBudget = usedBudgetBytes < budget.getLimitBytes();
         addStartedBytes(call, call.costBytes);
     }

@@ -21,6 +21,10 @@ final class QueuedCall implements Consumer<Reply> {
     /** When this call left its queue. */
     long startMillis;
 
+    // The loop's clock skips long iterations, which are the very delays that a slow node must measure.
+    long arrivalNanos;
+    long startNanos;
+
     QueuedCall(CallQueue queue, Message.Call message, int slot, int costBytes, long arrivalIndex, long arrivalMillis) {
         this.queue = queue;
         this.message = message;

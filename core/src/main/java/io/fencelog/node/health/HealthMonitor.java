@@ -93,11 +93,11 @@ public final class HealthMonitor {
         return clock.getNowMillis() - majorityMillis;
     }
 
-    boolean shouldMoveLeaders() {
+    public boolean shouldMoveLeaders() {
         return !health.isReliable() && (stopping || diskProblem != null || !slowness.isAwaitingReports());
     }
 
-    boolean isSlowerThanPeers() {
+    public boolean isSlowerThanPeers() {
         return slowness.isConfirmed();
     }
 

@@ -1,5 +1,6 @@
 package io.fencelog.node.health;
 
+import io.fencelog.protocol.LoadReport;
 import io.fencelog.node.core.MetadataStore;
 import io.fencelog.node.core.NodeContext;
 import io.fencelog.node.core.ReplicaSet;
@@ -74,7 +75,7 @@ public final class HeartbeatSender {
         return peerIds;
     }
 
-    public void send(Health health, Set<Integer> additionalPeerIds) {
+    public void send(Health health, LoadReport load, Set<Integer> additionalPeerIds) {
         List<ShardLeader> leaders = new ArrayList<>();
         for (Replica replica : replicas.getAll()) {
             // A leader that sends but does not receive would otherwise keep its followers until the quorum timeout.
@@ -97,7 +98,7 @@ public final class HeartbeatSender {
                             stateLimit.getOwnRefusalMask() | diskLimit.getOwnRefusalMask(),
                             time.getWallMillis(),
                             slowness.createTiming(peerId),
-                            leaders));
+                            leaders, load));
         }
     }
 }

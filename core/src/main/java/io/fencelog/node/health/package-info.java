@@ -1,4 +1,4 @@
-/** Measures the health of a node, announces it in heartbeats, and decides from it which node leads a shard. */
+/** Measures the health of a node, and announces it in heartbeats. */
 @NullMarked
 package io.fencelog.node.health;
 

@@ -1,5 +1,6 @@
 package io.fencelog.node.peer;
 
+import io.fencelog.protocol.LoadReport;
 import io.fencelog.protocol.Health;
 import io.fencelog.protocol.Membership;
 import io.fencelog.protocol.PeerMessage;
@@ -36,7 +37,7 @@ public final class PeerTable implements Peers {
     private List<Peer> monitoredPeers = List.of();
 
     private static final class Peer {
-        final LeaderReturn leaderReturn = new LeaderReturn();
+        
         final TrafficMeter traffic = new TrafficMeter();
         final RoundTripMeter roundTrips = new RoundTripMeter();
         PeerMessage.@Nullable Heartbeat heartbeat;
@@ -46,6 +47,8 @@ public final class PeerTable implements Peers {
         long heartbeatMillis;
         long replicationIteration;
         long roundTripMillis;
+        /** From when leaders may return to this peer. */
+        long returnMillis;
         /** A decaying maximum of the gaps between heartbeats, which raises the timeout on a busy machine. */
         double gapMillis;
 
@@ -87,7 +90,7 @@ public final class PeerTable implements Peers {
         if (!peer.connected || clock.getAsLong() - peer.messageMillis > MAX_LEARNED_GAP_MILLIS) {
             // After a partition, TCP backoff restores a node's connections one by one. Until then, it would lead
             // without reaching some followers and clients.
-            peer.leaderReturn.deferUntil(clock.getAsLong() + tuning.warmUpMillis());
+            peer.returnMillis = clock.getAsLong() + tuning.warmUpMillis();
         }
         peer.connected = true;
         peer.messageMillis = clock.getAsLong();
@@ -105,13 +108,8 @@ public final class PeerTable implements Peers {
         if (peer.heartbeat != null && gapMillis <= MAX_LEARNED_GAP_MILLIS) {
             peer.gapMillis = Math.max((double) gapMillis, peer.gapMillis * GAP_DECAY_PER_HEARTBEAT);
         }
-        if (peer.getLastHealth() != Health.NORMAL) {
-            peer.leaderReturn.restartBackoff(clock.getAsLong());
-        } else if (!heartbeat.health().isReliable()) {
-            peer.leaderReturn.recordFault(clock.getAsLong(), tuning.warmUpMillis());
-        }
-        if (heartbeat.health() == Health.STARTING) {
-            peer.leaderReturn.clearBackoff();
+        if (peer.getLastHealth() != Health.NORMAL || heartbeat.load().requestedShard() != LoadReport.ANY_SHARD) {
+            peer.returnMillis = Math.max(peer.returnMillis, clock.getAsLong());
         }
         // The distance between these levels holds the backlog that leaders send at once when they resume.
         ReserveLevel level = peer.isOutOfSpace ? ReserveLevel.FENCES : ReserveLevel.TRIM_PREREQUISITES;
@@ -130,6 +128,11 @@ public final class PeerTable implements Peers {
     /** Returns the mean round trip within which a majority answers, delays of the event loops included. */
     public double getMeanRoundTripMillis() {
         return selectMajorityValue(RoundTripMeter::getMeanMillis);
+    }
+
+    /** Returns the shortest recent round trip within which a majority answers, which is mostly distance. */
+    public double getMinRoundTripMillis() {
+        return selectMajorityValue(RoundTripMeter::getMinMillis);
     }
 
     private double selectMajorityValue(ToDoubleFunction<RoundTripMeter> getter) {
@@ -166,13 +169,19 @@ public final class PeerTable implements Peers {
     /** Returns for how long leaders have been allowed to return to {@code nodeId}; negative while they are not. */
     public long getEligibleMillis(int nodeId) {
         return getHealth(nodeId) == Health.NORMAL
-                ? clock.getAsLong() - getPeer(nodeId).leaderReturn.getStartMillis()
+                ? clock.getAsLong() - getPeer(nodeId).returnMillis
                 : -1;
     }
 
     /** Returns the health that {@code nodeId} announces, or the worst one unless the peer is alive. */
     public Health getHealth(int nodeId) {
         return isAlive(nodeId) ? getPeer(nodeId).getLastHealth() : Health.STARTING;
+    }
+
+    /** Returns the last load that {@code nodeId} has reported, however old it is. */
+    public LoadReport getLoad(int nodeId) {
+        PeerMessage.Heartbeat heartbeat = getPeer(nodeId).heartbeat;
+        return heartbeat == null ? LoadReport.IDLE : heartbeat.load();
     }
 
     public boolean isMajorityAlive(Membership membership, int localNodeId) {

@@ -1,5 +1,8 @@
 package io.fencelog.protocol.codec;
 
+import io.fencelog.protocol.codec.sbe.LoadReportDecoder;
+import io.fencelog.protocol.codec.sbe.LoadReportEncoder;
+import io.fencelog.protocol.LoadReport;
 import static io.fencelog.protocol.codec.MessageInput.checkBlockLength;
 import static io.fencelog.protocol.codec.MessageOutput.toFlag;
 import static io.fencelog.protocol.codec.MessageOutput.toOrdinal;
@@ -69,6 +72,7 @@ public final class MessageCodec {
     private final WindowEncoder windowEncoder = new WindowEncoder();
     private final LeadersEncoder leadersEncoder = new LeadersEncoder();
     private final HeartbeatEncoder heartbeatEncoder = new HeartbeatEncoder();
+    private final LoadReportEncoder loadEncoder = new LoadReportEncoder();
     private final TopologyPollEncoder topologyPollEncoder = new TopologyPollEncoder();
     private final HelloDecoder helloDecoder = new HelloDecoder();
     private final CallDecoder callDecoder = new CallDecoder();
@@ -78,6 +82,7 @@ public final class MessageCodec {
     private final WindowDecoder windowDecoder = new WindowDecoder();
     private final LeadersDecoder leadersDecoder = new LeadersDecoder();
     private final HeartbeatDecoder heartbeatDecoder = new HeartbeatDecoder();
+    private final LoadReportDecoder loadDecoder = new LoadReportDecoder();
     private final TopologyPollDecoder topologyPollDecoder = new TopologyPollDecoder();
 
     // Created on first use, so that a client never loads their classes.
@@ -244,6 +249,7 @@ public final class MessageCodec {
                 .delayMicros(timing.delayMicros())
                 .lossCount(timing.lossCount());
         encodeLeaders(heartbeat.leaders());
+        encodeLoad(heartbeat.load());
     }
 
     private Message decodeHeartbeat() {
@@ -262,8 +268,30 @@ public final class MessageCodec {
                         fields.sendMicros(),
                         fields.echoMicros(),
                         fields.delayMicros(),
-                        fields.lossCount()),
-                decodeLeaders());
+                        fields.lossCount()), decodeLeaders(), decodeLoad());
+    }
+
+    private void encodeLoad(LoadReport load) {
+        LoadReportEncoder.RatesEncoder group = output.begin(loadEncoder)
+                .queueWaitMicros(load.queueWaitMicros())
+                .serviceDelayMicros(load.serviceDelayMicros())
+                .loopDelayMicros(load.loopDelayMicros()).requestedShard(load.requestedShard())
+                .ratesCount(load.rates().size());
+        for (LoadReport.ShardRate rate : load.rates()) {
+            group.next().shard(rate.shard()).bytesPerSecond(rate.bytesPerSecond());
+        }
+    }
+
+    private LoadReport decodeLoad() {
+        LoadReportDecoder fields = input.begin(loadDecoder);
+        LoadReportDecoder.RatesDecoder group = fields.rates();
+        checkBlockLength(group.actingBlockLength(), LoadReportDecoder.RatesDecoder.sbeBlockLength());
+        List<LoadReport.ShardRate> rates = new ArrayList<>();
+        while (group.hasNext()) {
+            group.next();
+            rates.add(new LoadReport.ShardRate(group.shard(), group.bytesPerSecond()));
+        }
+        return new LoadReport(fields.queueWaitMicros(), fields.serviceDelayMicros(), fields.loopDelayMicros(), fields.requestedShard(), rates);
     }
 
     private void encodeLeaders(List<ShardLeader> leaders) {

@@ -1,5 +1,7 @@
-package io.fencelog.node.health;
+package io.fencelog.node.balance;
 
+import io.fencelog.protocol.LoadReport;
+import io.fencelog.node.health.HealthMonitor;
 import io.fencelog.node.core.LoopClock;
 import io.fencelog.node.core.MetadataStore;
 import io.fencelog.node.core.NodeContext;
@@ -106,12 +108,12 @@ public final class LeaderPolicy {
                 continue;
             }
             for (int nodeId : metadataStore.getMetadata().getPlacement(replica.getShard())) {
-                if (nodeId == localNodeId) {
+                boolean isEligible = peers.getEligibleMillis(nodeId) >= 0;
+                // A move to the next node would only precede one to this node.
+                if (nodeId == localNodeId || (isEligible && !isTransferDue(replica.getShard(), nodeId))) {
                     break;
                 }
-                if (isTransferDue(replica.getShard(), nodeId)
-                        && !hasLaggedRecently(nodeId)
-                        && leader.transferTo(nodeId)) {
+                if (isEligible && !hasLaggedRecently(nodeId) && leader.transferTo(nodeId)) {
                     return;
                 }
             }
@@ -120,14 +122,14 @@ public final class LeaderPolicy {
 
     /**
      * Spaces the transfers of all leaders to one node, the first ones most widely: until a process has led a shard, it has
-     * not compiled a leader's code. See journal/slow-nodes.md.
+     * not compiled a leader's code. A node that has had a backlog requests each shard itself. See journal/slow-nodes.md.
      */
     private boolean isTransferDue(int shard, int targetId) {
-        long eligibleMillis = peers.getEligibleMillis(targetId);
-        if (eligibleMillis < 0) {
-            return false;
+        int requestedShard = peers.getLoad(targetId).requestedShard();
+        if (requestedShard != LoadReport.ANY_SHARD) {
+            return requestedShard == shard;
         }
-        double elapsedShare = (double) eligibleMillis / Math.max(1, tuning.warmUpMillis());
+        double elapsedShare = (double) peers.getEligibleMillis(targetId) / Math.max(1, tuning.warmUpMillis());
         int earlierCount = 0;
         int totalCount = 1;
         for (Map.Entry<Integer, List<Integer>> placement :

@@ -1,0 +1,143 @@
+package io.fencelog.node.balance;
+
+import io.fencelog.node.core.NodeContext;
+import io.fencelog.node.core.ReplicaSet;
+import io.fencelog.node.flow.AppendTotals;
+import io.fencelog.node.flow.CallScheduler;
+import io.fencelog.node.peer.PeerTable;
+import io.fencelog.protocol.ClusterMetadata;
+import io.fencelog.protocol.LoadReport;
+import io.fencelog.raft.Leadership;
+import io.fencelog.replica.Replica;
+import io.fencelog.protocol.TimeSource;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Measures the appends to the data shards that this node leads. */
+final class LoadMeter {
+    static final int PERIOD_COUNT = 6;
+
+    private static final long PERIOD_NANOS = 100_000_000;
+
+    /** Replication and confirmation, and a third for the waits between them that distance lengthens. */
+    private static final int ROUND_TRIPS_PER_APPEND = 3;
+
+    /** The time constant of the means of a shard. */
+    private static final double SMOOTHING_SECONDS = 0.4;
+
+    private final ReplicaSet replicas;
+    private final TimeSource time;
+    private final CallScheduler scheduler;
+    private final PeerTable peers;
+
+    /** The latest comes first. */
+    private final Deque<Period> periods = new ArrayDeque<>();
+
+    private SortedMap<Integer, ShardLoad> loadsByShard = new TreeMap<>();
+    private long periodStartNanos;
+    private long tickCount;
+    private long tickDelayMicros;
+    private double distanceMillis;
+    private long lastGainMillis;
+
+    private record Period(AppendTotals appends, double loopMillis) {}
+
+    /** {@code waitingCalls} is the mean number of appends between their arrival and their reply. */
+    record ShardLoad(int shard, double bytesPerSecond, double waitingCalls) {}
+
+    LoadMeter(NodeContext context, CallScheduler scheduler, PeerTable peers) {
+        replicas = context.replicas();
+        time = context.time();
+        this.scheduler = scheduler;
+        this.peers = peers;
+        periodStartNanos = time.getMonotonicNanos();
+    }
+
+    /** Records a tick that was late by {@code delayMicros}, and returns whether it has ended a period. */
+    boolean recordTick(long delayMicros) {
+        tickCount++;
+        tickDelayMicros += Math.max(0, delayMicros);
+        // The loop's clock skips stalls, so it would overstate the rates of a node that stalls.
+        long nowNanos = time.getMonotonicNanos();
+        if (nowNanos - periodStartNanos < PERIOD_NANOS) {
+            return false;
+        }
+        double seconds = (nowNanos - periodStartNanos) / 1e9;
+        periodStartNanos = nowNanos;
+        distanceMillis = ROUND_TRIPS_PER_APPEND * peers.getMinRoundTripMillis();
+        Map<Integer, AppendTotals> totalsByShard = scheduler.takeAppendTotals();
+        AppendTotals period = new AppendTotals();
+        SortedMap<Integer, ShardLoad> nextLoads = new TreeMap<>();
+        for (Replica replica : replicas.getAll()) {
+            Leadership leader = replica.findLeadership();
+            int shard = replica.getShard();
+            if (leader != null && shard != ClusterMetadata.METADATA_SHARD) {
+                AppendTotals totals = totalsByShard.getOrDefault(shard, new AppendTotals());
+                ShardLoad load = loadsByShard.getOrDefault(shard, new ShardLoad(shard, 0, 0));
+                period.addTotals(totals);
+                nextLoads.put(
+                        shard,
+                        new ShardLoad(
+                                shard,
+                                smoothRate(load.bytesPerSecond(), (double) totals.getCostBytes(), seconds),
+                                smoothRate(load.waitingCalls(), totals.getTotalNanos() / 1e9, seconds)));
+                lastGainMillis = Math.max(lastGainMillis, leader.getStartMillis());
+            }
+        }
+        loadsByShard = nextLoads;
+        periods.addFirst(new Period(period, tickDelayMicros / 1e3 / tickCount));
+        tickCount = 0;
+        tickDelayMicros = 0;
+        if (periods.size() > PERIOD_COUNT) {
+            periods.removeLast();
+        }
+        return true;
+    }
+
+    /** Returns the mean over the appends of the latest {@code periodCount} periods. */
+    AppendDelay getDelay(int periodCount) {
+        AppendTotals totals = new AppendTotals();
+        periods.stream().limit(periodCount).forEach(period -> totals.addTotals(period.appends()));
+        double loopMillis = periods.stream().limit(periodCount).mapToDouble(Period::loopMillis).average().orElse(0);
+        return toDelay(new Period(totals, loopMillis));
+    }
+
+    /** Returns whether all periods but one had a backlog. One stall affects fewer. */
+    boolean hasLastingBacklog() {
+        return periods.stream().map(this::toDelay).filter(AppendDelay::isBacklogged).count() >= PERIOD_COUNT - 1;
+    }
+
+    Collection<ShardLoad> getShardLoads() {
+        return loadsByShard.values();
+    }
+
+    double getTotalRate() {
+        return getShardLoads().stream().mapToDouble(ShardLoad::bytesPerSecond).sum();
+    }
+
+    /** Returns when this node last became the leader of a data shard. */
+    long getLastGainMillis() {
+        return lastGainMillis;
+    }
+
+    List<LoadReport.ShardRate> getRates() {
+        List<LoadReport.ShardRate> rates = new ArrayList<>();
+        getShardLoads().forEach(load -> rates.add(new LoadReport.ShardRate(load.shard(), (long) load.bytesPerSecond())));
+        return rates;
+    }
+
+    private AppendDelay toDelay(Period period) {
+        AppendTotals totals = period.appends();
+        return new AppendDelay(totals.getMeanQueueMillis(), Math.max(0, totals.getMeanServiceMillis() - distanceMillis), period.loopMillis());
+    }
+
+    private static double smoothRate(double rate, double amount, double seconds) {
+        return (rate * SMOOTHING_SECONDS + amount) / (SMOOTHING_SECONDS + seconds);
+    }
+}

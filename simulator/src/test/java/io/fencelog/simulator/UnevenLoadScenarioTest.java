@@ -1,0 +1,188 @@
+package io.fencelog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencelog.api.Routing;
+import io.fencelog.protocol.Setting;
+import io.fencelog.replica.core.ReplicaMetrics;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Slow machines and busy shards under a steady load. Each node leads four shards, and answers 500 calls per second. */
+class UnevenLoadScenarioTest extends Scenario {
+    private static final int SHARD_COUNT = 20;
+    private static final int REPLY_MICROS = 2000;
+    private static final int STEP_MICROS = 5;
+
+    /** Scales the budget to that rate: it holds about 15 calls. */
+    private static final int MAX_UNCOMMITTED_BYTES = 6 << 10;
+
+    /** Uses half of every processor. */
+    private static final int SHARD_RATE = 60;
+
+    private OpenLoopLoad load;
+    private BacklogChecker checker;
+    private long initialTransferCount;
+
+    @AfterEach
+    void stopLoad() {
+        checker.stop();
+        load.stop();
+        cluster.replyMicros = 0;
+        cluster.stepMicros = 0;
+        simulation.pollUntil("payments-settle", load::isSettled);
+    }
+
+    @ParameterizedTest
+    @EnumSource(Routing.class)
+    void slowNodeHandsShardsOverAndTakesThemBackOnceItHasRecovered(Routing routing) {
+        startLoad(routing, routing == Routing.LEADER ? SHARD_RATE : SHARD_RATE / 2);
+        long healthyP99Millis = load.measureP99Millis(3000);
+
+        cluster.getNode(1).slowdownFactor = 3;
+        events.runFor(3000);
+
+        // With random routing, the slow node still forwards a fifth of the calls.
+        assertThat(load.measureP99Millis(2000)).isLessThanOrEqualTo((routing == Routing.LEADER ? 2 : 4) * healthyP99Millis);
+        events.runFor(10_000);
+        checkNoLeaderMoves(15_000);
+        assertThat(getLedShards(1)).hasSizeLessThan(3);
+
+        cluster.getNode(1).slowdownFactor = 1;
+        events.runFor(10_000);
+        assertThat(getLedShards(1)).hasSize(4);
+    }
+
+    @Test
+    void slowNodeOfABareMajorityHandsShardsOver() {
+        startLoad(Routing.LEADER, SHARD_RATE / 2);
+        crashNodes(List.of(4, 5));
+        events.runFor(3000);
+
+        cluster.getNode(1).slowdownFactor = 3;
+        events.runFor(8000);
+
+        assertThat(load.measureP99Millis(2000)).isLessThan(200);
+        assertThat(getLedShards(1)).hasSizeLessThan(6);
+    }
+
+    @Test
+    void twoHotShardsOfOneNodeSeparateAndStayApart() {
+        startLoad(Routing.LEADER, 10);
+        List<Integer> hotShards = getLedShards(1).subList(0, 2);
+
+        hotShards.forEach(shard -> load.setRate(shard, 300));
+        events.runFor(10_000);
+
+        assertThat(cluster.findLeader(hotShards.get(0))).isNotEqualTo(cluster.findLeader(hotShards.get(1)));
+        events.runFor(5000);
+        checkNoLeaderMoves(15_000);
+
+        hotShards.forEach(shard -> load.setRate(shard, 10));
+        events.runFor(8000);
+        assertThat(getLedShards(1)).hasSize(4).containsAll(hotShards);
+    }
+
+    @Test
+    void onlyBusyShardLeavesANodeThatHasBecomeSlow() {
+        startLoad(Routing.LEADER, 0);
+        int shard = getLedShards(1).get(0);
+        load.setRate(shard, 300);
+        events.runFor(2000);
+
+        cluster.getNode(1).slowdownFactor = 3;
+        events.runFor(15_000);
+
+        assertThat(getLedShards(1)).doesNotContain(shard);
+        checkNoLeaderMoves(15_000);
+    }
+
+    @Test
+    void shardThatNoNodeCanLeadStaysAlone() {
+        startLoad(Routing.LEADER, 30);
+        int shard = getLedShards(1).get(0);
+
+        load.setRate(shard, 600);
+        events.runFor(5000);
+
+        assertThat(getLedShards(1)).containsExactly(shard);
+        checkNoLeaderMoves(10_000);
+    }
+
+    @Test
+    void healthyAndEvenlyOverloadedClustersMoveNoLeader() {
+        startLoad(Routing.LEADER, SHARD_RATE);
+        events.runFor(10_000);
+        setAllRates(3 * SHARD_RATE);
+        events.runFor(5000);
+
+        assertThat(load.measureP99Millis(1000)).isGreaterThan(1000);
+        assertThat(countTransfers()).isEqualTo(initialTransferCount);
+    }
+
+    @Test
+    void zoneThatIsFarFromTheMajorityKeepsItsLeaders() {
+        startLoad(Routing.LEADER, 0);
+        simulation.operator.setSetting(Setting.LEADER_BALANCING, 0);
+        network.raiseDelayGradually(packet -> packet.crossesPartition(List.of(1, 2)), 12, 1000);
+        events.runFor(4000);
+        setAllRates(SHARD_RATE / 2);
+        simulation.operator.setSetting(Setting.LEADER_BALANCING, 1);
+        events.runFor(5000);
+
+        assertThat(countTransfers()).isEqualTo(initialTransferCount);
+    }
+
+    /** The base of the budget holds 230 of these calls, and 600 are in transit. */
+    @Test
+    void budgetCoversTheRoundTripsOfABusyShard() {
+        startCluster(Profile.createForBacklogs(1));
+        load = new OpenLoopLoad(simulation, Routing.LEADER, 2000);
+        checker = new BacklogChecker(simulation, load);
+        network.raiseDelayGradually(Packet::isBetweenNodes, 30, 1000);
+        events.runFor(2000);
+
+        load.setRate(SHARD, 4000);
+        events.runFor(3000);
+
+        assertThat(load.measureP99Millis(1000)).isLessThan(200);
+    }
+
+    private void startLoad(Routing routing, int shardRate) {
+        startCluster(Profile.createForBacklogs(SHARD_COUNT).withMaxUncommittedBytes(MAX_UNCOMMITTED_BYTES));
+        simulation.operator.setSetting(Setting.LEADER_BALANCING, 1);
+        events.runFor(3L * simulation.context.profile().tuning().warmUpMillis());
+        cluster.stepMicros = STEP_MICROS;
+        cluster.replyMicros = REPLY_MICROS;
+        load = new OpenLoopLoad(simulation, routing, 0);
+        checker = new BacklogChecker(simulation, load);
+        initialTransferCount = countTransfers();
+        setAllRates(shardRate);
+        events.runFor(1000);
+    }
+
+    private void setAllRates(int shardRate) {
+        IntStream.range(0, SHARD_COUNT).forEach(shard -> load.setRate(shard, shardRate));
+    }
+
+    private void checkNoLeaderMoves(long durationMillis) {
+        long transferCount = countTransfers();
+        events.runFor(durationMillis);
+        assertThat(countTransfers()).isEqualTo(transferCount);
+    }
+
+    private long countTransfers() {
+        return getCount(ReplicaMetrics.Event.ELECTIONS) + getCount(ReplicaMetrics.Event.LEADER_TRANSFERS);
+    }
+
+    private List<Integer> getLedShards(int nodeId) {
+        return IntStream.range(0, SHARD_COUNT)
+                .filter(shard -> cluster.findLeader(shard).orElse(null) == cluster.getNode(nodeId))
+                .boxed()
+                .toList();
+    }
+}
