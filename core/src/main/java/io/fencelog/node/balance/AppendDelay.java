@@ -25,15 +25,18 @@ record AppendDelay(double queueMillis, double serviceMillis, double loopMillis) 
     }
 
     /**
-     * Returns whether the node with {@code other} would serve a shard of this one much faster. If it needs this node for
-     * its majority, its appends are delayed as well, and only the event loops differ.
+     * Returns whether the node with {@code other} would serve a shard of this one much faster.
      *
      * @param isContinuing whether this node has just handed a shard over, which lowers the margin
      */
     boolean isMuchSlowerThan(AppendDelay other, boolean isContinuing) {
         double maxServiceMillis = isContinuing ? 1.5 * other.serviceMillis + 5 : 2 * other.serviceMillis + 10;
-        double maxLoopMillis = isContinuing ? 2 * other.loopMillis + 2 : 4 * other.loopMillis + 3;
-        return (other.hasShortQueue() && serviceMillis > maxServiceMillis) || loopMillis > maxLoopMillis;
+        return other.hasShortQueue() && serviceMillis > maxServiceMillis;
+    }
+
+    /** As {@link #isMuchSlowerThan}, for a node whose appends this one delays too, because its majority needs it. */
+    boolean hasMuchSlowerLoopThan(AppendDelay other, boolean isContinuing) {
+        return loopMillis > (isContinuing ? 2 * other.loopMillis + 2 : 4 * other.loopMillis + 3);
     }
 
     /** The gap to {@link #isMuchSlowerThan} keeps a shard from moving back and forth. */

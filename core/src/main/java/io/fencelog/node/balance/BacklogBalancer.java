@@ -1,5 +1,8 @@
 package io.fencelog.node.balance;
 
+import java.util.HashMap;
+import java.util.Map;
+import io.fencelog.protocol.Membership;
 import io.fencelog.node.health.LoopMeter;
 import io.fencelog.node.core.LoopClock;
 import io.fencelog.node.core.MetadataStore;
@@ -34,6 +37,9 @@ public final class BacklogBalancer {
     /** A new leader first answers the calls that have waited for it. */
     private static final long SETTLING_MILLIS = 1500;
 
+    /** Nodes recover from a burst or a cold start at different times, and the last one is not slow for that. */
+    private static final long SHARED_BACKLOG_MILLIS = 3000;
+
     /** Halves {@link #provenRate} in about a minute. */
     private static final double PROVEN_RATE_DECAY_PER_PERIOD = 0.999;
 
@@ -44,6 +50,7 @@ public final class BacklogBalancer {
     private final LoopMeter loop;
     private final LoadMeter meter;
     private final Headroom headroom;
+    private final Map<Integer, Long> backlogMillisByPeer = new HashMap<>();
     private List<LoadReport.ShardRate> rates = List.of();
     private AppendDelay delay = AppendDelay.of(LoadReport.IDLE);
     private int periodsSinceHandover = CONTINUATION_PERIODS;
@@ -81,6 +88,9 @@ public final class BacklogBalancer {
         provenRate *= PROVEN_RATE_DECAY_PER_PERIOD;
         peerReports.forEach(this::raiseProvenRate);
         raiseProvenRate(getReport());
+        peerIds.stream()
+                .filter(nodeId -> AppendDelay.of(peers.getLoad(nodeId)).isBacklogged())
+                .forEach(nodeId -> backlogMillisByPeer.put(nodeId, clock.getNowMillis()));
         headroom.update(peerReports);
         if (metadataStore.getMetadata().getSetting(Setting.LEADER_BALANCING) == 0) {
             return;
@@ -111,8 +121,11 @@ public final class BacklogBalancer {
         for (LoadMeter.ShardLoad load : loads) {
             Replica replica = replicas.find(load.shard());
             Leadership leader = replica == null ? null : replica.findLeadership();
-            for (int targetId : findTargets(load.shard(), freshDelay, isContinuing)) {
-                if (leader != null && leader.transferTo(targetId)) {
+            if (replica == null || leader == null) {
+                continue;
+            }
+            for (int targetId : findTargets(replica, freshDelay, isContinuing)) {
+                if (leader.transferTo(targetId)) {
                     LOG.info(
                             "handing shard={} over to node={} because of a backlog: appends queue for {} ms and then take {} ms, against {} ms there",
                             load.shard(),
@@ -137,16 +150,26 @@ public final class BacklogBalancer {
         return 10 * rate * meter.getShardLoads().size() > totalRate && (2 * rate <= totalRate || 1.25 * rate < provenRate);
     }
 
-    /** Returns the replicas of {@code shard} that have headroom, the least loaded first. */
-    private List<Integer> findTargets(int shard, AppendDelay ownDelay, boolean isContinuing) {
-        return metadataStore.getMetadata().getPlacement(shard).stream()
+    /** Returns the voters of {@code replica} that have headroom, the least loaded first. */
+    private List<Integer> findTargets(Replica replica, AppendDelay ownDelay, boolean isContinuing) {
+        Membership membership = replica.getMembership();
+        List<Integer> peerIds = membership.voters().stream().filter(peers::isAlive).toList();
+        boolean isBareMajority = peerIds.size() < membership.getMajority();
+        List<Integer> placement = metadataStore.getMetadata().getPlacement(replica.getShard());
+        return peerIds.stream()
+                .filter(nodeId -> placement.contains(nodeId)
+                        && peers.getEligibleMillis(nodeId) >= 0
+                        && peers.getLoad(nodeId).acceptsShard(replica.getShard()))
                 .filter(nodeId -> {
-                    LoadReport report = peers.getLoad(nodeId);
-                    return peers.getEligibleMillis(nodeId) >= 0
-                            && report.acceptsShard(shard)
-                            && ownDelay.isMuchSlowerThan(AppendDelay.of(report), isContinuing);
+                    AppendDelay peerDelay = AppendDelay.of(peers.getLoad(nodeId));
+                    return (ownDelay.isMuchSlowerThan(peerDelay, isContinuing) && (isContinuing || !hasHadRecentBacklog(nodeId)))
+                            || (isBareMajority && ownDelay.hasMuchSlowerLoopThan(peerDelay, isContinuing));
                 })
                 .sorted(Comparator.comparingLong(nodeId -> peers.getLoad(nodeId).getTotalRate()))
                 .toList();
+    }
+
+    private boolean hasHadRecentBacklog(int nodeId) {
+        return clock.getNowMillis() - backlogMillisByPeer.getOrDefault(nodeId, -SHARED_BACKLOG_MILLIS) < SHARED_BACKLOG_MILLIS;
     }
 }
