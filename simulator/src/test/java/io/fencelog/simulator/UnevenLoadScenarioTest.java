@@ -59,7 +59,7 @@ class UnevenLoadScenarioTest extends Scenario {
 
     @Test
     void slowNodeOfABareMajorityHandsShardsOver() {
-        startLoad(Routing.LEADER, SHARD_RATE / 2);
+        startLoad(Routing.LEADER, 25);
         crashNodes(List.of(4, 5));
         events.runFor(3000);
 

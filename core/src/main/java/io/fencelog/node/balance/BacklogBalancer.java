@@ -163,7 +163,7 @@ public final class BacklogBalancer {
                 .filter(nodeId -> {
                     AppendDelay peerDelay = AppendDelay.of(peers.getLoad(nodeId));
                     return (ownDelay.isMuchSlowerThan(peerDelay, isContinuing) && (isContinuing || !hasHadRecentBacklog(nodeId)))
-                            || (isBareMajority && ownDelay.hasMuchSlowerLoopThan(peerDelay, isContinuing));
+                            || (isBareMajority && ownDelay.hasMuchSlowerLoopThan(peerDelay));
                 })
                 .sorted(Comparator.comparingLong(nodeId -> peers.getLoad(nodeId).getTotalRate()))
                 .toList();

@@ -43,10 +43,10 @@ final class LoadMeter {
     private long periodStartNanos;
     private long tickCount;
     private long tickDelayMicros;
-    private double distanceMillis;
+    
     private long lastGainMillis;
 
-    private record Period(AppendTotals appends, double loopMillis) {}
+    private record Period(AppendTotals appends, double distanceMillis, double loopMillis) {}
 
     /** {@code waitingCalls} is the mean number of appends between their arrival and their reply. */
     record ShardLoad(int shard, double bytesPerSecond, double waitingCalls) {}
@@ -70,7 +70,7 @@ final class LoadMeter {
         }
         double seconds = (nowNanos - periodStartNanos) / 1e9;
         periodStartNanos = nowNanos;
-        distanceMillis = ROUND_TRIPS_PER_APPEND * peers.getMinRoundTripMillis();
+        double distanceMillis = ROUND_TRIPS_PER_APPEND * peers.getMinRoundTripMillis();
         Map<Integer, AppendTotals> totalsByShard = scheduler.takeAppendTotals();
         AppendTotals period = new AppendTotals();
         SortedMap<Integer, ShardLoad> nextLoads = new TreeMap<>();
@@ -91,7 +91,7 @@ final class LoadMeter {
             }
         }
         loadsByShard = nextLoads;
-        periods.addFirst(new Period(period, tickDelayMicros / 1e3 / tickCount));
+        periods.addFirst(new Period(period, distanceMillis, tickDelayMicros / 1e3 / tickCount));
         tickCount = 0;
         tickDelayMicros = 0;
         if (periods.size() > PERIOD_COUNT) {
@@ -102,15 +102,12 @@ final class LoadMeter {
 
     /** Returns the mean over the appends of the latest {@code periodCount} periods. */
     AppendDelay getDelay(int periodCount) {
-        AppendTotals totals = new AppendTotals();
-        periods.stream().limit(periodCount).forEach(period -> totals.addTotals(period.appends()));
-        double loopMillis = periods.stream().limit(periodCount).mapToDouble(Period::loopMillis).average().orElse(0);
-        return toDelay(new Period(totals, loopMillis));
+        return toDelay(periods.stream().limit(periodCount).toList());
     }
 
     /** Returns whether all periods but one had a backlog. One stall affects fewer. */
     boolean hasLastingBacklog() {
-        return periods.stream().map(this::toDelay).filter(AppendDelay::isBacklogged).count() >= PERIOD_COUNT - 1;
+        return periods.stream().map(period -> toDelay(List.of(period))).filter(AppendDelay::isBacklogged).count() >= PERIOD_COUNT - 1;
     }
 
     Collection<ShardLoad> getShardLoads() {
@@ -132,9 +129,17 @@ final class LoadMeter {
         return rates;
     }
 
-    private AppendDelay toDelay(Period period) {
-        AppendTotals totals = period.appends();
-        return new AppendDelay(totals.getMeanQueueMillis(), Math.max(0, totals.getMeanServiceMillis() - distanceMillis), period.loopMillis());
+    private static AppendDelay toDelay(List<Period> periods) {
+        AppendTotals totals = new AppendTotals();
+        double distanceMillis = 0;
+        double loopMillis = 0;
+        for (Period period : periods) {
+            totals.addTotals(period.appends());
+            distanceMillis = Math.max(distanceMillis, period.distanceMillis());
+            loopMillis += period.loopMillis() / periods.size();
+        }
+        return new AppendDelay(
+                totals.getMeanQueueMillis(), Math.max(0, totals.getMeanServiceMillis() - distanceMillis), loopMillis);
     }
 
     private static double smoothRate(double rate, double amount, double seconds) {
