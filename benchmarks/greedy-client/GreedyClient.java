@@ -12,11 +12,13 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * One process of the greedy-client benchmark. It uses only the API of release 0.3.0.
+ * One process of the greedy-client benchmark. It uses only the API of release 0.4.0.
  *
  * <p>Arguments: HOST:PORT ROLE SECONDS
  */
@@ -50,8 +52,13 @@ final class GreedyClient {
     private void runRole(String role) throws InterruptedException {
         switch (role) {
             case "history" -> writeHistory();
+            case "key-history" -> writeKeyHistory();
             case "light" -> measureLightLoad();
-            case "none" -> {}
+            case "key-light" -> measureLightKeyedLoad();
+            case "key-appends" -> keepInFlight(40_000, () -> appendKeyed(random.nextLong()));
+            case "key-lookups" -> keepInFlight(40_000, () -> callWithOldKey(client::lookUp));
+            case "key-resolves" -> keepInFlight(40_000, () -> callWithOldKey(client::resolve));
+            case "none", "key-none" -> {}
             case "records" -> keepInFlight(60, () -> appendRecord(1 << 20));
             case "resolves" ->
                 keepInFlight(
@@ -68,6 +75,15 @@ final class GreedyClient {
         for (int recordCount = 0; recordCount < HISTORY_RECORDS; recordCount += 5000) {
             Stream.generate(() -> appendRecord(HISTORY_PAYLOAD_BYTES))
                     .limit(5000)
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
+    }
+
+    private void writeKeyHistory() {
+        for (int firstNumber = 0; firstNumber < HISTORY_RECORDS; firstNumber += 5000) {
+            LongStream.range(firstNumber, firstNumber + 5000)
+                    .mapToObj(this::appendKeyed)
                     .toList()
                     .forEach(CompletableFuture::join);
         }
@@ -93,10 +109,7 @@ final class GreedyClient {
         List<CompletableFuture<Long>> resolves = new ArrayList<>();
         long startNanos = System.nanoTime();
         for (int index = 0; index < WRITES_PER_SECOND * durationSeconds; index++) {
-            long dueNanos = startNanos + TimeUnit.SECONDS.toNanos(index) / WRITES_PER_SECOND;
-            while (System.nanoTime() < dueNanos) {
-                LockSupport.parkNanos(dueNanos - System.nanoTime());
-            }
+            long dueNanos = waitForWrite(startNanos, index);
             writes.add(measureCommit(appendRecord(128), dueNanos));
             if (index % WRITES_PER_RESOLVE == 0) {
                 RequestId id =
@@ -108,8 +121,42 @@ final class GreedyClient {
         printLatencies("old Resolves", resolves);
     }
 
+    /** The first third of the run warms the client up. */
+    private void measureLightKeyedLoad() {
+        List<CompletableFuture<Long>> writes = new ArrayList<>();
+        long startNanos = System.nanoTime();
+        for (int index = 0; index < WRITES_PER_SECOND * durationSeconds; index++) {
+            long dueNanos = waitForWrite(startNanos, index);
+            writes.add(measureCommit(appendKeyed(random.nextLong()), dueNanos));
+        }
+        printLatencies("keyed writes", writes.subList(writes.size() / 3, writes.size()));
+    }
+
+    /** Returns when write number {@code index} was due. */
+    private static long waitForWrite(long startNanos, int index) {
+        long dueNanos = startNanos + TimeUnit.SECONDS.toNanos(index) / WRITES_PER_SECOND;
+        while (System.nanoTime() < dueNanos) {
+            LockSupport.parkNanos(dueNanos - System.nanoTime());
+        }
+        return dueNanos;
+    }
+
+    private CompletableFuture<Committed> appendKeyed(long number) {
+        return client.append(toRecordKey(number), new byte[128], "payment " + number)
+                .thenApply(Committed.class::cast);
+    }
+
+    private CompletableFuture<?> callWithOldKey(BiFunction<byte[], String, CompletableFuture<?>> call) {
+        long number = random.nextInt(HISTORY_RECORDS);
+        return call.apply(toRecordKey(number), "payment " + number);
+    }
+
+    private static byte[] toRecordKey(long number) {
+        return ByteBuffer.allocate(Long.BYTES).putLong(number).array();
+    }
+
     private CompletableFuture<Committed> appendRecord(int payloadBytes) {
-        byte[] key = ByteBuffer.allocate(Long.BYTES).putLong(random.nextLong()).array();
+        byte[] key = toRecordKey(random.nextLong());
         byte[] payload = new byte[payloadBytes];
         random.nextBytes(payload);
         return client.append(key, payload).thenApply(Committed.class::cast);

@@ -401,7 +401,7 @@ public final class Node {
             leaderPolicy.balance();
             
             heartbeats.updatePeers();
-            callScheduler.setRoundTripMillis(peers.getMeanRoundTripMillis());
+            callScheduler.setRoundTripMillis(peers.getMinRoundTripMillis(), peers.getMeanRoundTripMillis());
             forwarder.expireCalls();
             clusterClock.compareWithPeers(
                     heartbeats.getPeerIds().stream().filter(peers::isAlive).toList());

@@ -78,6 +78,7 @@ final class CallQueue {
             call.startMillis = nowMillis;
             call.startNanos = scheduler.time.getMonotonicNanos();
             classScheduler.onCallDequeued(call);
+            scheduler.lookups.countCall(call, 1);
             if (isExpired) {
                 finishCall(call, EXPIRY);
                 return CallClass.CALL_BYTES;
@@ -91,6 +92,7 @@ final class CallQueue {
 
     void finishCall(QueuedCall call, Reply reply) {
         classScheduler.onCallFinished(call);
+        scheduler.lookups.countCall(call, -1);
         if (!(reply instanceof Reply.Failure)) {
             classScheduler.budget.recordAnswer(call.costBytes, scheduler.clockMillis.getAsLong() - call.startMillis);
             if (classScheduler.callClass == CallClass.APPEND) {
@@ -125,9 +127,9 @@ final class CallQueue {
         return calls != null && !calls.isEmpty() && calls.element().arrivalIndex < call.arrivalIndex;
     }
 
-    /** Returns whether {@code call} is an append, and a Resolve of its shard and session that arrived before it is queued here. */
+    /** Returns whether {@code call} is an append of a session, and a Resolve of its shard and session that arrived before it is queued here. */
     private boolean hasEarlierResolve(QueuedCall call) {
-        if (!hasEarlierCall(call) || !(call.message.request() instanceof Command.Append append)) {
+        if (!hasEarlierCall(call) || !(call.message.request() instanceof Command.Append append) || append.settlesKey()) {
             return false;
         }
         for (QueuedCall fence : Objects.requireNonNull(callsBySlot.get(call.slot))) {
@@ -140,7 +142,7 @@ final class CallQueue {
     }
 
     private boolean tryAdmit(QueuedCall call) {
-        return classScheduler.hasBudgetFor(call)
+        return classScheduler.hasBudgetFor(call) && scheduler.lookups.canStart(call)
                 && switch (classScheduler.callClass) {
                     // A fence that overtook an append of its connection would turn it into never.
                     case FENCE -> !source.getQueue(CallClass.APPEND).hasEarlierCall(call);

@@ -25,6 +25,7 @@ public final class CallScheduler {
     final CallLimits limits;
     final int shardCount;
     final LargeAppendGate largeAppends;
+    final LookupGate lookups;
 
     private final ClassScheduler fences;
     private final ClassScheduler appends;
@@ -48,6 +49,7 @@ public final class CallScheduler {
         this.limits = limits;
         this.shardCount = shardCount;
         largeAppends = new LargeAppendGate(time, walBacklogBytes);
+        lookups = new LookupGate(clockMillis, shardCount + 1);
         fences = new ClassScheduler(this, CallClass.FENCE, SLICE_NANOS, MAX_FENCE_BUDGET_BYTES, () -> 0);
         appends = new ClassScheduler(this, CallClass.APPEND, SLICE_NANOS, limits.maxAppendBytes(), writeMemoryUsage);
         reads = new ClassScheduler(this, CallClass.READ, SLICE_NANOS, MAX_READ_BUDGET_BYTES, () -> 0);
@@ -100,10 +102,11 @@ public final class CallScheduler {
         reads.tick(nowNanos, queueDelayMicros);
     }
 
-    /** Sets the round trip to a majority of the peers, which a call needs however little the node has to do. */
-    public void setRoundTripMillis(double roundTripMillis) {
+    /** Sets the shortest and the mean round trip to a majority of the peers, which a call needs however little the node has to do. */
+    public void setRoundTripMillis(double minMillis, double meanMillis) {
+        lookups.setMinRoundTripMillis(minMillis);
         for (ClassScheduler classScheduler : List.of(fences, appends, reads)) {
-            classScheduler.budget.setRoundTripMillis(roundTripMillis);
+            classScheduler.budget.setRoundTripMillis(meanMillis);
         }
     }
 

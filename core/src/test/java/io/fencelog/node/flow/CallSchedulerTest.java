@@ -1,5 +1,6 @@
 package io.fencelog.node.flow;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.ErrorCode;
@@ -266,7 +267,7 @@ class CallSchedulerTest {
     @CsvSource({"0, 8, 32, 70", "25, 8, 230, 290", "25, 2, 55, 100"})
     void budgetOfADelayedNodeGrowsWithItsRoundTripWhileThatRaisesThroughput(
             int roundTripMillis, int maxCallsPerStep, int minStartedCount, int maxStartedCount) {
-        scheduler.setRoundTripMillis(roundTripMillis);
+        scheduler.setRoundTripMillis(roundTripMillis, roundTripMillis);
         Queue<Integer> dueSteps = new ArrayDeque<>();
         for (int step = 0; step < 1000; step++) {
             greedy.addCalls(0, BATCH, 500 - greedy.unansweredCount);
@@ -297,6 +298,35 @@ class CallSchedulerTest {
         }
 
         assertThat(scheduler.getStatus()).contains(new FlowStatus(CallClass.READ, Budget.BASE_BYTES, 0));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lookupsAndResolvesOfKeysYieldOnlyWhileTheNodeTakesAppends(boolean isResolve) {
+        IdempotencyKey key = new IdempotencyKey(new byte[1], "payment");
+        Request lookup = isResolve ? key.createResolve() : key.createLookup();
+        light.addCalls(0, SMALL_APPEND, 1);
+        startAllCalls();
+        light.answerCalls(new Reply.Done());
+        greedy.addCalls(0, lookup, 1000);
+        assertThat(runRoundTrip(0)).isEqualTo(LookupGate.BASE_COUNT);
+
+        greedy.addCalls(1, lookup, 1);
+        startAllCalls();
+        greedy.addCalls(2, lookup, 2);
+        Sender peer = new Sender(true);
+        peer.addCalls(0, lookup, 100);
+        assertThat(runRoundTrip(0)).isEqualTo(LookupGate.BASE_COUNT + 1);
+        assertThat(peer.started).hasSize(100);
+
+        scheduler.setRoundTripMillis(2, 2);
+        light.addCalls(0, SMALL_APPEND, 128);
+        runTick(0, 0);
+        assertThat(runRoundTrip(0)).isEqualTo(LookupGate.BASE_COUNT + 32 + 32);
+
+        nowNanos += LookupGate.APPEND_MEMORY_MILLIS * 1_000_000;
+        greedy.addCalls(0, lookup, 500);
+        assertThat(runRoundTrip(0)).isEqualTo(500);
     }
 
     @Test
