@@ -25,6 +25,7 @@ import io.fencelog.replica.core.IndexRange;
 import io.fencelog.replica.core.ReplicaContext;
 import io.fencelog.replica.core.ReplicaCore;
 import io.fencelog.replica.core.ReplicaMetrics;
+import io.fencelog.replica.core.StageTimer;
 import io.fencelog.replica.dataloss.OrphanStatus;
 import io.fencelog.replica.messages.MessageCommands;
 import io.fencelog.replica.state.EntryBuilder;
@@ -308,7 +309,10 @@ public final class Replica extends ReplicaCore {
                                     + " have different states, and no majority decides; restart the wrong ones on empty directories"));
             return;
         }
-        Objects.requireNonNull(service).serve(request, reply -> confirmation.holdReply(request, reply, callback));
+        StageTimer timer = context.metrics().startTimer(request);
+        Consumer<Reply> confirmed = timer.endStageAtReply(StageTimer.Stage.CONFIRMATION, callback);
+        Consumer<Reply> applied = reply -> confirmation.holdReply(request, reply, confirmed);
+        Objects.requireNonNull(service).serve(request, timer.endStageAtReply(StageTimer.Stage.COMMIT, applied));
         requestFlush();
     }
 

@@ -18,6 +18,7 @@ import io.fencelog.protocol.TrafficClass;
 import io.fencelog.replica.Replica;
 import io.fencelog.replica.core.PeerNetwork;
 import io.fencelog.replica.core.ReplicaMetrics;
+import io.fencelog.replica.core.StageTimer;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -147,6 +148,11 @@ public final class CallHandler {
         @Override
         public void sendReply(Message.Call call, Reply reply) {
             connection.send(finishCall(call, reply));
+        }
+
+        @Override
+        public StageTimer startTimer(Request request) {
+            return metrics.startTimer(request);
         }
 
         @Override

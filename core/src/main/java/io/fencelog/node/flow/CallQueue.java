@@ -6,6 +6,7 @@ import io.fencelog.protocol.Command;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
+import io.fencelog.replica.core.StageTimer;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
@@ -46,6 +47,7 @@ final class CallQueue {
 
     void addCall(QueuedCall call) {
         call.arrivalNanos = scheduler.time.getMonotonicNanos();
+        call.timer = source.endpoint.startTimer(call.message.request());
         unansweredBytes += call.costBytes;
         classScheduler.onCallQueued(call);
         Queue<QueuedCall> calls = callsBySlot.computeIfAbsent(call.slot, unused -> new ArrayDeque<>(2));
@@ -77,6 +79,7 @@ final class CallQueue {
             }
             call.startMillis = nowMillis;
             call.startNanos = scheduler.time.getMonotonicNanos();
+            call.timer.endStage(StageTimer.Stage.QUEUE);
             classScheduler.onCallDequeued(call);
             scheduler.lookups.countCall(call, 1);
             if (isExpired) {
@@ -91,6 +94,7 @@ final class CallQueue {
     }
 
     void finishCall(QueuedCall call, Reply reply) {
+        call.timer.endStage(StageTimer.Stage.EXECUTION);
         classScheduler.onCallFinished(call);
         scheduler.lookups.countCall(call, -1);
         if (!(reply instanceof Reply.Failure)) {
