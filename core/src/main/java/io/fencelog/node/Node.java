@@ -1,8 +1,9 @@
 package io.fencelog.node;
 
-import io.fencelog.node.balance.BacklogBalancer;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.StateMachine;
+import io.fencelog.node.balance.BacklogBalancer;
+import io.fencelog.node.balance.LeaderPolicy;
 import io.fencelog.node.call.CallHandler;
 import io.fencelog.node.call.CallRouter;
 import io.fencelog.node.call.ClientConnection;
@@ -26,7 +27,6 @@ import io.fencelog.node.flow.TimeSlice;
 import io.fencelog.node.generation.GenerationStarter;
 import io.fencelog.node.health.HealthMonitor;
 import io.fencelog.node.health.HeartbeatSender;
-import io.fencelog.node.balance.LeaderPolicy;
 import io.fencelog.node.health.LoopMeter;
 import io.fencelog.node.health.SlownessDetector;
 import io.fencelog.node.maintenance.ShardMaintenance;
@@ -399,7 +399,7 @@ public final class Node {
             generations.tick();
             reconciler.reconcile();
             leaderPolicy.balance();
-            
+
             heartbeats.updatePeers();
             callScheduler.setRoundTripMillis(peers.getMinRoundTripMillis(), peers.getMeanRoundTripMillis());
             forwarder.expireCalls();

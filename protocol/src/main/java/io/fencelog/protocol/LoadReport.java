@@ -11,7 +11,8 @@ import java.util.List;
  * @param requestedShard the one shard whose leadership the sender accepts, or {@link #ANY_SHARD} or {@link #NO_SHARD}
  * @param rates the shards that the sender leads
  */
-public record LoadReport(int queueWaitMicros, int serviceDelayMicros, int loopDelayMicros, int requestedShard, List<ShardRate> rates) {
+public record LoadReport(
+        int queueWaitMicros, int serviceDelayMicros, int loopDelayMicros, int requestedShard, List<ShardRate> rates) {
     public static final int ANY_SHARD = Integer.MAX_VALUE;
     public static final int NO_SHARD = Integer.MIN_VALUE;
 

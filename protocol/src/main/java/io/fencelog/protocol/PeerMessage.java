@@ -38,7 +38,9 @@ public sealed interface PeerMessage extends Message
             Health health,
             int refusedGrowthMask,
             long wallMillis,
-            LinkTiming timing, List<ShardLeader> leaders, LoadReport load)
+            LinkTiming timing,
+            List<ShardLeader> leaders,
+            LoadReport load)
             implements PeerMessage {}
 
     /** The replication messages of one loop iteration, for any shards. Each row is accepted or rejected by itself. */

@@ -139,7 +139,8 @@ abstract class Scenario {
                                 StateGrowth.GROWING_RECORD.getMask(),
                                 sent.wallMillis(),
                                 sent.timing(),
-                                sent.leaders(), sent.load()));
+                                sent.leaders(),
+                                sent.load()));
         events.runFor(60);
         return interception;
     }

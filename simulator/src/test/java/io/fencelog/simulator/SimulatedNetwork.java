@@ -46,8 +46,8 @@ final class SimulatedNetwork {
     }
 
     SimulatedNetwork(SimulationContext context, Consumer<Packet> sendListener) {
- this.context = context;
- this.sendListener = sendListener;
+        this.context = context;
+        this.sendListener = sendListener;
     }
 
     int allocateClientId() {

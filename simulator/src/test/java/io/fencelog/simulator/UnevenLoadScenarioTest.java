@@ -47,13 +47,14 @@ class UnevenLoadScenarioTest extends Scenario {
         events.runFor(3000);
 
         // With random routing, the slow node still forwards a fifth of the calls.
-        assertThat(load.measureP99Millis(2000)).isLessThanOrEqualTo((routing == Routing.LEADER ? 2 : 4) * healthyP99Millis);
+        assertThat(load.measureP99Millis(2000))
+                .isLessThanOrEqualTo((routing == Routing.LEADER ? 2 : 4) * healthyP99Millis);
         events.runFor(10_000);
         checkNoLeaderMoves(15_000);
         assertThat(getLedShards(1)).hasSizeLessThan(3);
 
         cluster.getNode(1).slowdownFactor = 1;
-        events.runFor(10_000);
+        events.runFor(15_000);
         assertThat(getLedShards(1)).hasSize(4);
     }
 

@@ -16,8 +16,17 @@ record AppendDelay(double queueMillis, double serviceMillis, double loopMillis) 
     /** Forwarded calls pass no budget on the leader, so their backlog shows only in the service time. */
     private static final double BACKLOG_SERVICE_MILLIS = 50;
 
+    /** Much of a backlog waits in the sockets and the clients, where the node cannot measure it. */
+    private static final double NOTICEABLE_MILLIS = 15;
+
     static AppendDelay of(LoadReport report) {
-        return new AppendDelay(report.queueWaitMicros() / 1e3, report.serviceDelayMicros() / 1e3, report.loopDelayMicros() / 1e3);
+        return new AppendDelay(
+                report.queueWaitMicros() / 1e3, report.serviceDelayMicros() / 1e3, report.loopDelayMicros() / 1e3);
+    }
+
+    /** Returns whether the delay is long enough to look for a faster leader. */
+    boolean isNoticeable() {
+        return isBacklogged() || queueMillis + serviceMillis >= NOTICEABLE_MILLIS;
     }
 
     boolean isBacklogged() {

@@ -1,23 +1,23 @@
 package io.fencelog.node.balance;
 
-import java.util.HashMap;
-import java.util.Map;
-import io.fencelog.protocol.Membership;
-import io.fencelog.node.health.LoopMeter;
 import io.fencelog.node.core.LoopClock;
 import io.fencelog.node.core.MetadataStore;
 import io.fencelog.node.core.NodeContext;
 import io.fencelog.node.core.ReplicaSet;
 import io.fencelog.node.flow.CallScheduler;
+import io.fencelog.node.health.LoopMeter;
 import io.fencelog.node.peer.PeerTable;
 import io.fencelog.protocol.Health;
 import io.fencelog.protocol.LoadReport;
+import io.fencelog.protocol.Membership;
 import io.fencelog.protocol.Setting;
 import io.fencelog.raft.Leadership;
 import io.fencelog.replica.Replica;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -72,7 +72,9 @@ public final class BacklogBalancer {
         return new LoadReport(
                 (int) (1000 * delay.queueMillis()),
                 (int) (1000 * delay.serviceMillis()),
-                (int) (1000 * delay.loopMillis()), headroom.getRequestedShard(), rates);
+                (int) (1000 * delay.loopMillis()),
+                headroom.getRequestedShard(),
+                rates);
     }
 
     /** Called at each tick. */
@@ -83,8 +85,8 @@ public final class BacklogBalancer {
         }
         rates = meter.getRates();
         delay = meter.getDelay(LoadMeter.PERIOD_COUNT);
-        List<LoadReport> peerReports = peerIds.stream().filter(peers::isAlive).map(peers::getLoad).toList();
-        if (Boolean.getBoolean("flowdebug")) LOG.info("FLOWDEBUG l={} q={} s={} rate={} req={} n={}", Math.round(10*meter.getDelay(1).loopMillis())/10.0, Math.round(meter.getDelay(1).queueMillis()), Math.round(meter.getDelay(1).serviceMillis()), (long) meter.getTotalRate() / 531, headroom.getRequestedShard(), rates.size());
+        List<LoadReport> peerReports =
+                peerIds.stream().filter(peers::isAlive).map(peers::getLoad).toList();
         provenRate *= PROVEN_RATE_DECAY_PER_PERIOD;
         peerReports.forEach(this::raiseProvenRate);
         raiseProvenRate(getReport());
@@ -100,7 +102,7 @@ public final class BacklogBalancer {
             if (periodsSinceHandover > FRESH_PERIOD_COUNT) {
                 handOverShard(true);
             }
-        } else if (meter.hasLastingBacklog() && clock.getNowMillis() - meter.getLastGainMillis() >= SETTLING_MILLIS) {
+        } else if (meter.hasLastingDelay() && clock.getNowMillis() - meter.getLastGainMillis() >= SETTLING_MILLIS) {
             handOverShard(false);
         }
     }
@@ -116,7 +118,8 @@ public final class BacklogBalancer {
         AppendDelay freshDelay = meter.getDelay(FRESH_PERIOD_COUNT);
         List<LoadMeter.ShardLoad> loads = meter.getShardLoads().stream()
                 .filter(load -> isMovable(load.bytesPerSecond()))
-                .sorted(Comparator.comparingDouble(LoadMeter.ShardLoad::waitingCalls).reversed())
+                .sorted(Comparator.comparingDouble(LoadMeter.ShardLoad::waitingCalls)
+                        .reversed())
                 .toList();
         for (LoadMeter.ShardLoad load : loads) {
             Replica replica = replicas.find(load.shard());
@@ -147,29 +150,39 @@ public final class BacklogBalancer {
      */
     private boolean isMovable(double rate) {
         double totalRate = meter.getTotalRate();
-        return 10 * rate * meter.getShardLoads().size() > totalRate && (2 * rate <= totalRate || 1.25 * rate < provenRate);
+        return 10 * rate * meter.getShardLoads().size() > totalRate
+                && (2 * rate <= totalRate || 1.25 * rate < provenRate);
     }
 
     /** Returns the voters of {@code replica} that have headroom, the least loaded first. */
     private List<Integer> findTargets(Replica replica, AppendDelay ownDelay, boolean isContinuing) {
         Membership membership = replica.getMembership();
-        List<Integer> peerIds = membership.voters().stream().filter(peers::isAlive).toList();
+        List<Integer> peerIds =
+                membership.voters().stream().filter(peers::isAlive).toList();
         boolean isBareMajority = peerIds.size() < membership.getMajority();
         List<Integer> placement = metadataStore.getMetadata().getPlacement(replica.getShard());
         return peerIds.stream()
                 .filter(nodeId -> placement.contains(nodeId)
                         && peers.getEligibleMillis(nodeId) >= 0
                         && peers.getLoad(nodeId).acceptsShard(replica.getShard()))
-                .filter(nodeId -> {
-                    AppendDelay peerDelay = AppendDelay.of(peers.getLoad(nodeId));
-                    return (ownDelay.isMuchSlowerThan(peerDelay, isContinuing) && (isContinuing || !hasHadRecentBacklog(nodeId)))
-                            || (isBareMajority && ownDelay.hasMuchSlowerLoopThan(peerDelay));
-                })
+                .filter(nodeId -> hasHeadroom(nodeId, ownDelay, isBareMajority, isContinuing))
                 .sorted(Comparator.comparingLong(nodeId -> peers.getLoad(nodeId).getTotalRate()))
                 .toList();
     }
 
+    /** A report covers all periods, so the first handover needs {@link #delay} too: a delay of all nodes shows later in it. */
+    private boolean hasHeadroom(int nodeId, AppendDelay freshDelay, boolean isBareMajority, boolean isContinuing) {
+        AppendDelay peerDelay = AppendDelay.of(peers.getLoad(nodeId));
+        if (isBareMajority) {
+            return freshDelay.hasMuchSlowerLoopThan(peerDelay)
+                    && (isContinuing || delay.hasMuchSlowerLoopThan(peerDelay));
+        }
+        return freshDelay.isMuchSlowerThan(peerDelay, isContinuing)
+                && (isContinuing || (delay.isMuchSlowerThan(peerDelay, false) && !hasHadRecentBacklog(nodeId)));
+    }
+
     private boolean hasHadRecentBacklog(int nodeId) {
-        return clock.getNowMillis() - backlogMillisByPeer.getOrDefault(nodeId, -SHARED_BACKLOG_MILLIS) < SHARED_BACKLOG_MILLIS;
+        return clock.getNowMillis() - backlogMillisByPeer.getOrDefault(nodeId, -SHARED_BACKLOG_MILLIS)
+                < SHARED_BACKLOG_MILLIS;
     }
 }

@@ -18,7 +18,10 @@ final class Headroom {
     private static final long MAX_BACKOFF_MILLIS = 256_000;
 
     /** How long the node must keep up with its peers, with its current shards, before it requests another. */
-    private static final long MEASUREMENT_MILLIS = 1000;
+    private static final long SHORT_MEASUREMENT_MILLIS = 1000;
+
+    /** The same for a shard that takes it beyond half of {@link #capacityRate}, which needs a node that has recovered. */
+    private static final long LONG_MEASUREMENT_MILLIS = 3000;
 
     private final int localNodeId;
     private final int warmUpMillis;
@@ -34,7 +37,7 @@ final class Headroom {
     /** The rate that the node reached during its backlog, or infinity once all of its shards may return. */
     private double capacityRate = Double.POSITIVE_INFINITY;
 
-    private long lastDelayMillis;
+    private long measurementStartMillis;
     private int requestedShard = LoadReport.NO_SHARD;
 
     private record Candidate(int shard, long rate, long leaderRate, boolean isPreferred) {}
@@ -58,7 +61,7 @@ final class Headroom {
     /** Called at each tick. The backoff starts when the health is normal again. */
     void setHealth(Health nextHealth) {
         if (health == Health.NORMAL && !nextHealth.isReliable()) {
-            recordLoss(meter.hasLastingBacklog());
+            recordLoss(meter.hasLastingDelay());
         }
         health = nextHealth;
         if (health != Health.NORMAL) {
@@ -75,26 +78,43 @@ final class Headroom {
     /** Called at the end of each period, with the reports of the live peers. */
     void update(List<LoadReport> peerReports) {
         long nowMillis = clock.getNowMillis();
+        int previousShard = requestedShard;
         requestedShard = LoadReport.NO_SHARD;
         if (Double.isInfinite(capacityRate) || nowMillis < backoffEndMillis) {
             return;
         }
         List<Candidate> candidates = findCandidates(peerReports);
         double ownRate = meter.getTotalRate();
-        List<Candidate> missing = candidates.stream().filter(Candidate::isPreferred).toList();
-        if (missing.isEmpty() || isFarBelowCapacity(ownRate + missing.stream().mapToLong(Candidate::rate).sum())) {
+        List<Candidate> missing =
+                candidates.stream().filter(Candidate::isPreferred).toList();
+        if (missing.isEmpty()
+                || isFarBelowCapacity(
+                        ownRate + missing.stream().mapToLong(Candidate::rate).sum())) {
             capacityRate = Double.POSITIVE_INFINITY;
         } else if (!keepsUpWithPeers(peerReports)) {
-            lastDelayMillis = nowMillis;
-        } else if (nowMillis - Math.max(lastDelayMillis, meter.getLastGainMillis()) >= MEASUREMENT_MILLIS) {
-            // A return that leaves the rates of the two nodes no closer could only bring the backlog back.
+            measurementStartMillis = nowMillis;
+        } else if (previousShard != LoadReport.NO_SHARD) {
+            // The transfer may have begun, and a request for another shard would bring both at once.
+            measurementStartMillis = nowMillis;
+            if (candidates.stream().anyMatch(candidate -> candidate.shard() == previousShard)) {
+                requestedShard = previousShard;
+            }
+        } else {
             requestedShard = candidates.stream()
-                    .filter(candidate -> ownRate + 1.5 * candidate.rate() <= candidate.leaderRate()
-                            || isFarBelowCapacity(ownRate + candidate.rate()))
+                    .filter(candidate -> hasRoomFor(candidate, ownRate))
                     .min(Comparator.comparingLong(Candidate::rate))
                     .map(Candidate::shard)
                     .orElse(LoadReport.NO_SHARD);
         }
+    }
+
+    private boolean hasRoomFor(Candidate candidate, double ownRate) {
+        long measuredMillis = clock.getNowMillis() - Math.max(measurementStartMillis, meter.getLastGainMillis());
+        if (candidate.rate() == 0 || isFarBelowCapacity(ownRate + candidate.rate())) {
+            return measuredMillis >= SHORT_MEASUREMENT_MILLIS;
+        }
+        // A return that leaves the rates of the two nodes no closer could only bring the backlog back.
+        return measuredMillis >= LONG_MEASUREMENT_MILLIS && ownRate + 1.5 * candidate.rate() <= candidate.leaderRate();
     }
 
     /** A loss during the backoff is not caused by returning leaders, and does not lengthen it. */
@@ -104,7 +124,8 @@ final class Headroom {
             return;
         }
         long returnMillis = Math.max(backoffEndMillis, meter.getLastGainMillis());
-        boolean isRecurrence = hasLostLeaders && nowMillis - returnMillis < RECURRENCE_WINDOW_MILLIS;
+        boolean isRecurrence = Double.isFinite(capacityRate)
+                || (hasLostLeaders && nowMillis - returnMillis < RECURRENCE_WINDOW_MILLIS);
         backoffMillis = isRecurrence ? Math.min(4 * backoffMillis + warmUpMillis, MAX_BACKOFF_MILLIS) : 0;
         hasLostLeaders = true;
         if (hasBacklog) {

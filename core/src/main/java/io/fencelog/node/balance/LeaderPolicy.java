@@ -1,13 +1,13 @@
 package io.fencelog.node.balance;
 
-import io.fencelog.protocol.LoadReport;
-import io.fencelog.node.health.HealthMonitor;
 import io.fencelog.node.core.LoopClock;
 import io.fencelog.node.core.MetadataStore;
 import io.fencelog.node.core.NodeContext;
 import io.fencelog.node.core.ReplicaSet;
+import io.fencelog.node.health.HealthMonitor;
 import io.fencelog.node.peer.PeerTable;
 import io.fencelog.protocol.Health;
+import io.fencelog.protocol.LoadReport;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.Setting;
 import io.fencelog.raft.Leadership;

@@ -7,9 +7,9 @@ import io.fencelog.node.flow.CallScheduler;
 import io.fencelog.node.peer.PeerTable;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.LoadReport;
+import io.fencelog.protocol.TimeSource;
 import io.fencelog.raft.Leadership;
 import io.fencelog.replica.Replica;
-import io.fencelog.protocol.TimeSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -43,7 +43,7 @@ final class LoadMeter {
     private long periodStartNanos;
     private long tickCount;
     private long tickDelayMicros;
-    
+
     private long lastGainMillis;
 
     private record Period(AppendTotals appends, double distanceMillis, double loopMillis) {}
@@ -70,7 +70,9 @@ final class LoadMeter {
         }
         double seconds = (nowNanos - periodStartNanos) / 1e9;
         periodStartNanos = nowNanos;
-        double distanceMillis = ROUND_TRIPS_PER_APPEND * peers.getMinRoundTripMillis();
+        double loopMillis = tickDelayMicros / 1e3 / tickCount;
+        // A saturated loop lengthens even the shortest round trip, on the way out and on the way in.
+        double distanceMillis = ROUND_TRIPS_PER_APPEND * Math.max(0, peers.getMinRoundTripMillis() - 2 * loopMillis);
         Map<Integer, AppendTotals> totalsByShard = scheduler.takeAppendTotals();
         AppendTotals period = new AppendTotals();
         SortedMap<Integer, ShardLoad> nextLoads = new TreeMap<>();
@@ -91,7 +93,7 @@ final class LoadMeter {
             }
         }
         loadsByShard = nextLoads;
-        periods.addFirst(new Period(period, distanceMillis, tickDelayMicros / 1e3 / tickCount));
+        periods.addFirst(new Period(period, distanceMillis, loopMillis));
         tickCount = 0;
         tickDelayMicros = 0;
         if (periods.size() > PERIOD_COUNT) {
@@ -105,9 +107,13 @@ final class LoadMeter {
         return toDelay(periods.stream().limit(periodCount).toList());
     }
 
-    /** Returns whether all periods but one had a backlog. One stall affects fewer. */
-    boolean hasLastingBacklog() {
-        return periods.stream().map(period -> toDelay(List.of(period))).filter(AppendDelay::isBacklogged).count() >= PERIOD_COUNT - 1;
+    /** Returns whether all periods but one had a noticeable delay. One stall affects fewer. */
+    boolean hasLastingDelay() {
+        return periods.stream()
+                        .map(period -> toDelay(List.of(period)))
+                        .filter(AppendDelay::isNoticeable)
+                        .count()
+                >= PERIOD_COUNT - 1;
     }
 
     Collection<ShardLoad> getShardLoads() {
@@ -125,7 +131,8 @@ final class LoadMeter {
 
     List<LoadReport.ShardRate> getRates() {
         List<LoadReport.ShardRate> rates = new ArrayList<>();
-        getShardLoads().forEach(load -> rates.add(new LoadReport.ShardRate(load.shard(), (long) load.bytesPerSecond())));
+        getShardLoads()
+                .forEach(load -> rates.add(new LoadReport.ShardRate(load.shard(), (long) load.bytesPerSecond())));
         return rates;
     }
 

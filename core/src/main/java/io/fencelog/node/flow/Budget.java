@@ -31,6 +31,18 @@ final class Budget {
     /** Slower calls tolerate a queue delay of this fraction of their duration, since they mostly wait for something else. */
     private static final int DURATION_DIVISOR = 8;
 
+    /** Under a backlog, the queue holds about what the node answers in this time, a quarter of a call's expiry. */
+    private static final double MAX_QUEUE_NANOS = CallQueue.EXPIRY_MILLIS * 1e6 / 4;
+
+    /** A shorter queue is one iteration's input, and says nothing about what the node can answer. */
+    private static final int MIN_BACKLOG_BYTES = BASE_BYTES / 8;
+
+    /** A queue is empty at times although its senders have a backlog. */
+    private static final long BACKLOG_MEMORY_NANOS = 1_000_000_000;
+
+    /** After this long without an answer, there is no throughput that could limit {@link #multiplier}. */
+    private static final long SILENCE_NANOS = 100_000_000;
+
     private static final int AVERAGED_CALL_COUNT = 256;
     private static final double STEP_PER_TICK = 0.1;
 
@@ -39,6 +51,12 @@ final class Budget {
 
     /** What the node has answered in {@link #pipelineNanos}. */
     private double pipelineBytes;
+
+    /** What the node has answered in {@link #MAX_QUEUE_NANOS}. */
+    private double drainedBytes;
+
+    private long backlogEndNanos = Long.MIN_VALUE;
+    private long answerNanos = Long.MIN_VALUE / 2;
 
     private double multiplier = 1;
     private double answeredBytes;
@@ -55,6 +73,8 @@ final class Budget {
     void recordAnswer(int costBytes, long durationMillis) {
         answeredBytes += costBytes;
         pipelineBytes += costBytes;
+        drainedBytes += costBytes;
+        answerNanos = updateNanos;
         meanDurationMillis += (durationMillis - meanDurationMillis) / AVERAGED_CALL_COUNT;
     }
 
@@ -66,7 +86,10 @@ final class Budget {
 
     /** Called at each tick. An unused budget does not grow, or a sudden backlog would start all at once. */
     void adaptToQueueDelay(long queueDelayMicros, long usedBytes) {
-        boolean isNeeded = 2 * usedBytes >= limitBytes && BASE_BYTES * multiplier < maxBytes;
+        // The queue of a slow follower is no part of queueDelayMicros until replies wait for it.
+        boolean isAnswerable = BASE_BYTES * (multiplier - 1) < drainedBytes * MAX_PIPELINE_NANOS / MAX_QUEUE_NANOS
+                || updateNanos - answerNanos > SILENCE_NANOS;
+        boolean isNeeded = isAnswerable && 2 * usedBytes >= limitBytes && BASE_BYTES * multiplier < maxBytes;
         multiplier *= isNeeded ? 1 + STEP_PER_TICK : 1 - STEP_PER_TICK;
         double neutralMicros = Math.max(NEUTRAL_QUEUE_DELAY_MICROS, 1000 * meanDurationMillis / DURATION_DIVISOR);
         multiplier = Math.max(1, multiplier / (1 + STEP_PER_TICK * queueDelayMicros / neutralMicros));
@@ -81,9 +104,18 @@ final class Budget {
         double elapsedDelays = (double) (nowNanos - updateNanos) / TARGET_DELAY_NANOS;
         answeredBytes /= 1 + elapsedDelays;
         pipelineBytes /= 1 + (nowNanos - updateNanos) / pipelineNanos;
+        drainedBytes /= 1 + (nowNanos - updateNanos) / MAX_QUEUE_NANOS;
         updateNanos = nowNanos;
         long maxQueuedBytes = limitToMemory(BASE_BYTES * multiplier + answeredBytes, memoryUsage);
         limitBytes = Math.max(maxQueuedBytes, limitToMemory(pipelineBytes, memoryUsage));
+        if (queuedBytes > MIN_BACKLOG_BYTES) {
+            backlogEndNanos = nowNanos + BACKLOG_MEMORY_NANOS;
+        }
+        if (nowNanos < backlogEndNanos) {
+            // A granted window can be a quarter below the current one, and must still fill the budget.
+            maxQueuedBytes =
+                    Math.min(maxQueuedBytes, Math.max(limitBytes / 3, MIN_BACKLOG_BYTES + (long) drainedBytes));
+        }
         // Full windows hold the started calls, and queued ones to follow them. Round trips add none of the latter.
         double totalBytes = (double) (limitBytes + maxQueuedBytes);
         double nextBytes = queuedBytes > maxQueuedBytes

@@ -133,7 +133,9 @@ final class CallQueue {
 
     /** Returns whether {@code call} is an append of a session, and a Resolve of its shard and session that arrived before it is queued here. */
     private boolean hasEarlierResolve(QueuedCall call) {
-        if (!hasEarlierCall(call) || !(call.message.request() instanceof Command.Append append) || append.settlesKey()) {
+        if (!hasEarlierCall(call)
+                || !(call.message.request() instanceof Command.Append append)
+                || append.settlesKey()) {
             return false;
         }
         for (QueuedCall fence : Objects.requireNonNull(callsBySlot.get(call.slot))) {
@@ -146,7 +148,8 @@ final class CallQueue {
     }
 
     private boolean tryAdmit(QueuedCall call) {
-        return classScheduler.hasBudgetFor(call) && scheduler.lookups.canStart(call)
+        return classScheduler.hasBudgetFor(call)
+                && scheduler.lookups.canStart(call)
                 && switch (classScheduler.callClass) {
                     // A fence that overtook an append of its connection would turn it into never.
                     case FENCE -> !source.getQueue(CallClass.APPEND).hasEarlierCall(call);

@@ -1,13 +1,13 @@
 package io.fencelog.node.flow;
 
-import org.agrona.collections.Int2ObjectHashMap;
-import java.util.Map;
 import io.fencelog.protocol.CallClass;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.TimeSource;
 import java.util.List;
+import java.util.Map;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /** Holds all calls of a node until their class has time and budget for them. */
 public final class CallScheduler {

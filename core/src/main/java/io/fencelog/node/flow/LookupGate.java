@@ -59,6 +59,7 @@ final class LookupGate {
     private static boolean isLimited(QueuedCall call) {
         Request request = call.message.request();
         return call.costBytes > 0
-                && (request instanceof Request.LookUpKey || (request instanceof Command.Resolve && request.settlesKey()));
+                && (request instanceof Request.LookUpKey
+                        || (request instanceof Command.Resolve && request.settlesKey()));
     }
 }

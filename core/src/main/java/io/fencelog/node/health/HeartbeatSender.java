@@ -1,6 +1,5 @@
 package io.fencelog.node.health;
 
-import io.fencelog.protocol.LoadReport;
 import io.fencelog.node.core.MetadataStore;
 import io.fencelog.node.core.NodeContext;
 import io.fencelog.node.core.ReplicaSet;
@@ -9,6 +8,7 @@ import io.fencelog.node.peer.DiskPositions;
 import io.fencelog.node.peer.PeerTable;
 import io.fencelog.node.peer.StateLimit;
 import io.fencelog.protocol.Health;
+import io.fencelog.protocol.LoadReport;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.ShardLeader;
@@ -98,7 +98,8 @@ public final class HeartbeatSender {
                             stateLimit.getOwnRefusalMask() | diskLimit.getOwnRefusalMask(),
                             time.getWallMillis(),
                             slowness.createTiming(peerId),
-                            leaders, load));
+                            leaders,
+                            load));
         }
     }
 }

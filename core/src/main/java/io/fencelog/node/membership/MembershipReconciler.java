@@ -1,9 +1,9 @@
 package io.fencelog.node.membership;
 
+import io.fencelog.node.balance.LeaderPolicy;
 import io.fencelog.node.core.MetadataStore;
 import io.fencelog.node.core.NodeContext;
 import io.fencelog.node.core.ReplicaSet;
-import io.fencelog.node.balance.LeaderPolicy;
 import io.fencelog.node.peer.PeerTable;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Generation;

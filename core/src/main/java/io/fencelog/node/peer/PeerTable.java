@@ -1,7 +1,7 @@
 package io.fencelog.node.peer;
 
-import io.fencelog.protocol.LoadReport;
 import io.fencelog.protocol.Health;
+import io.fencelog.protocol.LoadReport;
 import io.fencelog.protocol.Membership;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.RaftMessage;
@@ -37,7 +37,7 @@ public final class PeerTable implements Peers {
     private List<Peer> monitoredPeers = List.of();
 
     private static final class Peer {
-        
+
         final TrafficMeter traffic = new TrafficMeter();
         final RoundTripMeter roundTrips = new RoundTripMeter();
         PeerMessage.@Nullable Heartbeat heartbeat;
@@ -168,9 +168,7 @@ public final class PeerTable implements Peers {
 
     /** Returns for how long leaders have been allowed to return to {@code nodeId}; negative while they are not. */
     public long getEligibleMillis(int nodeId) {
-        return getHealth(nodeId) == Health.NORMAL
-                ? clock.getAsLong() - getPeer(nodeId).returnMillis
-                : -1;
+        return getHealth(nodeId) == Health.NORMAL ? clock.getAsLong() - getPeer(nodeId).returnMillis : -1;
     }
 
     /** Returns the health that {@code nodeId} announces, or the worst one unless the peer is alive. */

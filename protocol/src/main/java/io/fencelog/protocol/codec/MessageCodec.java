@@ -1,8 +1,5 @@
 package io.fencelog.protocol.codec;
 
-import io.fencelog.protocol.codec.sbe.LoadReportDecoder;
-import io.fencelog.protocol.codec.sbe.LoadReportEncoder;
-import io.fencelog.protocol.LoadReport;
 import static io.fencelog.protocol.codec.MessageInput.checkBlockLength;
 import static io.fencelog.protocol.codec.MessageOutput.toFlag;
 import static io.fencelog.protocol.codec.MessageOutput.toOrdinal;
@@ -12,6 +9,7 @@ import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.ClusterIdentity;
 import io.fencelog.protocol.Health;
 import io.fencelog.protocol.LinkTiming;
+import io.fencelog.protocol.LoadReport;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.NodeIdentity;
 import io.fencelog.protocol.PeerMessage;
@@ -32,6 +30,8 @@ import io.fencelog.protocol.codec.sbe.HelloDecoder;
 import io.fencelog.protocol.codec.sbe.HelloEncoder;
 import io.fencelog.protocol.codec.sbe.LeadersDecoder;
 import io.fencelog.protocol.codec.sbe.LeadersEncoder;
+import io.fencelog.protocol.codec.sbe.LoadReportDecoder;
+import io.fencelog.protocol.codec.sbe.LoadReportEncoder;
 import io.fencelog.protocol.codec.sbe.PingDecoder;
 import io.fencelog.protocol.codec.sbe.PingEncoder;
 import io.fencelog.protocol.codec.sbe.ReadinessDecoder;
@@ -268,14 +268,17 @@ public final class MessageCodec {
                         fields.sendMicros(),
                         fields.echoMicros(),
                         fields.delayMicros(),
-                        fields.lossCount()), decodeLeaders(), decodeLoad());
+                        fields.lossCount()),
+                decodeLeaders(),
+                decodeLoad());
     }
 
     private void encodeLoad(LoadReport load) {
         LoadReportEncoder.RatesEncoder group = output.begin(loadEncoder)
                 .queueWaitMicros(load.queueWaitMicros())
                 .serviceDelayMicros(load.serviceDelayMicros())
-                .loopDelayMicros(load.loopDelayMicros()).requestedShard(load.requestedShard())
+                .loopDelayMicros(load.loopDelayMicros())
+                .requestedShard(load.requestedShard())
                 .ratesCount(load.rates().size());
         for (LoadReport.ShardRate rate : load.rates()) {
             group.next().shard(rate.shard()).bytesPerSecond(rate.bytesPerSecond());
@@ -291,7 +294,12 @@ public final class MessageCodec {
             group.next();
             rates.add(new LoadReport.ShardRate(group.shard(), group.bytesPerSecond()));
         }
-        return new LoadReport(fields.queueWaitMicros(), fields.serviceDelayMicros(), fields.loopDelayMicros(), fields.requestedShard(), rates);
+        return new LoadReport(
+                fields.queueWaitMicros(),
+                fields.serviceDelayMicros(),
+                fields.loopDelayMicros(),
+                fields.requestedShard(),
+                rates);
     }
 
     private void encodeLeaders(List<ShardLeader> leaders) {
