@@ -22,6 +22,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The longest wait when a node fails](failover.md)
 - [One health value](health.md)
 - [Slow, cold and silent nodes](slow-nodes.md)
+- [Leaders follow the backlog](leaders-follow-backlog.md)
 - [Write availability under overlapping faults](write-availability.md)
 - [Acknowledgements of an earlier boot](stale-acknowledgements.md)
 - [Counting time constants](time-constants.md)
@@ -87,6 +88,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The cost of many shards](idle-shards.md)
 - [Windows in place of refusals](flow-control.md)
 - [A budget that follows throughput](budget-follows-throughput.md)
+- [Floods of lookups](lookup-floods.md)
 - [Sharing a node by cost](share-by-cost.md)
 - [Keeping other paths from delaying commits](side-path-isolation.md)
 - [Large records and pages](large-inputs.md)

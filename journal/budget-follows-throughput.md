@@ -33,3 +33,22 @@ One run each, on a machine with other load; the figures are the medians of ten s
 | --- | --- | --- | --- |
 | 0.5.0 | 82 | 5,884 | not exported |
 | the base plus six round trips | 60 | 162 | 1.7 to 3.0 MiB; its peers had 1.0 to 1.4 |
+
+The chosen variant, on an idle 32-core machine with three processors per node, 60,000 transfers/s and the same fault, had a p99 of 69 ms against 52 without the fault. It moved no leader.
+
+## Windows that outgrew the throughput
+
+The flood of `BacklogScenarioTest` allows a tenth of its 100,000 appends to be sent twice. Release 0.5.0 failed that test on 5 of 12 scenario seeds.
+The resends were calls that had expired in the queues of the two nodes with apply workers. Those nodes have no queue delay of their own, so within 300 ms their budget grew to 1.8 MiB and
+their window to 2.3, while their followers could apply 0.8 MiB/s. The delay showed only once replies waited for the followers. The budget then collapsed, and what the window had admitted expired.
+
+| Each row adds to the one above | Sends, on seeds 1, 2 and 7 |
+| --- | --- |
+| While calls queue, the window holds only 250 ms of throughput beyond the budget | 108,539; passed; 115,092 |
+| That limit lasts for a second after the queue has emptied, since it empties whenever the budget grows | 103,199; 105,203; 107,888 |
+| **While answers arrive, the base grows by at most 500 ms of throughput** | 101,105; 101,697; 101,398 |
+| Instead, no growth of the base while answers arrive | 101,091; 101,432; 101,235. Rejected: heartbeats do not see a delay of the replication links alone |
+
+Without answers there is no throughput to follow, so the base grows as before. `chaos paused-leader` depends on that.
+
+The test now passes on seeds 1 to 12. Before, two of six seeds also had an election. The simulator applies an entry of 512 records in 61 ms without interruption, and the shortest failure timeout is 60 ms. That is a likely cause, and it remains.

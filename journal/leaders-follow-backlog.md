@@ -1,0 +1,54 @@
+# Leaders follow the backlog
+
+## Problem
+
+On 100 machines at 750,000 transfers/s, the median machine's entries took 28 ms, and those of the five slowest 96 to 206. Each of the five had lost over 1.2 of its 4 cores to its host, and all kept their leaders.
+Their busiest shards waited for up to 99 s. [`SlownessDetector`](slow-nodes.md) excuses a loop that is busy with its own work, so that a hot shard does not travel from node to node. It thus excuses every slow machine under load.
+When it did fire, the node got all of its leaders back and starved again. Nothing separated two hot shards either.
+
+## Design
+
+[Architecture](../docs/architecture.md#leaders-and-load) has the rules. The balancer compares what appends experience, so it needs no cause.
+
+| Choice | Reason |
+| --- | --- |
+| The signal is the delay of appends, not processor use | A loop batches, and is 95% busy at a fifth of its capacity |
+| Nodes compare the time after the queue, and a target must have no queue | A closed-loop client piles its whole backlog on whichever node is slightly slower. The time after the queue is bounded by the budget, and similar on all saturated nodes. Forwarded calls do not queue on the leader at all |
+| The shard with the most waiting calls goes first | It relieves the node most, and a shard that is slow everywhere costs each node one handover |
+| The node that was backlogged requests shards back, by name | Four leaders that each saw its headroom would return four shards at once |
+| It takes the smallest shard first, and only while it is as fast as its peers | A node without leaders has nothing to measure, so the first shard is a probe. A node that is still slow keeps that one |
+| A return must bring two rates closer, or fit in half of the rate at which the node was backlogged | Two hot shards stay apart without any periodic retry, and go home when the load ends |
+
+The backoff that each peer kept for a node (`LeaderReturn`) is now part of that node's own `Headroom`. `SlownessDetector` stays for what no append shows: stalls, slow or lossy links, and nodes that clients should avoid.
+Removing its loop criterion would leave a stalling node ready, and clients with random routing would keep sending through it.
+
+## Wrong guesses
+
+| Guess | What showed it wrong |
+| --- | --- |
+| The loop's clock can time appends | It advances by at most 40 ms per tick, so a simulated node with iterations of 240 ms measured no delay |
+| With a bare majority, the healthy nodes are still faster | Every commit waits for the slow node, and all three queued. Only the delays of the loops differ |
+| The loops' delays can then be compared in any cluster | A cold cluster on shared processors made 7 handovers in a second. They count only with a bare majority, and the first handover needs a target without a backlog for 3 s |
+| The shortest round trip is distance | A saturated loop lengthens it until the node subtracts its whole delay. Twice the loop's delay is now taken off first |
+| A node's last 200 ms can be compared with its peers' reports | Those cover 600 ms, so at the start of a common delay every node looks slower than the others. A healthy node handed a shard to the slow one |
+| A backlog shows as a queue wait of 10 ms | With a p99 of 100 to 170 ms, the first handover came after 3 s. Much of the backlog is in the sockets and the client |
+
+## Result
+
+Five nodes with three processors each on an idle 32-core machine, 40 shards, 90,000 keyed transfers/s from 20,000 Zipf payers. After 20 s, the leader of the busiest shard is stopped for 45% of every 10 ms.
+The figure is the median of the seconds' p99, from 15 s after the first stop. Release 0.5.0 had 1.8 s to over 12 s.
+
+One run, before the last row of the wrong guesses was corrected, had 23 ms against 20 without the fault, and the slow node ended with one of its nine shards. Its cold start made three handovers.
+A cluster at 25,000/s made none in 40 s.
+
+## Checks
+
+In the simulator, each reply costs its node processor time, and a node can be slower by a factor. `BacklogChecker` fails a run in which a shard's backlog grows for 4 s while the simulated processor of a replica
+has room for that shard. `UnevenLoadScenarioTest` runs it with a slow node, a bare majority, hot shards, an even overload and distant zones, and has five seeded bugs. The random mixes have no slow processors yet.
+
+## What remains
+
+- Credits are not counted in a shard's rate, so a hot payee's shard stays, and its node's other shards leave.
+- A shard that has most of its node's load stays on a node that was slow before that load began, unless another node has led more.
+- With random routing, a slow node without leaders still forwards its share of the calls.
+- A preferred zone belongs in the order of `BacklogBalancer.findTargets` and in the placement's first node. With several nodes per machine, a target should be on another machine; its delay already shows a shared shortage.
