@@ -51,8 +51,8 @@ record AppendDelay(double queueMillis, double serviceMillis, double loopMillis) 
     /** The gap to {@link #isMuchSlowerThan} keeps a shard from moving back and forth. */
     boolean keepsUpWith(AppendDelay other) {
         return hasShortQueue()
-                && serviceMillis <= 1.25 * other.serviceMillis + 2
-                && loopMillis <= 1.25 * other.loopMillis + 0.5;
+                && serviceMillis <= 1.1 * other.serviceMillis + 1
+                && loopMillis <= 1.1 * other.loopMillis + 0.25;
     }
 
     private boolean hasShortQueue() {
