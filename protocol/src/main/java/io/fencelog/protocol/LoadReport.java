@@ -9,7 +9,7 @@ import java.util.List;
  * @param serviceDelayMicros the mean time from its start to its reply, less what the distance to the followers explains
  * @param loopDelayMicros the mean delay of the ticks of the sender's event loop
  * @param requestedShard the one shard whose leadership the sender accepts, or {@link #ANY_SHARD} or {@link #NO_SHARD}
- * @param rates the shards that the sender leads
+ * @param rates the shards that the sender leads, except the idle ones
  */
 public record LoadReport(
         int queueWaitMicros, int serviceDelayMicros, int loopDelayMicros, int requestedShard, List<ShardRate> rates) {

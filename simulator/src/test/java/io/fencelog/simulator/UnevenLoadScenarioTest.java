@@ -50,8 +50,11 @@ class UnevenLoadScenarioTest extends Scenario {
         assertThat(load.measureP99Millis(2000))
                 .isLessThanOrEqualTo((routing == Routing.LEADER ? 2 : 4) * healthyP99Millis);
         events.runFor(10_000);
-        checkNoLeaderMoves(15_000);
-        assertThat(getLedShards(1)).hasSizeLessThan(3);
+        // The node has room for two shards, and may still take the second.
+        int shardCount = getLedShards(1).size();
+        long transferCount = countTransfers();
+        events.runFor(15_000);
+        assertThat(getLedShards(1)).hasSizeLessThan(3).hasSize(shardCount + (int) (countTransfers() - transferCount));
 
         cluster.getNode(1).slowdownFactor = 1;
         events.runFor(15_000);
@@ -138,19 +141,19 @@ class UnevenLoadScenarioTest extends Scenario {
         assertThat(countTransfers()).isEqualTo(initialTransferCount);
     }
 
-    /** The base of the budget holds 230 of these calls, and 600 are in transit. */
+    /** The base of the budget holds 160 of these calls, and over 450 are in transit. */
     @Test
     void budgetCoversTheRoundTripsOfABusyShard() {
         startCluster(Profile.createForBacklogs(1));
-        load = new OpenLoopLoad(simulation, Routing.LEADER, 2000);
+        load = new OpenLoopLoad(simulation, Routing.LEADER, 3000);
         checker = new BacklogChecker(simulation, load);
-        network.raiseDelayGradually(Packet::isBetweenNodes, 30, 1000);
+        network.raiseDelayGradually(Packet::isBetweenNodes, 50, 1000);
         events.runFor(2000);
 
-        load.setRate(SHARD, 4000);
+        load.setRate(SHARD, 3000);
         events.runFor(3000);
 
-        assertThat(load.measureP99Millis(1000)).isLessThan(200);
+        assertThat(load.measureP99Millis(1000)).isLessThan(300);
     }
 
     private void startLoad(Routing routing, int shardRate) {

@@ -44,8 +44,8 @@ record AppendDelay(double queueMillis, double serviceMillis, double loopMillis) 
     }
 
     /** As {@link #isMuchSlowerThan}, for a node whose appends this one delays too, because its majority needs it. */
-    boolean hasMuchSlowerLoopThan(AppendDelay other) {
-        return loopMillis > 2 * other.loopMillis + 2;
+    boolean hasMuchSlowerLoopThan(AppendDelay other, boolean isContinuing) {
+        return loopMillis > (isContinuing ? 1.5 * other.loopMillis + 1 : 2 * other.loopMillis + 2);
     }
 
     /** The gap to {@link #isMuchSlowerThan} keeps a shard from moving back and forth. */

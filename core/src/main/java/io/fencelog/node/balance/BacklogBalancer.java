@@ -174,8 +174,8 @@ public final class BacklogBalancer {
     private boolean hasHeadroom(int nodeId, AppendDelay freshDelay, boolean isBareMajority, boolean isContinuing) {
         AppendDelay peerDelay = AppendDelay.of(peers.getLoad(nodeId));
         if (isBareMajority) {
-            return freshDelay.hasMuchSlowerLoopThan(peerDelay)
-                    && (isContinuing || delay.hasMuchSlowerLoopThan(peerDelay));
+            return freshDelay.hasMuchSlowerLoopThan(peerDelay, isContinuing)
+                    && (isContinuing || delay.hasMuchSlowerLoopThan(peerDelay, false));
         }
         return freshDelay.isMuchSlowerThan(peerDelay, isContinuing)
                 && (isContinuing || (delay.isMuchSlowerThan(peerDelay, false) && !hasHadRecentBacklog(nodeId)));

@@ -110,7 +110,7 @@ final class Headroom {
 
     private boolean hasRoomFor(Candidate candidate, double ownRate) {
         long measuredMillis = clock.getNowMillis() - Math.max(measurementStartMillis, meter.getLastGainMillis());
-        if (candidate.rate() == 0 || isFarBelowCapacity(ownRate + candidate.rate())) {
+        if ( isFarBelowCapacity(ownRate + candidate.rate())) {
             return measuredMillis >= SHORT_MEASUREMENT_MILLIS;
         }
         // A return that leaves the rates of the two nodes no closer could only bring the backlog back.
@@ -145,7 +145,7 @@ final class Headroom {
                     boolean isBacklogged = AppendDelay.of(report).isBacklogged();
                     return report.rates().stream()
                             .filter(rate -> getRank(rate.shard()) == 0
-                                    || (isBacklogged && rate.bytesPerSecond() > 0 && getRank(rate.shard()) > 0))
+                                    || (isBacklogged  && getRank(rate.shard()) > 0))
                             .map(rate -> new Candidate(
                                     rate.shard(), rate.bytesPerSecond(), leaderRate, getRank(rate.shard()) == 0));
                 })

@@ -130,10 +130,10 @@ final class LoadMeter {
     }
 
     List<LoadReport.ShardRate> getRates() {
-        List<LoadReport.ShardRate> rates = new ArrayList<>();
-        getShardLoads()
-                .forEach(load -> rates.add(new LoadReport.ShardRate(load.shard(), (long) load.bytesPerSecond())));
-        return rates;
+        return getShardLoads().stream()
+                .filter(load -> load.bytesPerSecond() >= 1)
+                .map(load -> new LoadReport.ShardRate(load.shard(), (long) load.bytesPerSecond()))
+                .toList();
     }
 
     private static AppendDelay toDelay(List<Period> periods) {
