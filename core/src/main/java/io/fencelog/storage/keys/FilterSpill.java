@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +20,13 @@ import org.jspecify.annotations.Nullable;
  * unless their keys exceed its capacity. It then reads all runs into a larger one.
  */
 final class FilterSpill extends FilterWrite {
-    /** The capacity of a new filter, relative to its keys. Each key is read {@code GROWTH / (GROWTH - 1)} times for such filters. */
-    private static final double GROWTH = 1.5;
+    /**
+     * The capacity of a new filter, relative to its keys. Each key is read about three times for such filters. The factor is random, or
+     * all replicas of a node would read their runs at the same time.
+     */
+    private static final double MIN_GROWTH = 1.3;
+
+    private static final double MAX_GROWTH = 1.7;
 
     private final List<KeyRun> coveredRuns;
     private final @Nullable DiskFilter previous;
@@ -36,26 +42,41 @@ final class FilterSpill extends FilterWrite {
             @Nullable DiskFilter previous,
             List<KeyRun> sources,
             long seed,
-            int blockCount) {
+            int blockCount,
+            long keyCount) {
         super(context, runs, FileName.Kind.DISK_FILTER, blockCount);
         this.previous = previous;
         this.seed = seed;
         coveredRuns = List.copyOf(runs.getRuns());
-        keyCount = countUntimedKeys(sources) + (previous == null ? 0 : previous.keyCount());
+        this.keyCount = keyCount;
         sources.stream()
                 .filter(run -> run.footer.untimedCount() > 0)
                 .forEach(run -> cursors.add(new RunCursor(context.disk, runs, run)));
     }
 
-    /** {@code previous} holds the keys of all runs except {@code newRuns}. */
+    /** {@code previous} holds all keys except {@code maxNewCount} or fewer, which are in {@code newRuns}. */
     static FilterSpill create(
-            StorageContext context, RunSet runs, @Nullable DiskFilter previous, List<KeyRun> newRuns, long newSeed) {
-        long totalCount = countUntimedKeys(runs.getRuns());
-        if (previous != null && previous.keyCount() + countUntimedKeys(newRuns) <= previous.getCapacity()) {
-            return new FilterSpill(context, runs, previous, newRuns, previous.seed(), previous.blockCount());
+            StorageContext context,
+            RunSet runs,
+            @Nullable DiskFilter previous,
+            List<KeyRun> newRuns,
+            long maxNewCount,
+            long newSeed) {
+        long newCount = Math.min(maxNewCount, countUntimedKeys(newRuns));
+        if (previous != null && previous.keyCount() + newCount <= previous.getCapacity()) {
+            return new FilterSpill(
+                    context,
+                    runs,
+                    previous,
+                    newRuns,
+                    previous.seed(),
+                    previous.blockCount(),
+                    previous.keyCount() + newCount);
         }
-        int blockCount = KeyFilter.countBlocks((long) (GROWTH * totalCount), DiskFilter.BITS_PER_KEY);
-        return new FilterSpill(context, runs, null, runs.getRuns(), newSeed, blockCount);
+        long totalCount = countUntimedKeys(runs.getRuns());
+        double growth = new SplittableRandom(newSeed).nextDouble(MIN_GROWTH, MAX_GROWTH);
+        int blockCount = KeyFilter.countBlocks((long) (growth * totalCount), DiskFilter.BITS_PER_KEY);
+        return new FilterSpill(context, runs, null, runs.getRuns(), newSeed, blockCount, totalCount);
     }
 
     @Override
