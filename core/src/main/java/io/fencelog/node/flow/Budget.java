@@ -87,8 +87,10 @@ final class Budget {
     /** Called at each tick. An unused budget does not grow, or a sudden backlog would start all at once. */
     void adaptToQueueDelay(long queueDelayMicros, long usedBytes) {
         // The queue of a slow follower is no part of queueDelayMicros until replies wait for it.
+        // Throughput can limit only calls that are answered, and that take less than the longest pipeline.
         boolean isAnswerable = BASE_BYTES * (multiplier - 1) < drainedBytes * MAX_PIPELINE_NANOS / MAX_QUEUE_NANOS
-                || updateNanos - answerNanos > SILENCE_NANOS;
+                || updateNanos - answerNanos > SILENCE_NANOS
+                || meanDurationMillis * 1e6 > MAX_PIPELINE_NANOS;
         boolean isNeeded = isAnswerable && 2 * usedBytes >= limitBytes && BASE_BYTES * multiplier < maxBytes;
         multiplier *= isNeeded ? 1 + STEP_PER_TICK : 1 - STEP_PER_TICK;
         double neutralMicros = Math.max(NEUTRAL_QUEUE_DELAY_MICROS, 1000 * meanDurationMillis / DURATION_DIVISOR);
