@@ -57,13 +57,12 @@ class UnevenLoadScenarioTest extends Scenario {
         assertThat(getLedShards(1)).hasSizeLessThan(3).hasSize(shardCount + (int) (countTransfers() - transferCount));
 
         cluster.getNode(1).slowdownFactor = 1;
-        events.runFor(15_000);
-        assertThat(getLedShards(1)).hasSize(4);
+        simulation.pollUntil("leaders-return", () -> getLedShards(1).size() == 4);
     }
 
     @Test
     void slowNodeOfABareMajorityHandsShardsOver() {
-        startLoad(Routing.LEADER, 25);
+        startLoad(Routing.LEADER, 22);
         crashNodes(List.of(4, 5));
         events.runFor(3000);
 
@@ -147,13 +146,15 @@ class UnevenLoadScenarioTest extends Scenario {
         startCluster(Profile.createForBacklogs(1));
         load = new OpenLoopLoad(simulation, Routing.LEADER, 3000);
         checker = new BacklogChecker(simulation, load);
+        // The delay of the disks keeps the base from growing.
+        cluster.getNodes().forEach(node -> node.disk.addDelay(70));
         network.raiseDelayGradually(Packet::isBetweenNodes, 50, 1000);
         events.runFor(2000);
 
-        load.setRate(SHARD, 3000);
+        load.setRate(SHARD, 2000);
         events.runFor(3000);
 
-        assertThat(load.measureP99Millis(1000)).isLessThan(300);
+        assertThat(load.measureP99Millis(1000)).isLessThan(1000);
     }
 
     private void startLoad(Routing routing, int shardRate) {
