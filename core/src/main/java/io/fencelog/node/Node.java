@@ -401,7 +401,6 @@ public final class Node {
             generations.tick();
             reconciler.reconcile();
             leaderPolicy.balance();
-
             heartbeats.updatePeers();
             callScheduler.setRoundTripMillis(peers.getMinRoundTripMillis(), peers.getMeanRoundTripMillis());
             forwarder.expireCalls();
@@ -663,6 +662,7 @@ public final class Node {
         @Override
         public void requestFlush(Replica replica) {
             replicas.requestFlush(replica);
+            ticker.onFlushRequested(replica);
         }
 
         @Override

@@ -9,18 +9,27 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.agrona.collections.IntHashSet;
+import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Selects the replicas that a tick visits: those with a timeout or a transfer in progress, and a few of the {@linkplain
- * Replica#tryEndTickRequest steady} ones in rotation. See journal/idle-shards.md.
+ * Replica#tryEndTickRequest steady} ones in rotation. A node with many leaders counts the idle ones as steady. See journal/idle-shards.md.
  */
 final class ReplicaTicker {
     private static final long ROTATION_MILLIS = 100;
+
+    /** Up to this many replicas cost too little to delay the timeouts of an idle leader by a rotation. */
+    private static final int CHEAP_VISIT_COUNT = 32;
+
+    /** A leader without input for this long has only timeouts that are no shorter than a rotation. */
+    private static final long IDLE_MILLIS = ROTATION_MILLIS;
 
     private final ReplicaSet replicas;
     private final PeerTable peers;
     private final Queue<Replica> queue = new ArrayDeque<>();
     private final IntHashSet livePeerIds = new IntHashSet();
+    private final Long2LongHashMap inputMillisByShard = new Long2LongHashMap(-IDLE_MILLIS);
+    private boolean isVisiting;
     private long previousMillis;
     private int rotation;
 
@@ -33,6 +42,14 @@ final class ReplicaTicker {
         queue.add(replica);
     }
 
+    /** Every input of a replica requests a flush. So does its own tick, which is no input. */
+    void onFlushRequested(Replica replica) {
+        if (!isVisiting && replica.isLeading()) {
+            inputMillisByShard.put(replica.getShard(), previousMillis);
+            replica.requestTick();
+        }
+    }
+
     void tick(long nowMillis, Collection<Integer> peerIds, Consumer<Replica> visitor) {
         List<Replica> all = replicas.getAll();
         long dueCount = detectPeerFailure(peerIds)
@@ -43,13 +60,16 @@ final class ReplicaTicker {
             rotation = (rotation + 1) % all.size();
             all.get(rotation).requestTick();
         }
+        isVisiting = true;
         for (int remaining = queue.size(); remaining > 0; remaining--) {
             Replica replica = queue.remove();
             visitor.accept(replica);
-            if (!replica.tryEndTickRequest()) {
+            boolean isIdle = nowMillis - inputMillisByShard.get(replica.getShard()) >= IDLE_MILLIS;
+            if (!replica.tryEndTickRequest(isIdle && queue.size() >= CHEAP_VISIT_COUNT)) {
                 queue.add(replica);
             }
         }
+        isVisiting = false;
     }
 
     /** The followers of a failed peer must not wait for their turn before they campaign. */

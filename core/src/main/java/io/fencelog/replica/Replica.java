@@ -172,11 +172,11 @@ public final class Replica extends ReplicaCore {
         }
     }
 
-    /** Returns whether this replica is steady: it has halted, or it follows a leader and lacks nothing. */
-    public boolean tryEndTickRequest() {
+    /** Returns whether this replica is steady: it has halted, or it lacks nothing and follows a leader or is an idle one. */
+    public boolean tryEndTickRequest(boolean isLeaderIdle) {
         tickRequested = sendListener != null
                 || (haltReason == null
-                        && (raft.getLeader() != null
+                        && ((raft.getLeader() != null && !(isLeaderIdle && isServing()))
                                 || !raft.hasCurrentHistory()
                                 || raft.isRecovering()
                                 || !isHistoryComplete()

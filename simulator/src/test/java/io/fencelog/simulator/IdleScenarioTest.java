@@ -3,6 +3,7 @@ package io.fencelog.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.node.Node;
+import io.fencelog.protocol.RaftMessage;
 import io.fencelog.replica.Replica;
 import io.fencelog.storage.Storage;
 import java.util.List;
@@ -53,6 +54,30 @@ class IdleScenarioTest extends Scenario {
 
         assertThat(followers).noneMatch(replica -> replica.getLeaderId() == 1);
         pause.heal();
+    }
+
+    @Test
+    void idleLeadersOfACrowdedNodeRepeatALostEntryInTimeAndStepDownWhenIsolated() {
+        startCluster(Profile.createFixed(150).withNodes(3, 3));
+        events.runFor(2000);
+        List<Replica> leaders = cluster.getNode(1).getReplicas().stream()
+                .filter(replica -> replica.isLeading() && replica.getShard() >= 0)
+                .toList();
+        assertThat(leaders).hasSize(50);
+        ActiveFault loss = network.dropPackets(packet -> packet.message() instanceof RaftMessage.AppendEntries);
+        leaders.forEach(leader -> engine.submitPayment(createPayment(leader.getShard())));
+        events.runFor(5);
+        loss.heal();
+        long startMillis = events.getNowMillis();
+        simulation.waitUntil("payments-settle", engine::isSettled);
+
+        assertThat(events.getNowMillis() - startMillis).isLessThan(150);
+
+        events.runFor(3000);
+        network.partitionNodes(List.of(1));
+        events.runFor(simulation.context.profile().tuning().quorumTimeoutMillis() + 150);
+
+        assertThat(leaders).noneMatch(Replica::isLeading);
     }
 
     private long countEntriesDuring(int durationMillis) {

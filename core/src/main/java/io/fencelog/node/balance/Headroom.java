@@ -110,7 +110,7 @@ final class Headroom {
 
     private boolean hasRoomFor(Candidate candidate, double ownRate) {
         long measuredMillis = clock.getNowMillis() - Math.max(measurementStartMillis, meter.getLastGainMillis());
-        if ( isFarBelowCapacity(ownRate + candidate.rate())) {
+        if (isFarBelowCapacity(ownRate + candidate.rate())) {
             return measuredMillis >= SHORT_MEASUREMENT_MILLIS;
         }
         // A return that leaves the rates of the two nodes no closer could only bring the backlog back.
@@ -144,8 +144,7 @@ final class Headroom {
                     long leaderRate = report.getTotalRate();
                     boolean isBacklogged = AppendDelay.of(report).isBacklogged();
                     return report.rates().stream()
-                            .filter(rate -> getRank(rate.shard()) == 0
-                                    || (isBacklogged  && getRank(rate.shard()) > 0))
+                            .filter(rate -> getRank(rate.shard()) == 0 || (isBacklogged && getRank(rate.shard()) > 0))
                             .map(rate -> new Candidate(
                                     rate.shard(), rate.bytesPerSecond(), leaderRate, getRank(rate.shard()) == 0));
                 })

@@ -11,7 +11,6 @@ import io.fencelog.protocol.TimeSource;
 import io.fencelog.raft.Leadership;
 import io.fencelog.replica.Replica;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
