@@ -44,6 +44,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Recognizing a copy, and what a restore leaves behind](copy-detection.md)
 - [Birth times, mounts and marked directories](birth-times.md)
 - [Cluster identity](cluster-identity.md)
+- [One cluster version](cluster-version.md)
 
 ## Storage
 

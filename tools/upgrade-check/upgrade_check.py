@@ -11,8 +11,8 @@ import sys
 import tempfile
 import time
 import urllib.request
-from collections.abc import Callable, Iterable
-from contextlib import ExitStack
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -86,6 +86,13 @@ class UpgradeCheck:
             name = f"engine-{number}"
             self.engines.append(self.start_java(library, name, source_file, self.servers, name, 1000 * number, self.directory))
 
+    def start_keyed_engines(self, library: Path) -> None:
+        source_file = Path(__file__).with_name("KeyedEngine.java")
+        self.engines.append(self.start_java(library, "engine-keyed", source_file, self.servers, "engine-keyed", 9000))
+        http_ports = [ports["httpPort"] for ports in self.ports.values()]
+        http_engine = Path(__file__).with_name("http_engine.py")
+        self.engines.append(self.start_process("engine-http", sys.executable, http_engine, 9500, *http_ports))
+
     def fetch_status(self, node_id: int) -> dict[str, Any]:
         """Returns an empty status if the node does not answer."""
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -121,9 +128,9 @@ class UpgradeCheck:
             lambda: all(count >= start + PAYMENTS_PER_STEP for count, start in zip(self.count_payments(), start_counts)),
         )
 
-    def has_current_formats(self) -> bool:
+    def has_format(self, format_version: int) -> bool:
         return all(
-            replica["formatVersion"] == FORMAT_VERSION
+            replica["formatVersion"] == format_version
             for status in map(self.fetch_status, NODE_IDS)
             for replica in filter(None, [status.get("metadataShard"), *status["shards"]])
         )
@@ -145,21 +152,20 @@ class UpgradeCheck:
             self.nodes[node_id] = self.start_java(library, f"node-{node_id}", MAIN_CLASS, *arguments)
         self.wait_until_healthy()
 
+    def start_cluster(self, library: Path) -> None:
+        self.run_command(library, "init", "--config", self.config_file)
+        self.start_nodes(library, NODE_IDS)
+        self.run_command(library, "config", "set", "snapshotIntervalBytes", 65536, "--servers", self.servers)
+        self.start_engines(library)
+
     def upgrade_cluster(self, previous_version: str, previous: Path, current: Path) -> None:
-        self.run_command(previous, "init", "--config", self.config_file)
-        self.start_nodes(previous, NODE_IDS)
-        self.run_command(previous, "config", "set", "snapshotIntervalBytes", 65536, "--servers", self.servers)
-        self.start_engines(previous)
+        self.start_cluster(previous)
         clients = list(self.engines)
         if previous_version == "0.3.0":
             clients.append(self.start_java(previous, "relay", MAIN_CLASS, "ledger", "relay", "--servers", self.servers))
         keeps_clients = previous_version in SERVED_CLIENT_VERSIONS
         if keeps_clients:
-            source_file = Path(__file__).with_name("KeyedEngine.java")
-            self.engines.append(self.start_java(previous, "engine-keyed", source_file, self.servers, "engine-keyed", 9000))
-            http_ports = [ports["httpPort"] for ports in self.ports.values()]
-            http_engine = Path(__file__).with_name("http_engine.py")
-            self.engines.append(self.start_process("engine-http", sys.executable, http_engine, 9500, *http_ports))
+            self.start_keyed_engines(previous)
         self.wait_for_payments()
         self.stop_nodes(NODE_IDS)
         if not keeps_clients:
@@ -169,7 +175,7 @@ class UpgradeCheck:
                 client.wait(TIMEOUT_SECONDS)
 
         self.start_nodes(current, NODE_IDS)
-        self.wait_until("raised formats", self.has_current_formats)
+        self.wait_until("raised formats", lambda: self.has_format(FORMAT_VERSION))
         self.wait_until("the instance ID", lambda: all(self.fetch_status(node_id)["instanceId"] for node_id in NODE_IDS))
         if not keeps_clients:
             self.check_client_refused(previous)
@@ -200,24 +206,30 @@ class UpgradeCheck:
         print(f"The upgrade passed: {payment_count} payments were each paid once.")
 
 
+@contextmanager
+def open_check(library: Path) -> Iterator[UpgradeCheck]:
+    """After a failure, prints the end of each log, and keeps the directory."""
+    # Beside the jars, because /tmp may be a tmpfs, which a node refuses.
+    directory = Path(tempfile.mkdtemp(prefix="upgrade-", dir=library.resolve().parent))
+    try:
+        with ExitStack() as resources:
+            yield UpgradeCheck(directory, resources)
+    except Exception:
+        for log_file in sorted(directory.glob("*.log")):
+            print(f"{log_file} ends with:", *log_file.read_text().splitlines()[-20:], sep="\n  ", file=sys.stderr)
+        raise
+    shutil.rmtree(directory)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("version", help="the previous release")
     parser.add_argument("previous", type=Path, help="the directory with the jars of the previous release")
     parser.add_argument("current", type=Path, help="the directory with the jars of this release")
     arguments = parser.parse_args()
-    # Beside the jars, because /tmp may be a tmpfs, which a node refuses.
-    directory = Path(tempfile.mkdtemp(prefix="upgrade-", dir=arguments.current.resolve().parent))
-    try:
-        with ExitStack() as resources:
-            check = UpgradeCheck(directory, resources)
-            check.upgrade_cluster(arguments.version, arguments.previous, arguments.current)
-            check.check_final_state(arguments.current)
-    except Exception:
-        for log_file in sorted(directory.glob("*.log")):
-            print(f"{log_file} ends with:", *log_file.read_text().splitlines()[-20:], sep="\n  ", file=sys.stderr)
-        raise
-    shutil.rmtree(directory)
+    with open_check(arguments.current) as check:
+        check.upgrade_cluster(arguments.version, arguments.previous, arguments.current)
+        check.check_final_state(arguments.current)
 
 
 if __name__ == "__main__":

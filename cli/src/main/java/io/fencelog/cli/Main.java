@@ -51,6 +51,7 @@ public final class Main {
             RestoreCommand.class,
             ConfirmCopyCommand.class,
             UnsafeRecoverCommand.class,
+            UpgradeCommand.class,
             ConfigCommand.class);
 
     private static final List<String> HELP_OPTIONS = List.of("-h", "--help", "-V", "--version");

@@ -3,9 +3,9 @@ package io.fencelog.backup;
 import io.fencelog.api.StateMachine;
 import io.fencelog.node.Node;
 import io.fencelog.protocol.ClusterMetadata;
+import io.fencelog.protocol.ClusterVersion;
 import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.NodeInfo;
-import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.protocol.Setting;
 import io.fencelog.raft.DiskTrust;
 import io.fencelog.raft.HardState;
@@ -63,7 +63,11 @@ public final class NodeRestorer {
         HardState trusted = new HardState(getTerm(), NodeInfo.NO_NODE, DiskTrust.INTACT);
         storage.runOnLoop(() -> {
             storage.getStorage().getShards().values().forEach(store -> store.saveHardState(trusted));
-            Node.bootstrap(storage.getStorage(), nodeId, metadata, ReplicatedFormat.CURRENT);
+            Node.bootstrap(
+                    storage.getStorage(),
+                    nodeId,
+                    metadata,
+                    ClusterVersion.of(metadata).replicatedFormat());
         });
     }
 

@@ -2,6 +2,7 @@ package io.fencelog.replica;
 
 import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.BackupRequest;
+import io.fencelog.protocol.ClusterVersion;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.Reply;
@@ -188,6 +189,12 @@ final class LeaderService {
         if (MetadataChange.getMinFormatVersion(administer.change()) > state.getFormatVersion()) {
             callback.accept(new Reply.Failure(
                     ErrorCode.UNAVAILABLE, "this change needs release 0.4.0 on every replica of the metadata shard"));
+        } else if (MetadataChange.findClusterVersion(administer.change()) > ClusterVersion.LATEST.number()) {
+            // Every node of this release would stop.
+            callback.accept(new Reply.Failure(
+                    ErrorCode.INVALID_REQUEST,
+                    "the leader of the metadata shard supports at most clusterVersion="
+                            + ClusterVersion.LATEST.number()));
         } else {
             proposals.add(administer, callback);
         }

@@ -531,6 +531,13 @@ public final class Replica extends ReplicaCore {
         return raft.getLeaderId() != reportedLeaderId || raft.getTerm() != reportedTerm;
     }
 
+    /** Has a serving leader follow a raise of the cluster version. Any other leader does so before it serves. */
+    public void raiseFormat() {
+        if (getState().getFormatVersion() < context.selectReplicatedFormat()) {
+            propose(new Command.RaiseVersion(context.selectReplicatedFormat(), 1));
+        }
+    }
+
     /** Returns whether a leader's replies wait for this replica to apply its log. */
     public boolean isAwaitedForResults() {
         return confirmation.isAwaitedByLeader();
@@ -572,20 +579,21 @@ public final class Replica extends ReplicaCore {
     }
 
     /**
-     * Returns whether this replica started to serve, or proposed the current format. Invariant: a leader serves only in that
-     * format, so earlier rules apply only to entries that earlier releases logged.
+     * Returns whether this replica started to serve, or proposed the cluster version's format. Invariant: a leader starts to serve only in that
+     * format, so the rules from before cluster version 1 apply only to entries that earlier releases logged.
      */
     private boolean tryStartService() {
         Leader leader = raft.getLeader();
         if (service != null || leader == null || getAppliedIndex() < leader.getFenceIndex()) {
             return false;
         }
-        if (getState().getFormatVersion() < context.formatVersion()) {
+        if (getState().getFormatVersion() < context.selectReplicatedFormat()) {
             if (log.getLastIndex() > getAppliedIndex()) {
                 return false;
             }
             leader.propose(EntryBuilder.encode(
-                    getState().getTimestampMillis(), List.of(new Command.RaiseVersion(context.formatVersion(), 1))));
+                    getState().getTimestampMillis(),
+                    List.of(new Command.RaiseVersion(context.selectReplicatedFormat(), 1))));
             return true;
         }
         service = new LeaderService(this, context, applier.getApplied(), leader, catchUp, confirmation);

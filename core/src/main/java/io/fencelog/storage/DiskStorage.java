@@ -68,7 +68,7 @@ public final class DiskStorage implements Storage, AutoCloseable {
 
     private boolean isClosed;
 
-    private final Identity identity;
+    private Identity identity;
 
     /** Set until this boot is recorded. Nothing is written before that. */
     private @Nullable DirectoryScan unrecordedScan;
@@ -151,7 +151,8 @@ public final class DiskStorage implements Storage, AutoCloseable {
             DirectoryScan scan = new DirectoryScan(disk, stored);
             int generation = scan.selectNextGeneration(time.getWallMillis());
             context = new StorageContext(disk, options, executors, time, FileHeader.of(clusterId), generation);
-            Identity identity = new Identity(clusterId, nodeId, generation, stored.salt());
+            Identity identity =
+                    new Identity(clusterId, nodeId, generation, stored.salt()).withMinFormat(stored.formatVersion());
             DiskStorage storage = new DiskStorage(context, lock, identity, scan);
             if (isWritable) {
                 storage.startWriting();
@@ -303,6 +304,18 @@ public final class DiskStorage implements Storage, AutoCloseable {
     @Override
     public byte[] getNodeValue(NodeValue name) {
         return nodeValues.getOrDefault(name.getKey(), NO_VALUE);
+    }
+
+    @Override
+    public void raiseDirectoryFormat(int formatVersion) {
+        Identity raised = identity.withMinFormat(formatVersion);
+        if (!raised.equals(identity)) {
+            identity = raised;
+            context.writeBarrier.runBeforeLaterWrites(context.snapshotWriter, () -> {
+                raised.write(context.disk, 0);
+                raised.write(context.disk, 1);
+            });
+        }
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.fencelog.storage;
 
+import io.fencelog.protocol.ClusterVersion;
 import io.fencelog.protocol.LittleEndian;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.DiskFile;
@@ -31,14 +32,19 @@ import java.util.stream.Stream;
  *     peers of any release exchange their contents
  */
 record Identity(String clusterId, int nodeId, int generation, long salt, int formatVersion) {
-    /** Each version only adds to the previous one, so a boot migrates a directory by rewriting its identity. */
-    static final int FORMAT_VERSION = 6;
+    /** The highest version that this release opens. Each only adds to the previous one, so a migration rewrites only the identity. */
+    static final int FORMAT_VERSION = ClusterVersion.LATEST.directoryFormat();
 
     private static final int FIXED_BYTES = FileHeader.BYTES + 20;
     private static final int MAX_BYTES = 1 << 16;
 
+    /** A later format waits for its {@link ClusterVersion}, so that the previous release can open the directory until then. */
     Identity(String clusterId, int nodeId, int generation, long salt) {
-        this(clusterId, nodeId, generation, salt, FORMAT_VERSION);
+        this(clusterId, nodeId, generation, salt, ClusterVersion.OLDEST.directoryFormat());
+    }
+
+    Identity withMinFormat(int minFormatVersion) {
+        return new Identity(clusterId, nodeId, generation, salt, Math.max(formatVersion, minFormatVersion));
     }
 
     static String getFileName(int copy) {

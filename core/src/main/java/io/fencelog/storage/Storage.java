@@ -35,6 +35,9 @@ public interface Storage {
     /** Stores a node-level value in order with all other writes, and returns its write ID. */
     long putNodeValue(NodeValue name, byte[] value);
 
+    /** Starts to raise the directory's format, if that is lower. Releases without {@code formatVersion} then refuse the directory. */
+    void raiseDirectoryFormat(int formatVersion);
+
     /** Submits the writes since the last call as one group. Called at the end of each event loop iteration. */
     void flush();
 

@@ -33,6 +33,9 @@ public record ClusterMetadata(
     /** A reserved key of {@link #settings}: the time at which {@link Setting#KEY_RETENTION_MILLIS} last changed from 0. */
     public static final String KEY_CLOCK_START_KEY = "keyClockStartMillis";
 
+    /** A reserved key of {@link #settings}: the number of the {@link ClusterVersion}, once it has been raised. */
+    public static final String CLUSTER_VERSION_KEY = "clusterVersion";
+
     /** With a node ID appended, a reserved key of {@link #settings} that marks that node as removed. */
     public static final String RETIRED_NODE_KEY_PREFIX = "retiredNode.";
 
@@ -61,6 +64,11 @@ public record ClusterMetadata(
 
     public long getSetting(Setting setting) {
         return settings.getOrDefault(setting.getKey(), setting.getDefaultValue());
+    }
+
+    /** Returns the number of the {@link ClusterVersion}, also if this release does not support it. */
+    public int getClusterVersionNumber() {
+        return Math.toIntExact(settings.getOrDefault(CLUSTER_VERSION_KEY, 1L));
     }
 
     /** Returns the cluster's {@link Generation}. */

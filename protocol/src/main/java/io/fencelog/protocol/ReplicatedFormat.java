@@ -20,7 +20,7 @@ public final class ReplicatedFormat {
     /** Release 0.6.0. */
     public static final int V5 = 5;
 
-    public static final int CURRENT = V5;
+    public static final int CURRENT = ClusterVersion.LATEST.replicatedFormat();
 
     private ReplicatedFormat() {}
 }

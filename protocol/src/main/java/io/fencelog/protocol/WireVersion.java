@@ -5,7 +5,10 @@ package io.fencelog.protocol;
  * of {@link Message.Hello} and of a rejection never change, so that a process of any release learns why it is refused.
  */
 public final class WireVersion {
-    public static final int CURRENT = 5;
+    public static final int CURRENT = ClusterVersion.LATEST.wireVersion();
+
+    /** The oldest version that a node accepts from a peer. The {@link ClusterVersion} decides which messages peers send. */
+    public static final int MIN_PEER = ClusterVersion.OLDEST.wireVersion();
 
     /**
      * The oldest version that a node accepts on its client port. Such a client closes the connection at an unknown message or

@@ -5,8 +5,8 @@ import io.fencelog.node.Node;
 import io.fencelog.node.enrollment.UnverifiedFounders;
 import io.fencelog.node.metadata.Placement;
 import io.fencelog.protocol.ClusterMetadata;
+import io.fencelog.protocol.ClusterVersion;
 import io.fencelog.protocol.NodeInfo;
-import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.protocol.transport.TlsContexts;
 import io.fencelog.protocol.transport.TlsFiles;
 import io.fencelog.server.config.ClusterConfig;
@@ -100,7 +100,8 @@ public final class ClusterInitializer {
         try (DiskStorage storage =
                 DiskStorage.openOffline(new LocalDisk(node.dataDirectory()), metadata.clusterId(), node.id())) {
             UnverifiedFounders.saveNodeIds(storage, otherIds);
-            Node.bootstrap(storage, node.id(), metadata, ReplicatedFormat.CURRENT);
+            Node.bootstrap(
+                    storage, node.id(), metadata, ClusterVersion.of(metadata).replicatedFormat());
             storage.flush();
         }
         return node.dataDirectory();

@@ -113,6 +113,14 @@ public final class ClusterAdmin {
     }
 
     /**
+     * Raises the cluster version, unless the metadata has changed since {@code expectedVersion}. A node whose release lacks
+     * {@code clusterVersion} then stops, so first check the status of every node in that metadata.
+     */
+    public CompletableFuture<Long> raiseClusterVersion(long expectedVersion, int clusterVersion) {
+        return applyChange(unused -> new MetadataChange.RaiseClusterVersion(expectedVersion, clusterVersion));
+    }
+
+    /**
      * Makes the stopped message pairs of {@code shard} continue. Unless {@code trimBeforeOffset} is 0, it also trims the shard,
      * and abandons the undelivered messages that are stored before that offset.
      */

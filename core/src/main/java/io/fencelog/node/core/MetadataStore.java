@@ -1,6 +1,7 @@
 package io.fencelog.node.core;
 
 import io.fencelog.protocol.ClusterMetadata;
+import io.fencelog.protocol.ClusterVersion;
 import io.fencelog.protocol.codec.MetadataCodec;
 import io.fencelog.storage.NodeValue;
 import io.fencelog.storage.Storage;
@@ -19,6 +20,7 @@ public final class MetadataStore {
     public MetadataStore(Storage storage, ClusterMetadata seedMetadata) {
         this.storage = storage;
         metadata = loadMetadata(storage, seedMetadata);
+        adoptClusterVersion();
     }
 
     public static ClusterMetadata loadMetadata(Storage storage, ClusterMetadata seedMetadata) {
@@ -40,7 +42,13 @@ public final class MetadataStore {
 
     public void setMetadata(ClusterMetadata newMetadata) {
         metadata = newMetadata;
+        adoptClusterVersion();
         saveMetadata(storage, newMetadata);
+    }
+
+    /** Throws, and so ends the process, if this release does not support the cluster's version. */
+    private void adoptClusterVersion() {
+        storage.raiseDirectoryFormat(ClusterVersion.of(metadata).directoryFormat());
     }
 
     /**

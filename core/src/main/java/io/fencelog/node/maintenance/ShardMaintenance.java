@@ -7,6 +7,7 @@ import io.fencelog.node.core.ReplicaSet;
 import io.fencelog.node.divergence.DivergenceDetector;
 import io.fencelog.node.peer.PeerTable;
 import io.fencelog.protocol.ClusterMetadata;
+import io.fencelog.protocol.ClusterVersion;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.Setting;
@@ -56,6 +57,7 @@ public final class ShardMaintenance {
             if (!replica.isServing()) {
                 continue;
             }
+            replica.raiseFormat();
             if (replica.getShard() != ClusterMetadata.METADATA_SHARD) {
                 raiseMachineVersion(replica);
                 enforceRetention(replica);
@@ -100,7 +102,11 @@ public final class ShardMaintenance {
         }
     }
 
+    /** Waits for the end of an upgrade, because the previous release may lack the version of a built-in machine. */
     private void raiseMachineVersion(Replica replica) {
+        if (!ClusterVersion.of(metadataStore.getMetadata()).equals(ClusterVersion.LATEST)) {
+            return;
+        }
         int commonVersion = machineVersion;
         for (int nodeId : replica.getMembership().getMembers()) {
             if (nodeId != localNodeId) {

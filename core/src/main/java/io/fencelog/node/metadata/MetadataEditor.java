@@ -54,6 +54,13 @@ final class MetadataEditor {
             settings.put(ClusterMetadata.getGenerationKey(start.shard()), start.generation());
         } else if (change instanceof MetadataChange.OpenShard open) {
             settings.put(ClusterMetadata.OPENED_GENERATION_KEY_PREFIX + open.shard(), open.generation());
+        } else if (change instanceof MetadataChange.RaiseClusterVersion raise) {
+            Limits.checkRange(
+                    "clusterVersion",
+                    raise.clusterVersion(),
+                    current.getClusterVersionNumber() + 1L,
+                    Integer.MAX_VALUE);
+            settings.put(ClusterMetadata.CLUSTER_VERSION_KEY, (long) raise.clusterVersion());
         } else if (change instanceof MetadataChange.SetSetting setting) {
             setSetting(setting.key(), setting.value());
         } else {

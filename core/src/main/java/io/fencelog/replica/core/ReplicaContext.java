@@ -1,5 +1,6 @@
 package io.fencelog.replica.core;
 
+import io.fencelog.protocol.ClusterVersion;
 import io.fencelog.protocol.TimeSource;
 import io.fencelog.raft.RaftContext;
 import io.fencelog.storage.file.DiskScheduler;
@@ -17,5 +18,10 @@ public record ReplicaContext(
         int formatVersion) {
     public long getNowMillis() {
         return raft.getNowMillis();
+    }
+
+    /** Returns the replicated format to which a leader raises its shard now. */
+    public int selectReplicatedFormat() {
+        return Math.min(formatVersion, ClusterVersion.of(host.getMetadata()).replicatedFormat());
     }
 }

@@ -101,6 +101,8 @@ class MetadataMachineTest {
                 Arguments.of(new PreferLeader(1, 2, 1), "shard=2 exceeds the limit of 1"),
                 Arguments.of(new PreferLeader(1, 0, 6), "nodeId=6 has no replica"),
                 Arguments.of(new SetSetting(1, "x".repeat(5000), 1), "is unknown"),
+                Arguments.of(new SetSetting(1, "clusterVersion", 2), "is unknown"),
+                Arguments.of(new MetadataChange.RaiseClusterVersion(1, 1), "clusterVersion=1"),
                 Arguments.of(new SetSetting(1, "leaderBalancing", 2), "leaderBalancing=2"));
     }
 

@@ -25,6 +25,11 @@ public sealed interface MetadataChange {
         return MetadataChangeCodec.decode(bytes);
     }
 
+    /** Returns the cluster version to which {@code bytes} raises, or 0 for any other change. */
+    static int findClusterVersion(byte[] bytes) {
+        return MetadataChangeCodec.findClusterVersion(bytes);
+    }
+
     /** Returns the lowest {@link io.fencelog.protocol.ReplicatedFormat} in which every replica treats {@code bytes} alike. */
     static int getMinFormatVersion(byte[] bytes) {
         return MetadataChangeCodec.getMinFormatVersion(bytes);
@@ -67,6 +72,9 @@ public sealed interface MetadataChange {
 
     /** Sets the {@link io.fencelog.protocol.Setting} named {@code key}. */
     record SetSetting(long expectedVersion, String key, long value) implements MetadataChange {}
+
+    /** Raises the {@link io.fencelog.protocol.ClusterVersion}. The sender first checks that every node supports it. */
+    record RaiseClusterVersion(long expectedVersion, int clusterVersion) implements MetadataChange {}
 
     /** A change that only nodes send. It applies to any version, because a delayed duplicate has no effect. */
     sealed interface Unconditional extends MetadataChange {

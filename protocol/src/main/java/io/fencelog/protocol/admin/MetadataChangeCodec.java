@@ -40,6 +40,7 @@ final class MetadataChangeCodec {
     private static final int START_GENERATION = 20;
     private static final int REINSTATE = 21;
     private static final int OPEN_SHARD = 22;
+    private static final int RAISE_CLUSTER_VERSION = 29;
 
     /** Like {@link #SET_SETTING}, for a setting that release 0.3.0 would refuse. */
     static final int SET_LATER_SETTING = 30;
@@ -78,7 +79,19 @@ final class MetadataChangeCodec {
         }
     }
 
+    /** Apply refuses a change of another length. */
+    static int findClusterVersion(byte[] bytes) {
+        return bytes.length == 1 + Long.BYTES + Integer.BYTES
+                        && bytes[0] == RAISE_CLUSTER_VERSION
+                        && decode(bytes) instanceof MetadataChange.RaiseClusterVersion raise
+                ? raise.clusterVersion()
+                : 0;
+    }
+
     static int getMinFormatVersion(byte[] bytes) {
+        if (bytes[0] == RAISE_CLUSTER_VERSION) {
+            return ReplicatedFormat.V5;
+        }
         if (bytes[0] == OPEN_SHARD || bytes[0] == SET_FORMAT_4_SETTING) {
             return ReplicatedFormat.V4;
         }
@@ -104,6 +117,9 @@ final class MetadataChangeCodec {
             writeHeader(output, OPEN_SHARD, change);
             output.writeLong(open.generation());
             output.writeInt(open.shard());
+        } else if (change instanceof MetadataChange.RaiseClusterVersion raise) {
+            writeHeader(output, RAISE_CLUSTER_VERSION, change);
+            output.writeInt(raise.clusterVersion());
         } else if (change instanceof MetadataChange.Reinstate reinstate) {
             writeHeader(output, REINSTATE, change);
             output.write(MetadataCodec.encode(reinstate.metadata()));
@@ -146,6 +162,7 @@ final class MetadataChangeCodec {
             case INITIALIZE_CLUSTER -> new InitializeCluster(MetadataCodec.decode(input.readAllBytes()));
             case START_GENERATION -> new MetadataChange.StartGeneration(input.readLong(), input.readInt());
             case OPEN_SHARD -> new MetadataChange.OpenShard(input.readLong(), input.readInt());
+            case RAISE_CLUSTER_VERSION -> new MetadataChange.RaiseClusterVersion(expectedVersion, input.readInt());
             case REINSTATE -> new MetadataChange.Reinstate(MetadataCodec.decode(input.readAllBytes()));
             case ADD_NODE -> new AddNode(expectedVersion, readNode(input));
             case MOVE_NODE -> new MetadataChange.MoveNode(expectedVersion, readNode(input));

@@ -8,6 +8,7 @@ import io.fencelog.node.NodeStatus;
 import io.fencelog.node.delivery.DeliveryStatus;
 import io.fencelog.protocol.ClusterIdentity;
 import io.fencelog.protocol.ClusterMetadata;
+import io.fencelog.protocol.ClusterVersion;
 import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.protocol.TimeSource;
 import io.fencelog.raft.LogStatus;
@@ -176,7 +177,8 @@ final class StatusRoutes {
                 Version.CURRENT,
                 System.currentTimeMillis(),
                 service.getNodeConfig().dataDirectory().toAbsolutePath().toString(),
-                TimeSource.SYSTEM.getMonotonicMillis() - startMillis));
+                TimeSource.SYSTEM.getMonotonicMillis() - startMillis,
+                ClusterVersion.LATEST.number()));
     }
 
     private Route createMetricsRoute(Function<MetricsExporter, byte[]> scraper) {

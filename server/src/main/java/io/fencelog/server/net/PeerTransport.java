@@ -77,7 +77,7 @@ public final class PeerTransport implements PeerNetwork {
         return sockets.listen(
                 PORT_NAME,
                 address,
-                WireVersion.CURRENT,
+                WireVersion.MIN_PEER,
                 MessageChannel.MAX_FRAME_BYTES,
                 () -> new PeerConnection(this, loop, null));
     }

@@ -177,7 +177,7 @@ public final class Sockets {
     }
 
     Hello createHello(TrafficClass trafficClass, boolean addressCheck) {
-        return createHello(WireVersion.CURRENT, trafficClass, addressCheck);
+        return createHello(WireVersion.MIN_PEER, trafficClass, addressCheck);
     }
 
     private Hello createHello(int minWireVersion, TrafficClass trafficClass, boolean addressCheck) {

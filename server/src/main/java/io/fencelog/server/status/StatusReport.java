@@ -34,6 +34,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param wallMillis the node's clock; 0 before 0.4.0
  * @param dataDirectory the absolute path of the node's data; null before 0.5.0
  * @param uptimeMillis how long ago the node started, on a monotonic clock; null before 0.6.0
+ * @param maxClusterVersion the highest cluster version that the node's release supports; 0 before 0.6.0
  */
 public record StatusReport(
         int node,
@@ -61,7 +62,8 @@ public record StatusReport(
         @Nullable String version,
         long wallMillis,
         @Nullable String dataDirectory,
-        @Nullable Long uptimeMillis) {
+        @Nullable Long uptimeMillis,
+        int maxClusterVersion) {
     public NodeObservation toObservation() {
         return new NodeObservation(
                 node,

@@ -1487,6 +1487,7 @@ components:
         wallMillis: {type: integer, format: int64, description: The time on the clock of the node}
         dataDirectory: {type: string, description: The absolute path of the data directory}
         uptimeMillis: {type: integer, format: int64, description: How long ago the node started}
+        maxClusterVersion: {type: integer, description: The highest cluster version that the release supports}
     ReplicaStatus:
       type: object
       required: [shard, role, term, leader, commitIndex, appliedIndex, uncommittedRecords]
