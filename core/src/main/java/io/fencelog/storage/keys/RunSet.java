@@ -113,6 +113,7 @@ final class RunSet {
                 node.searcher.closeFile(run.name, () -> context.deleter.deleteLater(run.name));
             }
         }
+        filters.retainServedRuns();
         version++;
     }
 

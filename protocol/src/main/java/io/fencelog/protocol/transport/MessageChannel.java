@@ -241,7 +241,7 @@ public final class MessageChannel {
         }
         if (hello.minWireVersion() > localHello.maxWireVersion()
                 || hello.maxWireVersion() < localHello.minWireVersion()) {
-            return ("expected wireVersion=%d..%d, found %d..%d; upgrade the older side. Nodes are upgraded before their Java clients")
+            return "expected wireVersion=%d..%d, found %d..%d; upgrade the older side. Nodes are upgraded before their Java clients"
                     .formatted(
                             localHello.minWireVersion(),
                             localHello.maxWireVersion(),
