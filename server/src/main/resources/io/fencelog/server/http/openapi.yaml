@@ -692,7 +692,7 @@ paths:
     get:
       operationId: lookUpPosting
       tags: [ledger]
-      summary: Reads the verdict of an idempotency key linearizably, and settles nothing. 404 is not a verdict
+      summary: Reads the verdict and the posting of an idempotency key linearizably, and settles nothing. 404 is not a verdict
       parameters:
         - $ref: '#/components/parameters/account'
         - $ref: '#/components/parameters/idempotencyKey'
@@ -783,6 +783,7 @@ paths:
                 httpPort: {type: integer, minimum: 1, maximum: 65535}
                 peerPort: {type: integer, minimum: 1, maximum: 65535}
                 zone: {type: string}
+                machine: {type: string, description: 'The failure domain that several nodes can share; empty or absent if that is the host'}
       responses:
         '200':
           description: Success
@@ -843,6 +844,7 @@ paths:
                 httpPort: {type: integer, minimum: 1, maximum: 65535}
                 peerPort: {type: integer, minimum: 1, maximum: 65535}
                 zone: {type: string}
+                machine: {type: string, description: 'The failure domain that several nodes can share; empty or absent if that is the host'}
       responses:
         '200':
           description: Success
@@ -871,6 +873,7 @@ paths:
                 clientPort: {type: integer, minimum: 1, maximum: 65535}
                 httpPort: {type: integer, minimum: 1, maximum: 65535}
                 peerPort: {type: integer, minimum: 1, maximum: 65535}
+                machine: {type: string, description: 'If absent, the node keeps its machine while its host stays'}
       responses:
         '200':
           description: Success
@@ -1394,6 +1397,9 @@ components:
         result: {$ref: '#/components/schemas/LedgerStatus'}
         pairNumber: {type: integer, format: int64, description: 'The number for the credit, or the next expected one'}
         pairNumbers: {type: array, items: {type: integer, format: int64}, description: 'With several legs, the number for the credit of each, or 0 for a payee on this shard'}
+        timestampMillis: {type: integer, format: int64, description: 'In a lookup with posting, its logged time'}
+        posting: {type: object, description: 'In a lookup: operation, result, and the fields of the call that posted it'}
+        postingError: {type: string, description: 'In a lookup, the error of reading posting, such as OFFSET_TRIMMED'}
         credited: {type: boolean, description: 'With waitForCredit: whether every payee has the money'}
         duplicate: {type: boolean, description: 'An earlier attempt committed the request'}
         detailsTrimmed: {type: boolean, description: 'Replaces offset and result after a trim'}
@@ -1436,6 +1442,7 @@ components:
         httpPort: {type: integer, minimum: 1, maximum: 65535}
         peerPort: {type: integer, minimum: 1, maximum: 65535}
         zone: {type: string}
+        machine: {type: string, description: 'The failure domain that several nodes can share; empty or absent if that is the host'}
         draining: {type: boolean}
     NodeReport:
       type: object
