@@ -22,9 +22,25 @@ The goals conflict. A burst that drains within 2 s must pass, and so must the ba
 - **The transport's total must have set six new maxima.** A closed loop's backlog moves to the slowest shard and grows there, but its total does not. Refusals for a full buffer count as growth.
 - **An outage exempts its shard for one deadline**, since restarted nodes commit a fraction of their capacity for seconds. So do `DISK_FULL` and a closed shard, whose appends must fail with their real cause.
 
+## Measurements
+
+Five nodes shared 4 processors of an idle machine, so they ran without the optimizing compiler, and `bench` had 12 others. It offered 15,000/s, then the rate below for 30 s, and 15,000/s again, on 40 shards with 300,000 Zipf accounts.
+The builds differed only in this limit, and alternated three times. Rates are thousands per second during the 30 s, and goodput counts the commits within 2 s. No run had a violation.
+
+| load | limit | committed | goodput | seconds to recover | never verdicts | longest wait in s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 130,000/s with keys | off | 48, 44, 51 | 20, 13, 20 | over 6 | 0 | 38, 14, 29 |
+| | on | 48, 37, 53 | **44, 33, 49** | 2, 1, 2 | 0 | 12, 13, 10 |
+| 280,000/s with sessions | off | 128, 135, 150 | 33, 43, 44 | over 6 | 1.5 to 1.8 million | 39, 39, 38 |
+| | on | 130, 115, 141 | **123, 106, 131** | 2, 2, 1 | 0 | 4.1, 6.0, 4.6 |
+
+The median goodput is 92% and 91% of the median commit rate without the limit, at 2.7 and 2.1 times that rate. The worst runs reached 68% and 78%; the cause of their lower commit rate was not traced.
+**Recovery missed its goal of 1 s in four of six runs.** Admitted transfers had a p99 of 1.2 to 3.5 s. In a run on slower nodes, they spent a median of 190 ms in the client and 640 ms in the node's window, half of that in its queue.
+So the next step is a window that holds less than half a second of the node's rate.
+
 ## What it does not do
 
-An overload differs from a burst only after about 2 s, and the backlog of those seconds is served first. At four times the capacity, the transfers of the first 10 s were therefore late, and none was admitted meanwhile.
+An overload differs from a burst only after about 2 s, and the backlog of those seconds is served first. The longest waits above are those of that backlog, during which its shard admits nothing. In a run at four times the capacity, it lasted 10 s.
 A limit of one deadline's work from the start would shorten that. It was not built, because the first rates of a cold process are too low to refuse on.
 
 HTTP has its own [limits](../docs/http-api.md#batches). Reads, lookups and Resolves are bounded only by their number. The clients of one transport share a shard's limit, in order of arrival.
