@@ -18,10 +18,12 @@ final class AppendBudget {
 
     private final long maxBytes;
     private final Backlogs backlogs;
-    private final AtomicLong usedBytes = new AtomicLong();
+    private final AtomicLong usedBytes;
     private final LongAdder refusedCount = new LongAdder();
 
-    AppendBudget(long maxBytes, Backlogs backlogs) {
+    /** The budgets of a transport's I/O threads share {@code usedBytes}. */
+    AppendBudget(long maxBytes, AtomicLong usedBytes, Backlogs backlogs) {
+        this.usedBytes = usedBytes;
         this.maxBytes = maxBytes;
         this.backlogs = backlogs;
     }
@@ -74,9 +76,19 @@ final class AppendBudget {
         return backlogs.getBacklog(shard);
     }
 
-    AppendBacklog describeBacklog() {
+    /** Sums up the {@code budgets} of one transport. */
+    static AppendBacklog describeBacklog(List<AppendBudget> budgets) {
         return new AppendBacklog(
-                backlogs.getPendingCount(), usedBytes.get(), refusedCount.sum(), backlogs.listOverloadedShards());
+                budgets.stream()
+                        .mapToLong(budget -> budget.backlogs.getPendingCount())
+                        .sum(),
+                budgets.get(0).usedBytes.get(),
+                budgets.stream().mapToLong(budget -> budget.refusedCount.sum()).sum(),
+                budgets.stream()
+                        .flatMap(budget -> budget.backlogs.listOverloadedShards().stream())
+                        .distinct()
+                        .sorted()
+                        .toList());
     }
 
     void charge(long chargeBytes) {

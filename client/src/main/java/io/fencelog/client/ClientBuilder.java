@@ -25,12 +25,14 @@ import org.jspecify.annotations.Nullable;
 /** Configures a {@link FencelogClient} or a {@link FencelogTransport}. Invalid values throw {@link IllegalArgumentException}. */
 public final class ClientBuilder {
     private static final long DEFAULT_MAX_BUFFERED_BYTES = 256L << 20;
+    private static final int MAX_IO_THREADS = 64;
 
     private List<ServerAddress> servers = List.of();
     private String clusterId = "";
     private long instanceId;
     private @Nullable String clientId;
     private boolean sessionsOnDemand;
+    private int ioThreadCount = 1;
     private long requestTimeoutMillis = ClientOptions.DEFAULT.requestTimeoutMillis();
     private long deadlineMillis = ClientOptions.DEFAULT.deadlineMillis();
     private TimeoutPolicy timeoutPolicy = ClientOptions.DEFAULT.timeoutPolicy();
@@ -81,6 +83,17 @@ public final class ClientBuilder {
      */
     public ClientBuilder sessionsOnDemand(boolean onDemand) {
         sessionsOnDemand = onDemand;
+        return this;
+    }
+
+    /**
+     * Sets the number of I/O threads of {@link #connectTransport}; 1 by default. The transport's own calls are divided among them by shard,
+     * and each client belongs to one. Every thread adds a connection to each node and makes the frames smaller, so add one only when
+     * the others are busy, from about 100,000 calls per second and thread. See journal/client-threads.md.
+     */
+    public ClientBuilder ioThreads(int threadCount) {
+        Limits.checkRange("ioThreads", threadCount, 1, MAX_IO_THREADS);
+        ioThreadCount = threadCount;
         return this;
     }
 
@@ -153,14 +166,15 @@ public final class ClientBuilder {
         if (id == null) {
             throw new IllegalArgumentException("clientId is not set; connectTransport() connects without one");
         }
-        IoLoop loop = startLoop();
+        IoLoops loops = startLoops(1);
+        IoLoop loop = loops.getFirstLoop();
         CompletableFuture<ClientEpoch> epoch = new CompletableFuture<>();
         loop.submit(core -> core.connectClient(
                 id,
                 sessionsOnDemand,
                 epoch::complete,
                 failure -> epoch.completeExceptionally(Replies.toException(failure))));
-        return new FencelogClient(loop, loop.awaitConnection(epoch), true);
+        return new FencelogClient(loops, loop, loop.awaitConnection(epoch), true);
     }
 
     /**
@@ -169,7 +183,7 @@ public final class ClientBuilder {
      * @throws io.fencelog.api.FencelogException if no server accepts the connection
      */
     public FencelogTransport connectTransport() {
-        return new FencelogTransport(startLoop(), sessionsOnDemand);
+        return new FencelogTransport(startLoops(ioThreadCount), sessionsOnDemand);
     }
 
     ClientBuilder resolver(HostResolver resolver) {
@@ -177,23 +191,25 @@ public final class ClientBuilder {
         return this;
     }
 
-    private IoLoop startLoop() {
+    private IoLoops startLoops(int threadCount) {
         if (servers.isEmpty()) {
             throw new IllegalArgumentException("servers is not set; expected at least one HOST:PORT");
         }
         ClientOptions options = new ClientOptions(requestTimeoutMillis, deadlineMillis, timeoutPolicy, routing);
         try {
             TlsContexts tls = tlsFiles == null ? null : TlsContexts.load(tlsFiles);
-            return IoLoop.start(new TransportConfig(
-                    servers,
-                    clusterId,
-                    instanceId,
-                    options,
-                    tls,
-                    callbackExecutor,
-                    sampledSendListener,
-                    maxBufferedBytes,
-                    resolver));
+            return IoLoops.start(
+                    new TransportConfig(
+                            servers,
+                            clusterId,
+                            instanceId,
+                            options,
+                            tls,
+                            callbackExecutor,
+                            sampledSendListener,
+                            maxBufferedBytes,
+                            resolver),
+                    threadCount);
         } catch (IOException e) {
             throw new IllegalArgumentException(e.getMessage(), e);
         }

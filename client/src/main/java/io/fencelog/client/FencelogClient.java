@@ -36,8 +36,8 @@ public final class FencelogClient extends LogOperations implements AutoCloseable
     private final OutcomeDeliveries deliveries = new OutcomeDeliveries();
     private volatile boolean closed;
 
-    FencelogClient(IoLoop loop, ClientEpoch epoch, boolean ownsLoop) {
-        super(loop);
+    FencelogClient(IoLoops loops, IoLoop loop, ClientEpoch epoch, boolean ownsLoop) {
+        super(loops, loop, false);
         this.epoch = epoch;
         this.shardCount = loop.getMetadata().shardCount();
         this.ownsLoop = ownsLoop;
@@ -125,7 +125,7 @@ public final class FencelogClient extends LogOperations implements AutoCloseable
     public void close() {
         closed = true;
         if (ownsLoop) {
-            loop.close();
+            loops.close();
             return;
         }
         CompletableFuture<@Nullable Void> done = new CompletableFuture<>();
@@ -151,6 +151,15 @@ public final class FencelogClient extends LogOperations implements AutoCloseable
     }
 
     @Override
+    IoLoop selectLoop(int shard) {
+        return loop;
+    }
+
+    @Override
+    Executor createOutcomeExecutor(int shard) {
+        return createOutcomeExecutor();
+    }
+
     Executor createOutcomeExecutor() {
         return ownsLoop ? loop.createOutcomeExecutor() : deliveries.trackTasks(loop.createOutcomeExecutor());
     }

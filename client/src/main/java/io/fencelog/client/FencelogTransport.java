@@ -10,30 +10,31 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /**
- * One I/O thread with one connection per node. It reads and resolves without a client ID, and any number of {@link
+ * One I/O thread, or {@linkplain ClientBuilder#ioThreads several}, with one connection per node and thread. It reads and resolves without a client ID, and any number of {@link
  * FencelogClient}s can share it.
  */
 public final class FencelogTransport extends LogOperations implements AutoCloseable {
     private final boolean sessionsOnDemand;
 
-    FencelogTransport(IoLoop loop, boolean sessionsOnDemand) {
-        this(loop, sessionsOnDemand, false);
+    FencelogTransport(IoLoops loops, boolean sessionsOnDemand) {
+        this(loops, sessionsOnDemand, false);
     }
 
-    FencelogTransport(IoLoop loop, boolean sessionsOnDemand, boolean sendsReplays) {
-        super(loop, sendsReplays);
+    FencelogTransport(IoLoops loops, boolean sessionsOnDemand, boolean sendsReplays) {
+        super(loops, loops.getFirstLoop(), sendsReplays);
         this.sessionsOnDemand = sessionsOnDemand;
     }
 
     /** Connects as {@link ClientBuilder#connect} does. Closing the client leaves this transport open. */
     public CompletableFuture<FencelogClient> connectClient(String clientId) {
         Limits.checkName("clientId", clientId);
+        IoLoop clientLoop = loops.selectClientLoop();
         return PendingCall.start(
-                loop,
+                clientLoop,
                 (core, call) -> core.connectClient(
                         clientId,
                         sessionsOnDemand,
-                        epoch -> call.complete(new FencelogClient(loop, epoch, false)),
+                        epoch -> call.complete(new FencelogClient(loops, clientLoop, epoch, false)),
                         call::fail));
     }
 
@@ -42,17 +43,17 @@ public final class FencelogTransport extends LogOperations implements AutoClosea
      * closed after a loss of history accepts. They need the role {@code admin}.
      */
     public LogOperations withReplays() {
-        return new FencelogTransport(loop, sessionsOnDemand, true);
+        return new FencelogTransport(loops, sessionsOnDemand, true);
     }
 
     /** Returns how many records this transport has transmitted, counting each resend. */
     public long getSentRecordCount() {
-        return loop.getSentRecordCount();
+        return loops.getSentRecordCount();
     }
 
-    /** Returns the longest iteration of the I/O thread since the last call. It includes up to 5 ms of waiting for input. */
+    /** Returns the longest iteration of an I/O thread since the last call. It includes up to 5 ms of waiting for input. */
     public long takeMaxIterationNanos() {
-        return loop.takeMaxIterationNanos();
+        return loops.takeMaxIterationNanos();
     }
 
     /**
@@ -61,7 +62,7 @@ public final class FencelogTransport extends LogOperations implements AutoClosea
      */
     @Override
     public void close() {
-        loop.close();
+        loops.close();
     }
 
     @Override
@@ -70,8 +71,13 @@ public final class FencelogTransport extends LogOperations implements AutoClosea
     }
 
     @Override
-    Executor createOutcomeExecutor() {
-        return loop.createOutcomeExecutor();
+    IoLoop selectLoop(int shard) {
+        return loops.getLoop(shard);
+    }
+
+    @Override
+    Executor createOutcomeExecutor(int shard) {
+        return selectLoop(shard).createOutcomeExecutor();
     }
 
     @Override

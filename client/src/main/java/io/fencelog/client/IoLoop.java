@@ -13,7 +13,9 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -26,7 +28,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The I/O thread of one transport, and the hand-offs to and from it. Each iteration reads the sockets, runs the
+ * One I/O thread of a transport, and the hand-offs to and from it. Each iteration reads the sockets, runs the
  * submitted tasks and writes once per node, so frames grow with the load and nothing lingers.
  */
 final class IoLoop {
@@ -35,6 +37,7 @@ final class IoLoop {
     private final AppendBudget budget;
 
     private final Thread thread;
+    private final Set<Thread> ioThreads;
     private final ManualIoEventLoop eventLoop;
     private final SocketNetwork network;
     private final SpinPolicy spinPolicy = new SpinPolicy();
@@ -56,21 +59,33 @@ final class IoLoop {
     private final AtomicLong sentRecordCount = new AtomicLong();
     private final AtomicLong maxIterationNanos = new AtomicLong();
 
-    private IoLoop(TransportConfig config) {
+    /** What the loops of one transport have in common. */
+    record Shared(AtomicLong bufferedBytes, Set<Thread> ioThreads) {
+        Shared() {
+            this(new AtomicLong(), ConcurrentHashMap.newKeySet());
+        }
+    }
+
+    private IoLoop(TransportConfig config, Shared shared) {
         this.config = config;
+        ioThreads = shared.ioThreads();
         Executor executor = config.callbackExecutor();
         configuredExecutor = executor == null ? null : new ConfiguredExecutor(executor);
 
         thread = new DefaultThreadFactory("fencelog-client", true).newThread(this::run);
+        ioThreads.add(thread);
         callbackPools = new CallbackPools(thread);
         eventLoop = new ManualIoEventLoop(thread, NioIoHandler.newFactory());
         network = new SocketNetwork(eventLoop, config);
-        budget = new AppendBudget(config.maxBufferedBytes(), network.getCore().getBacklogs());
+        budget = new AppendBudget(
+                config.maxBufferedBytes(),
+                shared.bufferedBytes(),
+                network.getCore().getBacklogs());
     }
 
     /** Blocks until a server has sent the cluster's metadata. */
-    static IoLoop start(TransportConfig config) {
-        IoLoop loop = new IoLoop(config);
+    static IoLoop start(TransportConfig config, Shared shared) {
+        IoLoop loop = new IoLoop(config, shared);
         loop.thread.start();
         loop.awaitConnection(loop.connected);
         if (loop.configuredExecutor != null) {
@@ -141,21 +156,21 @@ final class IoLoop {
         return configuredExecutor == null ? callbackPools.createExecutor() : configuredExecutor;
     }
 
-    /** Like {@link #createCallbackExecutor}, for the outcome of an append. {@link #close} waits for its tasks. */
+    /** Like {@link #createCallbackExecutor}, for the outcome of an append. {@link #awaitClosed} waits for its tasks. */
     Executor createOutcomeExecutor() {
         return deliveries.trackTasks(createCallbackExecutor());
     }
 
-    /** Blocks until {@code future} completes, except on the I/O thread, where that would be a deadlock. */
+    /** Blocks until {@code future} completes, except on an I/O thread of this transport, where that could be a deadlock. */
     private void awaitUnlessOnLoop(CompletableFuture<?> future) {
-        if (!eventLoop.inEventLoop()) {
+        if (!ioThreads.contains(Thread.currentThread())) {
             future.join();
         }
     }
 
-    /** Blocks until {@code settled} completes and {@code outcomes} are delivered, except on the I/O thread. */
+    /** Blocks until {@code settled} completes and {@code outcomes} are delivered, except on such a thread. */
     void awaitOutcomes(CompletableFuture<?> settled, OutcomeDeliveries outcomes) {
-        if (!eventLoop.inEventLoop()) {
+        if (!ioThreads.contains(Thread.currentThread())) {
             settled.join();
             outcomes.awaitTasks(
                     getOptions().deadlineMillis(),
@@ -163,10 +178,13 @@ final class IoLoop {
         }
     }
 
-    /** Refuses new appends, waits for the outcomes of the others, closes all clients, and stops. */
-    void close() {
+    /** Refuses new appends. The loop then waits for the outcomes of the others, closes all clients, and stops. */
+    void startClosing() {
         closing = true;
         submit(core -> core.closeClients(() -> stopped = true));
+    }
+
+    void awaitClosed() {
         awaitOutcomes(terminated, deliveries);
     }
 

@@ -25,7 +25,8 @@ final class KeyedCalls {
         if (log.isClosed()) {
             return CompletableFuture.failedFuture(PendingCall.createClosedException());
         }
-        AppendBudget budget = log.loop.getBudget();
+        IoLoop loop = log.selectLoop(id.shard());
+        AppendBudget budget = loop.getBudget();
         long chargeBytes = AppendBudget.computeCharge(append.getPayloadBytes()) + CALL_OVERHEAD_BYTES;
         budget.checkCapacity(id.shard(), chargeBytes);
         budget.charge(chargeBytes);
@@ -33,8 +34,8 @@ final class KeyedCalls {
         backlog.addAppend();
         long startMillis = TimeSource.SYSTEM.getMonotonicMillis();
         return PendingCall.startUnlimited(
-                log.loop,
-                log.createOutcomeExecutor(),
+                loop,
+                log.createOutcomeExecutor(id.shard()),
                 (core, call) -> log.sendKeyedAppend(core, id.shard(), append, startMillis, reply -> {
                     backlog.removeAppend();
                     call.completeWith(() -> {

@@ -43,15 +43,16 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
     private static final int MAX_PAGE_RECORDS = 10_000;
     private static final int MAX_POLL_MILLIS = 1000;
 
+    final IoLoops loops;
+
+    /** Runs a client's calls, and those of a transport that {@link #selectLoop} does not spread. */
     final IoLoop loop;
+
     private final boolean sendsReplays;
     private final CheckpointQueues checkpointQueues = new CheckpointQueues();
 
-    LogOperations(IoLoop loop) {
-        this(loop, false);
-    }
-
-    LogOperations(IoLoop loop, boolean sendsReplays) {
+    LogOperations(IoLoops loops, IoLoop loop, boolean sendsReplays) {
+        this.loops = loops;
         this.loop = loop;
         this.sendsReplays = sendsReplays;
     }
@@ -67,12 +68,12 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
 
     /** Returns the current backlog of the appends that share these connections. */
     public final AppendBacklog getBacklog() {
-        return loop.getBudget().describeBacklog();
+        return loops.describeBacklog();
     }
 
     /** Returns a view of the same connections whose reads neither wait for a client's session nor fail when it has ended. */
     public final LogOperations withoutSession() {
-        return new FencelogTransport(loop, false, sendsReplays);
+        return new FencelogTransport(loops, false, sendsReplays);
     }
 
     /** Returns the shard that stores the records with {@code key}. */
@@ -90,7 +91,7 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
             return call(id.shard(), markReplay(new Command.Resolve(SessionId.of(id), id.sequence(), 1)))
                     .thenApply(reply -> KeyedCalls.toVerdict(id, reply));
         }
-        return PendingCall.start(loop, (core, call) -> core.resolve(id, call::complete, call::fail));
+        return PendingCall.start(selectLoop(id.shard()), (core, call) -> core.resolve(id, call::complete, call::fail));
     }
 
     /** Returns the final verdict of an idempotency key. After never, no record with these two keys can commit. */
@@ -150,7 +151,7 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
      * lost records below {@code fromOffset} since.
      */
     public final CompletableFuture<RecordPage> read(int shard, long fromOffset, int maxRecords, long generation) {
-        return PendingCall.start(loop, createRead(shard, fromOffset, maxRecords, 0, generation));
+        return PendingCall.start(selectLoop(shard), createRead(shard, fromOffset, maxRecords, 0, generation));
     }
 
     /** Like {@link #read}, but waits up to a second for a record, and returns up to about 256 KiB. */
@@ -161,7 +162,8 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
     /** Continues after a page of {@code generation}, as {@link #read(int, long, int, long)} does. */
     public final CompletableFuture<RecordPage> poll(int shard, long fromOffset, int maxRecords, long generation) {
         int waitMillis = (int) Math.min(MAX_POLL_MILLIS, (loop.getOptions().requestTimeoutMillis() + 1) / 2);
-        return PendingCall.startUnlimited(loop, createRead(shard, fromOffset, maxRecords, waitMillis, generation));
+        return PendingCall.startUnlimited(
+                selectLoop(shard), createRead(shard, fromOffset, maxRecords, waitMillis, generation));
     }
 
     /**
@@ -214,7 +216,7 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
         Limits.checkRange("query length", query.length, 0, Limits.MAX_PAYLOAD_BYTES);
         Request request = new Request.Query(query.clone());
         return PendingCall.start(
-                loop,
+                selectLoop(shard),
                 (core, call) ->
                         sendRead(core, shard, request, call.decodeReply(reply -> ((Reply.Value) reply).bytes())));
     }
@@ -339,14 +341,18 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
     public final CompletableFuture<Reply> call(int shard, Request request) {
         Limits.checkRange("shard", shard, ClusterMetadata.METADATA_SHARD, getShardCount() - 1L);
         Objects.requireNonNull(request, "request");
-        return PendingCall.start(loop, (core, call) -> core.call(shard, request, call.decodeReply(reply -> reply)));
+        return PendingCall.start(
+                selectLoop(shard), (core, call) -> core.call(shard, request, call.decodeReply(reply -> reply)));
     }
+
+    /** Returns the loop that sends the calls to {@code shard}. */
+    abstract IoLoop selectLoop(int shard);
 
     /** Returns whether new appends are refused. */
     abstract boolean isClosed();
 
     /** Returns where the future of an append that the current thread starts completes. Closing waits for its tasks. */
-    abstract Executor createOutcomeExecutor();
+    abstract Executor createOutcomeExecutor(int shard);
 
     /** Sends an append with an idempotency key from the I/O thread. */
     abstract void sendKeyedAppend(

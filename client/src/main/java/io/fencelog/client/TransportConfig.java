@@ -19,4 +19,19 @@ record TransportConfig(
         @Nullable Executor callbackExecutor,
         @Nullable Consumer<RequestId> sampledSendListener,
         long maxBufferedBytes,
-        HostResolver resolver) {}
+        HostResolver resolver) {
+
+    /** Returns a copy that accepts only the given cluster. */
+    TransportConfig withCluster(String foundClusterId, long foundInstanceId) {
+        return new TransportConfig(
+                servers,
+                foundClusterId,
+                foundInstanceId,
+                options,
+                tls,
+                callbackExecutor,
+                sampledSendListener,
+                maxBufferedBytes,
+                resolver);
+    }
+}

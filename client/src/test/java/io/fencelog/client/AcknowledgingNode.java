@@ -30,6 +30,7 @@ import java.util.stream.IntStream;
 
 /** A mock of a one-node cluster on a loopback socket. It acknowledges appends without storing them. */
 final class AcknowledgingNode implements AutoCloseable {
+    private static final int THREAD_COUNT = 4;
 
     /** Whether calls get no reply. Pings are still echoed. */
     volatile boolean ignoringCalls;
@@ -45,7 +46,7 @@ final class AcknowledgingNode implements AutoCloseable {
     /** Edits the metadata that a new connection gets. */
     volatile UnaryOperator<ClusterMetadata> metadataEditor = UnaryOperator.identity();
 
-    private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+    private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(THREAD_COUNT, NioIoHandler.newFactory());
     private final int shardCount;
     private final String host;
     private final int port;
