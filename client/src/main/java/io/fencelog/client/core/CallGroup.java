@@ -3,36 +3,28 @@ package io.fencelog.client.core;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import java.util.ArrayDeque;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Pending calls that their owner waits for when it closes, or cancels. */
 final class CallGroup {
     private final ClientContext context;
-    private final Map<Long, RetriedCall> callsByNumber = new LinkedHashMap<>();
+    private final TaskList<RetriedCall> calls = new TaskList<>();
     private final Queue<Runnable> emptyListeners = new ArrayDeque<>(0);
-    private long nextCallNumber;
 
     CallGroup(ClientContext context) {
         this.context = context;
     }
 
     boolean isEmpty() {
-        return callsByNumber.isEmpty();
+        return calls.peekFirst() == null;
     }
 
-    RetriedCall startCall(int shard, Request request, long startMillis, Consumer<Reply> callback) {
-        long callNumber = nextCallNumber++;
-        RetriedCall call = context.startCall(shard, request, startMillis, reply -> {
-            callsByNumber.remove(callNumber);
-            callback.accept(reply);
-            notifyIfEmpty();
-        });
-        callsByNumber.put(callNumber, call);
-        return call;
+    void startCall(int shard, Request request, long startMillis, Consumer<Reply> callback) {
+        Member member = new Member(callback);
+        member.entry = calls.add(context.startCall(shard, request, startMillis, member), false);
     }
 
     /** Runs {@code listener} once, as soon as no call is pending. */
@@ -42,12 +34,30 @@ final class CallGroup {
     }
 
     void cancelCalls() {
-        List.copyOf(callsByNumber.values()).forEach(RetriedCall::cancel);
+        for (RetriedCall call = calls.peekFirst(); call != null; call = calls.peekFirst()) {
+            call.cancel();
+        }
     }
 
     private void notifyIfEmpty() {
-        while (isEmpty() && !emptyListeners.isEmpty()) {
+        while (!emptyListeners.isEmpty() && isEmpty()) {
             emptyListeners.remove().run();
+        }
+    }
+
+    private final class Member implements Consumer<Reply> {
+        private final Consumer<Reply> callback;
+        private TaskList<RetriedCall>.@Nullable Entry entry;
+
+        Member(Consumer<Reply> callback) {
+            this.callback = callback;
+        }
+
+        @Override
+        public void accept(Reply reply) {
+            Objects.requireNonNull(entry).remove();
+            callback.accept(reply);
+            notifyIfEmpty();
         }
     }
 }
