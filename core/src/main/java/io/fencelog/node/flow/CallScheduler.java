@@ -4,8 +4,10 @@ import io.fencelog.protocol.CallClass;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.TimeSource;
 import java.util.List;
+import java.util.Map;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /** Holds all calls of a node until their class has time and budget for them. */
 public final class CallScheduler {
@@ -23,11 +25,13 @@ public final class CallScheduler {
     final CallLimits limits;
     final int shardCount;
     final LargeAppendGate largeAppends;
+    final LookupGate lookups;
 
     private final ClassScheduler fences;
     private final ClassScheduler appends;
     private final ClassScheduler reads;
     private final ClassScheduler polls;
+    private Int2ObjectHashMap<AppendTotals> appendTotalsByShard = new Int2ObjectHashMap<>();
 
     /**
      * @param clockMillis the clock of the node's timeouts
@@ -45,6 +49,7 @@ public final class CallScheduler {
         this.limits = limits;
         this.shardCount = shardCount;
         largeAppends = new LargeAppendGate(time, walBacklogBytes);
+        lookups = new LookupGate(clockMillis, shardCount + 1);
         fences = new ClassScheduler(this, CallClass.FENCE, SLICE_NANOS, MAX_FENCE_BUDGET_BYTES, () -> 0);
         appends = new ClassScheduler(this, CallClass.APPEND, SLICE_NANOS, limits.maxAppendBytes(), writeMemoryUsage);
         reads = new ClassScheduler(this, CallClass.READ, SLICE_NANOS, MAX_READ_BUDGET_BYTES, () -> 0);
@@ -97,16 +102,32 @@ public final class CallScheduler {
         reads.tick(nowNanos, queueDelayMicros);
     }
 
-    /** Sets the round trip to a majority of the peers, which a call needs however little the node has to do. */
-    public void setRoundTripMillis(double roundTripMillis) {
+    /** Sets the shortest and the mean round trip to a majority of the peers, which a call needs however little the node has to do. */
+    public void setRoundTripMillis(double minMillis, double meanMillis) {
+        lookups.setMinRoundTripMillis(minMillis);
         for (ClassScheduler classScheduler : List.of(fences, appends, reads)) {
-            classScheduler.budget.setRoundTripMillis(roundTripMillis);
+            classScheduler.budget.setRoundTripMillis(meanMillis);
         }
     }
 
     /** Returns the status of each class that has a budget. */
     public List<FlowStatus> getStatus() {
         return List.of(fences.getStatus(), appends.getStatus(), reads.getStatus());
+    }
+
+    /** Returns the totals of the appends that have succeeded since the last call, by shard. */
+    public Map<Integer, AppendTotals> takeAppendTotals() {
+        Map<Integer, AppendTotals> totalsByShard = appendTotalsByShard;
+        appendTotalsByShard = new Int2ObjectHashMap<>();
+        return totalsByShard;
+    }
+
+    void recordAppend(QueuedCall call) {
+        // A forwarded call costs nothing in the budget, but loads its leader all the same.
+        int costBytes = call.costBytes > 0 ? call.costBytes : CallClass.getCost(call.message.request());
+        appendTotalsByShard
+                .computeIfAbsent(call.slot, unused -> new AppendTotals())
+                .addCall(costBytes, call.startNanos - call.arrivalNanos, time.getMonotonicNanos() - call.startNanos);
     }
 
     ClassScheduler getClassScheduler(CallClass callClass) {
