@@ -46,6 +46,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Recognizing a copy, and what a restore leaves behind](copy-detection.md)
 - [Birth times, mounts and marked directories](birth-times.md)
 - [Cluster identity](cluster-identity.md)
+- [One cluster version](cluster-version.md)
 
 ## Storage
 
@@ -106,6 +107,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Client batching and the in-flight window](client-batching.md)
 - [The client's backlog](client-backlog.md)
 - [The client refuses an overload](client-overload.md)
+- [The I/O threads of a transport, and batches of keyed calls](client-threads.md)
 - [Threads for the client's callbacks](client-callbacks.md)
 - [Client failover](client-failover.md)
 - [Wire codec](wire-codec.md)
