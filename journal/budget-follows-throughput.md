@@ -49,6 +49,7 @@ their window to 2.3, while their followers could apply 0.8 MiB/s. The delay show
 | **While answers arrive, the base grows by at most 500 ms of throughput** | 101,105; 101,697; 101,398 |
 | Instead, no growth of the base while answers arrive | 101,091; 101,432; 101,235. Rejected: heartbeats do not see a delay of the replication links alone |
 
-Without answers there is no throughput to follow, so the base grows as before. `chaos paused-leader` depends on that.
+The base grows as before without answers, and while calls take over 500 ms. The second exception was missing at first. `chaos paused-leader` delays acknowledgements by 1.8 s while other appends are still answered,
+and reached under 8,000 of its 50,000 uncommitted records, although on a machine so busy that 0.5.0 might have missed them too.
 
 The test now passes on seeds 1 to 12. Before, two of six seeds also had an election. The simulator applies an entry of 512 records in 61 ms without interruption, and the shortest failure timeout is 60 ms. That is a likely cause, and it remains.

@@ -40,3 +40,11 @@ so differences under 25% are noise.
 - These shards are not idle. Each gets about 125 records a second, nearly all in entries of their own. Periodic work was 28% of the loop, and the rest is
   paid per entry, presumably in cache misses. With 40 shards, a busier loop puts more records into an entry; with 400, that starts only at far longer iterations.
 - Sharing those misses among 8 entries was expected to help. It showed no gain, and was not kept.
+
+## Idle leaders
+
+One idle node with 2,000 shards used half of its event loop: 38% of that for the ticks of leaders, 8% for the flushes that those request, 18% for status and 12% for measuring the state's size.
+A leader that has had no input for 100 ms now joins the rotation of steady replicas, and its next input ends that. Its timeouts can then be 100 ms late, so this applies only while a tick would visit over 64 replicas.
+
+The loop's time fell from 511 to 400 ms per second, in one run of both versions side by side on a busy machine. A first version gained nothing, because the listener of message delivery kept every leader in the queue.
+Status, the state's size and the stores' ticks still visit every replica, and the memory of a pair of shards is still allocated before its first message.

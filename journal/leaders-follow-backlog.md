@@ -31,6 +31,7 @@ Removing its loop criterion would leave a stalling node ready, and clients with 
 | The loops' delays can then be compared in any cluster | A cold cluster on shared processors made 7 handovers in a second. They count only with a bare majority, and the first handover needs a target without a backlog for 3 s |
 | The shortest round trip is distance | A saturated loop lengthens it until the node subtracts its whole delay. Twice the loop's delay is now taken off first |
 | A node's last 200 ms can be compared with its peers' reports | Those cover 600 ms, so at the start of a common delay every node looks slower than the others. A healthy node handed a shard to the slow one |
+| A node that keeps up in three of four periods has headroom | A simulated node at a third of the speed then took a second shard by chance, and handed it over again. It must keep up for 1 s without a break, and for 3 s beyond half of its former rate |
 | A backlog shows as a queue wait of 10 ms | With a p99 of 100 to 170 ms, the first handover came after 3 s. Much of the backlog is in the sockets and the client |
 
 ## Result

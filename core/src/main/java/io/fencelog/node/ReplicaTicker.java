@@ -19,7 +19,7 @@ final class ReplicaTicker {
     private static final long ROTATION_MILLIS = 100;
 
     /** Up to this many replicas cost too little to delay the timeouts of an idle leader by a rotation. */
-    private static final int CHEAP_VISIT_COUNT = 32;
+    private static final int CHEAP_VISIT_COUNT = 64;
 
     /** A leader without input for this long has only timeouts that are no shorter than a rotation. */
     private static final long IDLE_MILLIS = ROTATION_MILLIS;

@@ -174,9 +174,10 @@ public final class Replica extends ReplicaCore {
 
     /** Returns whether this replica is steady: it has halted, or it lacks nothing and follows a leader or is an idle one. */
     public boolean tryEndTickRequest(boolean isLeaderIdle) {
-        tickRequested = sendListener != null
+        boolean needsLeaderTicks = !(isLeaderIdle && isServing());
+        tickRequested = (sendListener != null && needsLeaderTicks)
                 || (haltReason == null
-                        && ((raft.getLeader() != null && !(isLeaderIdle && isServing()))
+                        && ((raft.getLeader() != null && needsLeaderTicks)
                                 || !raft.hasCurrentHistory()
                                 || raft.isRecovering()
                                 || !isHistoryComplete()

@@ -58,12 +58,12 @@ class IdleScenarioTest extends Scenario {
 
     @Test
     void idleLeadersOfACrowdedNodeRepeatALostEntryInTimeAndStepDownWhenIsolated() {
-        startCluster(Profile.createFixed(150).withNodes(3, 3));
+        startCluster(Profile.createFixed(270).withNodes(3, 3));
         events.runFor(2000);
         List<Replica> leaders = cluster.getNode(1).getReplicas().stream()
                 .filter(replica -> replica.isLeading() && replica.getShard() >= 0)
                 .toList();
-        assertThat(leaders).hasSize(50);
+        assertThat(leaders).hasSize(90);
         ActiveFault loss = network.dropPackets(packet -> packet.message() instanceof RaftMessage.AppendEntries);
         leaders.forEach(leader -> engine.submitPayment(createPayment(leader.getShard())));
         events.runFor(5);
