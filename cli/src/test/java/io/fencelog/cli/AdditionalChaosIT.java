@@ -15,6 +15,7 @@ class AdditionalChaosIT extends ChaosFixture {
                 "bit-flips",
                 "silent-peer",
                 "hung-disk",
+                "slow-machine",
                 "backup-restore",
                 "replayed-client",
                 "trimmed-verdicts"

@@ -1,6 +1,8 @@
 package io.fencelog.harness.chaos;
 
+import io.fencelog.harness.bench.report.BenchResult;
 import io.fencelog.harness.bench.workload.Fault;
+import io.fencelog.harness.bench.workload.Workload;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -20,8 +22,21 @@ interface Scenario {
         return List.of();
     }
 
-    /** Runs under load, after the warm-up. */
+    /** Changes the rate or the times of the scaled peak workload. */
+    default Workload adjustWorkload(Workload workload, ScenarioOptions options) {
+        return workload;
+    }
+
+    /** Returns the second at which {@link #injectFaults} starts. */
+    default double getFaultSecond(Workload workload) {
+        return workload.warmupSeconds();
+    }
+
+    /** Runs under load. */
     void injectFaults(ScenarioContext context) throws IOException;
+
+    /** Sets limits on the measured figures. */
+    default void verifyResult(ScenarioContext context, BenchResult result) {}
 
     /** Runs after the load has ended and its history is checked. */
     default void verifyAfterLoad(ScenarioContext context) {}

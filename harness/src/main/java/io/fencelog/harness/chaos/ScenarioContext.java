@@ -43,6 +43,7 @@ final class ScenarioContext implements AutoCloseable {
     final FencelogTransport transport;
 
     private final List<ScenarioResult.Size> sizes = new ArrayList<>();
+    private final List<ScenarioResult.Limit> limits = new ArrayList<>();
     private int clientCount;
 
     ScenarioContext(LocalCluster cluster, BenchRun run, ScenarioOptions options, Consumer<String> progress) {
@@ -68,6 +69,15 @@ final class ScenarioContext implements AutoCloseable {
     void requireSize(String name, long reached, long required) {
         progress.accept(String.format(Locale.ROOT, "%s: %,d", name, reached));
         sizes.add(new ScenarioResult.Size(name, reached, required));
+    }
+
+    /** Records a measurement. The scenario fails at its end if {@code measured} is above {@code allowed}. */
+    void limitFigure(String name, long measured, long allowed) {
+        limits.add(new ScenarioResult.Limit(name, measured, allowed));
+    }
+
+    List<ScenarioResult.Limit> getLimits() {
+        return List.copyOf(limits);
     }
 
     List<ScenarioResult.Size> getSizes() {

@@ -5,10 +5,12 @@ import java.util.List;
 import java.util.Locale;
 
 /** The sizes that a scenario reached, and the measured and checked run. */
-public record ScenarioResult(String scenario, double scale, List<Size> sizes, BenchResult run) {
-    /** Returns whether every size was reached and the checker found nothing. */
+public record ScenarioResult(String scenario, double scale, List<Size> sizes, List<Limit> limits, BenchResult run) {
+    /** Returns whether every size was reached, no limit was exceeded and the checker found nothing. */
     public boolean isPassed() {
-        return run.isPassed() && sizes.stream().allMatch(size -> size.reached() >= size.required());
+        return run.isPassed()
+                && sizes.stream().allMatch(size -> size.reached() >= size.required())
+                && limits.stream().allMatch(limit -> limit.measured() <= limit.allowed());
     }
 
     public String formatSummary() {
@@ -23,9 +25,21 @@ public record ScenarioResult(String scenario, double scale, List<Size> sizes, Be
                     size.name(),
                     size.reached() < size.required() ? "  NOT REACHED" : ""));
         }
+        for (Limit limit : limits) {
+            text.append(String.format(
+                    Locale.ROOT,
+                    "%,15d %15s  %s%s%n",
+                    limit.measured(),
+                    "at most " + limit.allowed(),
+                    limit.name(),
+                    limit.measured() > limit.allowed() ? "  EXCEEDED" : ""));
+        }
         return text + "%n%s at scale %s: %s".formatted(scenario, scale, isPassed() ? "PASSED" : "FAILED");
     }
 
     /** An observation which shows that the scenario produced the intended state. */
     public record Size(String name, long reached, long required) {}
+
+    /** A measurement that the system must keep low. */
+    public record Limit(String name, long measured, long allowed) {}
 }

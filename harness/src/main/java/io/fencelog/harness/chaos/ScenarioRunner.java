@@ -35,6 +35,7 @@ public final class ScenarioRunner {
                     Map.entry("old-disk", () -> new LostDisk(true)),
                     Map.entry("bit-flips", BitFlips::new),
                     Map.entry("silent-peer", SilentPeer::new),
+                    Map.entry("slow-machine", SlowMachine::new),
                     Map.entry("hung-disk", HungDisk::new),
                     Map.entry("backup-restore", BackupAndRestore::new),
                     Map.entry("replayed-client", ReplayedClient::new),
@@ -87,17 +88,19 @@ public final class ScenarioRunner {
     private static ScenarioResult runOnCluster(
             String name, LocalCluster cluster, ScenarioOptions options, Consumer<String> progress) throws IOException {
         Scenario scenario = Objects.requireNonNull(SCENARIOS.get(name)).get();
-        Workload workload = createWorkload(name, options, scenario.getWorkloadOverrides())
+        Workload workload = scenario.adjustWorkload(
+                        createWorkload(name, options, scenario.getWorkloadOverrides()), options)
                 .withFaults(scenario.createSchedule(options));
         BenchOptions benchOptions =
                 new BenchOptions(options.historyFile(), BenchOptions.DEFAULT_CLIENT_ID_PREFIX, progress);
         try (BenchRun run = BenchRun.prepare(workload, BenchTarget.of(cluster), benchOptions);
                 ScenarioContext context = new ScenarioContext(cluster, run, options, progress)) {
             run.start();
-            run.awaitSecond(workload.warmupSeconds());
+            run.awaitSecond(scenario.getFaultSecond(workload));
             scenario.injectFaults(context);
             BenchResult result = run.finish();
             try {
+                scenario.verifyResult(context, result);
                 scenario.verifyAfterLoad(context);
                 context.view.awaitConvergence();
             } catch (RuntimeException e) {
@@ -105,7 +108,7 @@ public final class ScenarioRunner {
                 throw e;
             }
             progress.accept("all replicas of each shard have the same offsets and state hash");
-            return new ScenarioResult(name, options.scale(), context.getSizes(), result);
+            return new ScenarioResult(name, options.scale(), context.getSizes(), context.getLimits(), result);
         }
     }
 
@@ -134,7 +137,7 @@ public final class ScenarioRunner {
         }
         keys.put("seed", options.seed());
         keys.put("retentionBytes", options.retentionBytes());
-        keys.put("accounts", options.scaleSize(peak.data().accounts()));
+        keys.putIfAbsent("accounts", options.scaleSize(peak.data().accounts()));
         return Workload.parse(JsonMapper.shared().writeValueAsString(keys))
                 .withRate(peak.rate().getMaxRate() * options.scale())
                 .withTimes(Workload.MAX_SECONDS, options.scaleSize(WARM_UP_SECONDS));

@@ -130,16 +130,11 @@ public record Workload(
 
     public Workload withRate(double writesPerSecond) {
         checkRange("rate", writesPerSecond, RateSchedule.MAX_RATE);
-        return new Workload(
-                name,
-                seed,
-                durationSeconds,
-                warmupSeconds,
-                RateSchedule.of(writesPerSecond),
-                data,
-                clients,
-                retentionBytes,
-                faults);
+        return withRate(RateSchedule.of(writesPerSecond));
+    }
+
+    public Workload withRate(RateSchedule rate) {
+        return new Workload(name, seed, durationSeconds, warmupSeconds, rate, data, clients, retentionBytes, faults);
     }
 
     public Workload withTimes(double durationSeconds, double warmupSeconds) {
