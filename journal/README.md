@@ -123,6 +123,7 @@ Each entry records one design decision: the problem, the options with their numb
 
 - [Baseline](baseline.md)
 - [The load generator and the checker](bench.md)
+- [Load from several machines](several-generators.md)
 - [Where the time goes in 0.5.0, and how bench measures it](time-breakdown.md)
 - [Keeping the generator out of the measurement](generator-overhead.md)
 - [Capacity and overload](capacity.md)
@@ -143,6 +144,7 @@ Each entry records one design decision: the problem, the options with their numb
 
 ## Tests and reviews
 
+- [The slow machine in `chaos`](slow-machine-scenario.md)
 - [Fault scenarios on real processes](fault-scenarios.md)
 - [Checking every credit of a run](checking-credits.md)
 - [Bugs found by simulation](bugs-found-by-simulation.md)
