@@ -3,6 +3,7 @@ package io.fencelog.checker;
 import io.fencelog.checker.history.Operation;
 import java.util.HashMap;
 import java.util.Map;
+import org.agrona.collections.Long2LongCounterMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +19,16 @@ final class HoldTable {
     /** By account, and then by hold ID. */
     private final Long2ObjectHashMap<Map<Long, RequestState>> holdsByAccount = new Long2ObjectHashMap<>();
 
+    /** By account, the sum of all holds that it ever had, or {@link Long#MAX_VALUE} if that is less. */
+    private final Long2LongCounterMap heldBounds = new Long2LongCounterMap(0);
+
     private final LongHashSet voidedIds = new LongHashSet();
 
     void addHold(RequestState hold) {
         Operation operation = hold.getOperation();
+        heldBounds.addAndGet(
+                operation.account(),
+                Math.min(operation.amount(), Long.MAX_VALUE - heldBounds.get(operation.account())));
         holdsByAccount
                 .computeIfAbsent(operation.account(), unused -> new HashMap<>())
                 .put(operation.details().holdId(), hold);
@@ -52,6 +59,11 @@ final class HoldTable {
 
     boolean isVoided(Operation hold) {
         return voidedIds.contains(hold.details().holdId());
+    }
+
+    /** Returns an upper bound of {@link #sumHeldAmount} in constant time. */
+    long getHeldBound(long account) {
+        return heldBounds.get(account);
     }
 
     /** Returns the held amount that {@code debit} has met: the least possible one, or else the greatest. */

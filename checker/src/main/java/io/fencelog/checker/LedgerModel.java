@@ -198,8 +198,10 @@ final class LedgerModel {
             return Result.ACCOUNT_FROZEN;
         }
         boolean wasRefused = actual.result() == Result.INSUFFICIENT_FUNDS;
+        long minBalance = debit.amount() - settings.getOverdraftLimit(key);
         boolean lacksFunds = isKnown
-                ? balance - holds.sumHeldAmount(request, !wasRefused) < debit.amount() - settings.getOverdraftLimit(key)
+                ? (balance < 0 || balance - holds.getHeldBound(debit.account()) < minBalance)
+                        && balance - holds.sumHeldAmount(request, !wasRefused) < minBalance
                 : wasRefused;
         if (hasTrimmedCredits() && lacksFunds && !wasRefused) {
             balances.remove(key); // Trimmed credits may have funded the debit.

@@ -46,11 +46,11 @@ final class ChaosCommand implements Callable<Integer> {
     @Option(
             names = "--seed",
             paramLabel = "N",
-            description = "Selects the load, and the faults of random. If absent, one is drawn and printed.")
+            description = "Selects the load, and the faults of random and cards. If absent, one is drawn and printed.")
     @Nullable
     Long seed;
 
-    @Option(names = "--duration", paramLabel = "SECONDS", description = "The length of random.")
+    @Option(names = "--duration", paramLabel = "SECONDS", description = "The length of random and cards.")
     int durationSeconds = 60;
 
     @Option(

@@ -15,14 +15,17 @@ import io.fencelog.client.FencelogClient;
 import io.fencelog.client.FencelogTransport;
 import io.fencelog.client.admin.ClusterAdmin;
 import io.fencelog.harness.bench.context.RunContext;
+import io.fencelog.harness.bench.workload.CardPayments;
 import io.fencelog.harness.bench.workload.GeneratorShare;
 import io.fencelog.harness.bench.workload.KeyMode;
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.ledger.LedgerTotals;
 import io.fencelog.ledger.client.LedgerAudit;
+import io.fencelog.ledger.client.LedgerClient;
 import io.fencelog.protocol.Setting;
 import io.fencelog.testkit.Polling;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -203,6 +206,26 @@ final class BenchLedger {
                     after.endOffset()));
         }
         return shards;
+    }
+
+    /** Reports each sampled account that still has a held amount after every hold's timeout. */
+    void checkHoldsEnd(ScanPool pool) {
+        if (context.workload.data().cardShare() == 0) {
+            return;
+        }
+        List<Long> accounts = new ArrayList<>(
+                LongStream.of(context.selectCheckedAccounts()).boxed().toList());
+        Polling.pollCondition(
+                () -> {
+                    accounts.removeIf(
+                            account -> Futures.await(LedgerClient.getAccount(pool.getFirstTransport(), account, null))
+                                            .held()
+                                    == 0);
+                    return accounts.isEmpty();
+                },
+                Duration.ofMillis(2 * CardPayments.MAX_TIMEOUT_MILLIS));
+        accounts.forEach(account -> context.recorder.recordEvent(
+                new Event.AuditViolation("account=" + account + " has a held amount after every timeout")));
     }
 
     void recordAudit(ScanPool pool) {

@@ -153,6 +153,10 @@ public final class BenchRun implements AutoCloseable {
      */
     public static BenchRun prepare(Workload workload, BenchTarget target, BenchOptions options) {
         workload.checkRunnable();
+        if (options.sampleCheck() && workload.data().cardShare() > 0) {
+            throw new IllegalArgumentException("cardShare=" + workload.data().cardShare()
+                    + " needs the full check; the sample check knows only plain transfers");
+        }
         FencelogTransport controlTransport = target.createClientBuilder().connectTransport();
         try {
             Path historyFile = options.historyFile();
@@ -299,6 +303,7 @@ public final class BenchRun implements AutoCloseable {
             ledger.awaitCredits(pool);
             subscribers.awaitOffsets(pool.describeShards(), SUBSCRIBER_TIMEOUT);
             context.close();
+            ledger.checkHoldsEnd(pool);
             ledger.recordAudit(pool);
             if (initialSample == null) {
                 ledger.recordFinalState(pool);

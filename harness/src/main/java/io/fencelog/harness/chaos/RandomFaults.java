@@ -6,6 +6,7 @@ import io.fencelog.harness.bench.workload.FaultTarget;
 import io.fencelog.ledger.client.AuditReport;
 import io.fencelog.ledger.client.LedgerAudit;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -26,9 +27,20 @@ final class RandomFaults implements Scenario {
     private static final double MAX_FAULT_SECONDS = 8;
     private static final double MIN_RECONFIGURE_GAP_SECONDS = 60;
 
+    private final Map<String, Object> workloadOverrides = new HashMap<>(
+            Map.of("onTimeout", "resolve", "clientRestartsPerSecond", 1, "resolvesPerWrite", 0.01, "subscribers", 1));
+
+    /** Returns the same faults under a load of mostly card payments. */
+    static RandomFaults createForCards() {
+        RandomFaults scenario = new RandomFaults();
+        scenario.workloadOverrides.putAll(
+                Map.of("cardShare", 0.8, "idempotencyKeys", "random", "duplicatesPerWrite", 0.01));
+        return scenario;
+    }
+
     @Override
     public Map<String, Object> getWorkloadOverrides() {
-        return Map.of("onTimeout", "resolve", "clientRestartsPerSecond", 1, "resolvesPerWrite", 0.01, "subscribers", 1);
+        return workloadOverrides;
     }
 
     @Override

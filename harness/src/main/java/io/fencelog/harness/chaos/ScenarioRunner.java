@@ -31,6 +31,7 @@ public final class ScenarioRunner {
                     Map.entry("lock-stall", LockStall::new),
                     Map.entry("compaction-race", CompactionRace::new),
                     Map.entry("random", RandomFaults::new),
+                    Map.entry("cards", RandomFaults::createForCards),
                     Map.entry("wiped-disk", () -> new LostDisk(false)),
                     Map.entry("old-disk", () -> new LostDisk(true)),
                     Map.entry("bit-flips", BitFlips::new),

@@ -69,6 +69,28 @@ class BenchRunTest {
     }
 
     @Test
+    void checksCardPaymentsAcrossTheLossOfALeader() throws IOException {
+        Workload workload = Workload.parse("""
+                {"name": "cards", "durationSeconds": 300, "warmupSeconds": 1, "rate": [{"writesPerSecond": 200}],
+                 "accounts": 100, "clients": 4, "idempotencyKeys": "random", "duplicatesPerWrite": 0.1, "cardShare": 1}
+                """);
+        BenchResult result;
+        try (BenchRun run = BenchRun.prepare(
+                workload,
+                BenchTarget.of(cluster),
+                new BenchOptions(directory.resolve("history"), "bench", progress::add))) {
+            run.start();
+            run.awaitSecond(3);
+            commitDuringFault(run, Fault.Action.KILL, "leader:0");
+            result = run.finish();
+        }
+
+        assertThat(result.isPassed()).as(result.formatSummary()).isTrue();
+        assertThat(result.check().balances()).isEqualTo(100);
+        assertThat(result.check().credits()).isPositive();
+    }
+
+    @Test
     void checksEveryOperationAcrossFaultsAndReusesFunding() throws IOException {
         Path historyFile = directory.resolve("history");
         Workload workload = Workload.parse("""

@@ -44,7 +44,7 @@ public final class Recorder {
     public void recordWrite(Transfer transfer, RequestId id, long invokeMicros, Outcome outcome) {
         long completeMicros = clock.getMicros();
         deferredEvents.add(() -> new Event.Write(
-                toKey(id), transfer.id(), toOperation(transfer), invokeMicros, completeMicros, toAnswer(outcome)));
+                toKey(id), transfer.id(), toOperation(transfer, id), invokeMicros, completeMicros, toAnswer(outcome)));
     }
 
     /** Also records the lookup of an idempotency key, whose outcome is unknown if the key was absent. */
@@ -137,7 +137,11 @@ public final class Recorder {
                 result.pairNumbers().stream().filter(number -> number != 0).toList());
     }
 
-    private static Operation toOperation(Transfer transfer) {
+    private static Operation toOperation(Transfer transfer, RequestId id) {
+        if (transfer.card() != null) {
+            return toOperation(
+                    new LogRecord(0, id, 0, transfer.key(), transfer.payload(), new byte[0], transfer.findHoldKey()));
+        }
         return new Operation(
                 Operation.Kind.TRANSFER,
                 transfer.debitAccount(),

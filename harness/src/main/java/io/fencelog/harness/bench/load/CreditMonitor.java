@@ -55,7 +55,8 @@ public final class CreditMonitor {
     }
 
     static boolean isSampled(Transfer transfer, Committed committed) {
-        return transfer.id() / TransferFactory.MAX_FACTORIES % TRANSFERS_PER_SAMPLE == 0
+        return transfer.card() == null
+                && transfer.id() / TransferFactory.MAX_FACTORIES % TRANSFERS_PER_SAMPLE == 0
                 && !committed.detailsTrimmed()
                 && LedgerResult.decode(committed.result()).isPosted();
     }

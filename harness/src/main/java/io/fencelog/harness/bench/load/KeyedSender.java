@@ -35,11 +35,14 @@ final class KeyedSender {
         otherEngine = context.connectTransport();
     }
 
-    /** Sends {@code transfer} under a new key until that has a verdict. Throws if the client's buffer is full. */
+    /** Sends {@code transfer} under a new key, or that of its hold, until that has a verdict. Throws if the client's buffer is full. */
     void sendTransfer(LogOperations engine, Transfer transfer, Consumer<Verdict> listener) {
         Workload.Clients clients = context.workload.clients();
-        KeyedTransfer keyed =
-                new KeyedTransfer(transfer, clients.idempotencyKeys().createKey(context.options.clientIdPrefix()));
+        KeyedTransfer keyed = new KeyedTransfer(
+                transfer,
+                Objects.requireNonNullElseGet(
+                        transfer.findHoldKey(),
+                        () -> clients.idempotencyKeys().createKey(context.options.clientIdPrefix())));
         sendAttempt(engine, keyed, listener);
         ThreadLocalRandom random = ThreadLocalRandom.current();
         if (random.nextDouble() < clients.duplicatesPerWrite()) {

@@ -13,6 +13,7 @@ import io.fencelog.harness.bench.context.RunClock;
 import io.fencelog.harness.bench.context.RunContext;
 import io.fencelog.harness.bench.load.TransferSender.Completion;
 import io.fencelog.harness.bench.workload.AccountSampler;
+import io.fencelog.harness.bench.workload.CardPayments;
 import io.fencelog.harness.bench.workload.PoissonArrivals;
 import io.fencelog.harness.bench.workload.RateSchedule;
 import io.fencelog.harness.bench.workload.Transfer;
@@ -208,11 +209,18 @@ public final class LoadGenerator {
 
     private ArrivalHandler createWriter(int laneIndex, RandomGenerator random, List<ClientSlot> laneSlots) {
         TransferFactory factory = new TransferFactory(workload, laneIndex, random);
+        CardPayments cards = new CardPayments(
+                workload,
+                factory,
+                random,
+                () -> workload.clients().idempotencyKeys().createKey(context.options.clientIdPrefix()));
         return (second, intendedMicros) -> {
-            Transfer transfer = factory.createScheduled(second, intendedMicros);
-            transfer.writeGenerator(context.options.getShare());
-            measurements.recordSince(measurements.sendLag, intendedMicros);
-            transferSender.sendTransfer(laneSlots.get(random.nextInt(laneSlots.size())), transfer, completion -> {});
+            for (Transfer transfer : cards.drawSteps(factory.createScheduled(second, intendedMicros))) {
+                transfer.writeGenerator(context.options.getShare());
+                measurements.recordSince(measurements.sendLag, intendedMicros);
+                transferSender.sendTransfer(
+                        laneSlots.get(random.nextInt(laneSlots.size())), transfer, completion -> {});
+            }
         };
     }
 

@@ -37,7 +37,9 @@ final class TransferSender {
         COMMITTED,
         COMMITTED_AFTER_NEVER,
         /** The client refused the transfer before it had a request ID. */
-        REFUSED
+        REFUSED,
+        /** A void has overtaken this hold. */
+        VOIDED
     }
 
     void sendTransfer(ClientSlot slot, Transfer transfer, Consumer<Completion> listener) {
@@ -144,11 +146,25 @@ final class TransferSender {
                     new CreditMonitor(context)
                             .measureLag(slot, transfer, committed, context.measurements.awaitedCreditCount::decrement);
                 }
+                sendFollowUps();
                 finishTransfer(resent ? Completion.COMMITTED_AFTER_NEVER : Completion.COMMITTED);
+            } else if (transfer.findHoldKey() != null) {
+                context.measurements.neverCount.increment();
+                finishTransfer(Completion.VOIDED);
             } else {
                 context.measurements.neverCount.increment();
                 resent = true;
                 sendRequest();
+            }
+        }
+
+        /** Precedes the end of this transfer, so that the pending count does not reach 0 between them. */
+        private void sendFollowUps() {
+            if (transfer.card() != null) {
+                for (Transfer followUp : transfer.card().followUps()) {
+                    followUp.writeIntendedMicros(context.clock.getMicros());
+                    sendTransfer(slot, followUp, completion -> {});
+                }
             }
         }
 

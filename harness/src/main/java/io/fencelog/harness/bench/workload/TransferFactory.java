@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.apache.commons.rng.sampling.DiscreteProbabilityCollectionSampler;
+import org.jspecify.annotations.Nullable;
 
 /** Creates transfers from a popular account to a hot payee or a uniformly drawn one. It belongs to one thread at a time. */
 public final class TransferFactory {
@@ -56,14 +57,31 @@ public final class TransferFactory {
     private Transfer createTransfer(long debitAccount, int recordBytes, double second, long intendedMicros) {
         LedgerOperation.Transfer operation = new LedgerOperation.Transfer(
                 debitAccount, accountSampler.samplePayee(second), 1L + random.nextInt(MAX_AMOUNT));
-        byte[] payload = new byte[recordBytes];
-        ByteBuffer output = ByteBuffer.wrap(payload).put(operation.encode());
+        return createRecord(operation, operation.creditAccount(), recordBytes, intendedMicros, null);
+    }
+
+    /** Pads {@code operation} to {@code minRecordBytes}, or further if its time and generator would not fit. */
+    Transfer createRecord(
+            LedgerOperation operation,
+            long creditAccount,
+            int minRecordBytes,
+            long intendedMicros,
+            Transfer.@Nullable CardStep card) {
+        byte[] fields = operation.encode();
+        byte[] payload = new byte[Math.max(minRecordBytes, fields.length + 2 * Long.BYTES)];
+        ByteBuffer output = ByteBuffer.wrap(payload).put(fields);
         while (output.remaining() > Long.BYTES) {
             output.putLong(random.nextLong());
         }
-        output.putLong(recordBytes - Long.BYTES, intendedMicros);
+        output.putLong(payload.length - Long.BYTES, intendedMicros);
         nextId += MAX_FACTORIES;
         return new Transfer(
-                nextId, debitAccount, operation.creditAccount(), operation.amount(), operation.getKey(), payload);
+                nextId,
+                operation.getKeyAccount(),
+                creditAccount,
+                operation.amount(),
+                operation.getKey(),
+                payload,
+                card);
     }
 }

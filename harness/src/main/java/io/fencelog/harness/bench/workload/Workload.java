@@ -28,13 +28,14 @@ public record Workload(
     /** One week, which keeps every time of a history within 31 bits of milliseconds. */
     public static final int MAX_SECONDS = 604_800;
 
-    /** The distribution of accounts and record sizes. */
+    /** The distribution of accounts, record sizes and operations. */
     public record Data(
             int accounts,
             double zipfExponent,
             List<RecordSize> recordBytes,
             @Nullable HotAccounts hotAccounts,
-            @Nullable HotAccounts hotPayees) {}
+            @Nullable HotAccounts hotPayees,
+            double cardShare) {}
 
     /** A payload size and its relative frequency. */
     public record RecordSize(int size, double weight) {}

@@ -31,7 +31,7 @@ final class WorkloadParser {
              "clients": 64, "clientRestartsPerSecond": 0, "readsPerWrite": 0.1, "resolvesPerWrite": 0,
              "resolveAge": "any", "subscribers": 0, "timeoutMillis": 2000, "onTimeout": "retry", "routing": "leader",
              "senderWait": "park",
-             "idempotencyKeys": "none", "duplicatesPerWrite": 0, "faults": []}
+             "idempotencyKeys": "none", "duplicatesPerWrite": 0, "cardShare": 0, "faults": []}
             """;
 
     private static final List<String> KEYS_WITHOUT_DEFAULT =
@@ -111,7 +111,8 @@ final class WorkloadParser {
                 root.getDouble("zipfExponent", 100),
                 sizes,
                 parseHotAccounts(root, "hotAccounts", accountCount),
-                parseHotAccounts(root, "hotPayees", accountCount));
+                parseHotAccounts(root, "hotPayees", accountCount),
+                root.getDouble("cardShare", 1));
     }
 
     private static Workload.@Nullable HotAccounts parseHotAccounts(JsonSection root, String key, int accountCount) {
@@ -128,8 +129,10 @@ final class WorkloadParser {
     private static Workload.Clients parseClients(JsonSection root) {
         KeyMode keys = root.getConstant("idempotencyKeys", KeyMode.class);
         double duplicatesPerWrite = root.getDouble("duplicatesPerWrite", 1);
-        if (keys == KeyMode.NONE && duplicatesPerWrite > 0) {
-            throw root.createError("duplicatesPerWrite", "0 unless idempotencyKeys is random or ordered");
+        for (String key : List.of("duplicatesPerWrite", "cardShare")) {
+            if (keys == KeyMode.NONE && root.getDouble(key, 1) > 0) {
+                throw root.createError(key, "0 unless idempotencyKeys is random or ordered");
+            }
         }
         return new Workload.Clients(
                 root.getInt("clients", 1, MAX_CLIENTS),

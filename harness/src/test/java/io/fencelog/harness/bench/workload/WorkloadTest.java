@@ -44,7 +44,8 @@ class WorkloadTest {
                                 0.5,
                                 List.of(new Workload.RecordSize(64, 3), new Workload.RecordSize(2048, 1)),
                                 new Workload.HotAccounts(3, 0.3, 20),
-                                new Workload.HotAccounts(1, 0.5, 0)),
+                                new Workload.HotAccounts(1, 0.5, 0),
+                                0),
                         new Workload.Clients(
                                 2,
                                 0.25,
