@@ -111,6 +111,7 @@ public final class HistoryChecker {
         operationCount.addAndGet(reads.size());
         unsettledCount.addAndGet(table.countUnsettled());
         maxStallMillis.accumulateAndGet(quorumCheck.checkStalls(), Math::max);
+        quorumCheck.checkWrites(table);
         table.checkLoggedWereSent();
         table.checkTransfersCommitOnce();
 

@@ -4,6 +4,7 @@ import static io.fencelog.checker.FaultTimeline.toMillis;
 
 import io.fencelog.checker.history.Answer;
 import io.fencelog.checker.history.Event;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +19,9 @@ final class QuorumCheck {
     private final Map<Integer, BitSet> isolationByNode = new HashMap<>();
     private final WriteStalls stalls = new WriteStalls();
 
+    /** The writes that were sent and answered as committed within one outage. */
+    private final List<Event.Write> outageWrites = new ArrayList<>();
+
     QuorumCheck(Event.ShardStart start, FaultTimeline faults, Violations violations) {
         this.start = start;
         this.faults = faults;
@@ -27,8 +31,21 @@ final class QuorumCheck {
 
     void addWrite(Event.Write write) {
         stalls.addWrite(write);
-        if (write.answer().state() == Answer.State.COMMITTED) {
-            checkMajority(certainOutage, write.invokeMicros(), write.completeMicros(), write);
+        if (write.answer().state() == Answer.State.COMMITTED
+                && isWithinOutage(certainOutage, write.invokeMicros(), write.completeMicros())) {
+            outageWrites.add(write);
+        }
+    }
+
+    /**
+     * Follows the last write and Resolve. Until it steps down, a leader may repeat a final verdict, so a write is exempt if a client
+     * had its request's verdict before it was sent.
+     */
+    void checkWrites(RequestTable table) {
+        for (Event.Write write : outageWrites) {
+            if (table.getSettledMicros(write.request()) >= write.invokeMicros()) {
+                checkMajority(certainOutage, write.invokeMicros(), write.completeMicros(), write);
+            }
         }
     }
 
@@ -56,11 +73,15 @@ final class QuorumCheck {
     }
 
     private void checkMajority(BitSet outage, long invokeMicros, long completeMicros, Event event) {
-        if (outage.nextClearBit(toMillis(invokeMicros)) > toMillis(completeMicros)) {
+        if (isWithinOutage(outage, invokeMicros, completeMicros)) {
             violations.add(
                     Promise.MINORITY_REFUSAL,
                     "an operation was sent and served while no majority was reachable",
                     event);
         }
+    }
+
+    private static boolean isWithinOutage(BitSet outage, long invokeMicros, long completeMicros) {
+        return outage.nextClearBit(toMillis(invokeMicros)) > toMillis(completeMicros);
     }
 }

@@ -61,6 +61,11 @@ final class RequestTable {
         addAnswer(request, resolve.answer(), resolve.completeMicros(), resolve);
     }
 
+    /** Returns when a client first received the verdict of a request that was added. */
+    long getSettledMicros(RequestKey key) {
+        return getOrCreate(key).settledMicros;
+    }
+
     long countUnsettled() {
         return requests.stream()
                 .filter(request -> request.written && request.settledMicros == RequestState.NO_TIME)

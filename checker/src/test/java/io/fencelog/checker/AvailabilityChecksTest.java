@@ -33,6 +33,18 @@ class AvailabilityChecksTest {
     }
 
     @Test
+    void acceptsRepeatedVerdictWithoutMajorityOnlyIfItWasKnown() throws IOException {
+        history.addFault(FaultEffect.DOWN, SECOND, 4 * SECOND, 1, 2, 3);
+        Answer known = history.appendTransfer(createKey("a", 1), 5);
+        history.addWrite(createKey("a", 1), 5, 2 * SECOND, 3 * SECOND, known);
+        history.addWrite(createKey("a", 1), 5, 0, 10, known);
+        history.assertNoViolation();
+        history.addWrite(createKey("a", 2), 5, 20, 30, Answer.UNKNOWN);
+        history.commitTransfer(createKey("a", 2), 5, 2 * SECOND, 3 * SECOND);
+        history.assertViolation(Promise.MINORITY_REFUSAL, "no majority");
+    }
+
+    @Test
     void reportsReadOnlyIfWhollyInsideOutage() throws IOException {
         history.addFault(FaultEffect.DOWN, SECOND, 4 * SECOND, 1, 2, 3);
         history.addEvents(
