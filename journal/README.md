@@ -19,9 +19,11 @@ Each entry records one design decision: the problem, the options with their numb
 - [Bundles and the log cache](bundles.md)
 - [Followers apply off the commit path](follower-apply.md)
 - [Confirmation with fewer hops and rows](cheap-confirmation.md)
+- [Followers learn of a commit from each other](delegated-commit.md)
 - [The longest wait when a node fails](failover.md)
 - [One health value](health.md)
 - [Slow, cold and silent nodes](slow-nodes.md)
+- [Leaders follow the backlog](leaders-follow-backlog.md)
 - [Write availability under overlapping faults](write-availability.md)
 - [Acknowledgements of an earlier boot](stale-acknowledgements.md)
 - [Counting time constants](time-constants.md)
@@ -44,6 +46,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Recognizing a copy, and what a restore leaves behind](copy-detection.md)
 - [Birth times, mounts and marked directories](birth-times.md)
 - [Cluster identity](cluster-identity.md)
+- [One cluster version](cluster-version.md)
 
 ## Storage
 
@@ -81,6 +84,7 @@ Each entry records one design decision: the problem, the options with their numb
 
 ## Threads, scheduling and overload
 
+- [A machine runs several nodes](machines.md)
 - [One event loop per node](one-event-loop.md)
 - [Sockets on the event loop](server-event-loop.md)
 - [More threads for one node](threads.md)
@@ -88,6 +92,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The cost of many shards](idle-shards.md)
 - [Windows in place of refusals](flow-control.md)
 - [A budget that follows throughput](budget-follows-throughput.md)
+- [Floods of lookups](lookup-floods.md)
 - [Sharing a node by cost](share-by-cost.md)
 - [Keeping other paths from delaying commits](side-path-isolation.md)
 - [Large records and pages](large-inputs.md)
@@ -102,6 +107,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Client batching and the in-flight window](client-batching.md)
 - [The client's backlog](client-backlog.md)
 - [The client refuses an overload](client-overload.md)
+- [The I/O threads of a transport, and batches of keyed calls](client-threads.md)
 - [Threads for the client's callbacks](client-callbacks.md)
 - [Client failover](client-failover.md)
 - [Wire codec](wire-codec.md)

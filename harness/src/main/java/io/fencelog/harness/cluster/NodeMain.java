@@ -4,6 +4,7 @@ import io.fencelog.s3.StoreLocations;
 import io.fencelog.server.ServerProcess;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 
 /** The entry point of a local cluster's node process. */
 public final class NodeMain {
@@ -14,7 +15,7 @@ public final class NodeMain {
         try {
             ServerProcess.run(
                     Path.of(arguments[1]),
-                    config -> config.getNode(Integer.parseInt(arguments[2])),
+                    config -> List.of(config.getNode(Integer.parseInt(arguments[2]))),
                     StoreLocations::openStore);
         } catch (IOException | IllegalArgumentException e) {
             System.err.println("error: " + e.getMessage());

@@ -25,6 +25,11 @@ public sealed interface MetadataChange {
         return MetadataChangeCodec.decode(bytes);
     }
 
+    /** Returns the cluster version to which {@code bytes} raises, or 0 for any other change. */
+    static int findClusterVersion(byte[] bytes) {
+        return MetadataChangeCodec.findClusterVersion(bytes);
+    }
+
     /** Returns the lowest {@link io.fencelog.protocol.ReplicatedFormat} in which every replica treats {@code bytes} alike. */
     static int getMinFormatVersion(byte[] bytes) {
         return MetadataChangeCodec.getMinFormatVersion(bytes);
@@ -50,7 +55,7 @@ public sealed interface MetadataChange {
     /** Adds a node and moves its share of replicas to it. Adding a draining node again cancels the drain. */
     record AddNode(long expectedVersion, NodeInfo node) implements MetadataChange {}
 
-    /** Changes the host and ports of a node. Its zone, its replicas and its directory stay. */
+    /** Changes the host, the ports and the machine of a node. Without a machine, it keeps its own while its host stays. Its zone, replicas and directory stay. */
     record MoveNode(long expectedVersion, NodeInfo node) implements MetadataChange {}
 
     /** Moves all replicas off a node, which keeps its addresses until {@link RemoveNode}. */
@@ -67,6 +72,9 @@ public sealed interface MetadataChange {
 
     /** Sets the {@link io.fencelog.protocol.Setting} named {@code key}. */
     record SetSetting(long expectedVersion, String key, long value) implements MetadataChange {}
+
+    /** Raises the {@link io.fencelog.protocol.ClusterVersion}. The sender first checks that every node supports it. */
+    record RaiseClusterVersion(long expectedVersion, int clusterVersion) implements MetadataChange {}
 
     /** A change that only nodes send. It applies to any version, because a delayed duplicate has no effect. */
     sealed interface Unconditional extends MetadataChange {

@@ -40,6 +40,7 @@ final class MetadataChangeCodec {
     private static final int START_GENERATION = 20;
     private static final int REINSTATE = 21;
     private static final int OPEN_SHARD = 22;
+    private static final int RAISE_CLUSTER_VERSION = 29;
 
     /** Like {@link #SET_SETTING}, for a setting that release 0.3.0 would refuse. */
     static final int SET_LATER_SETTING = 30;
@@ -49,6 +50,11 @@ final class MetadataChangeCodec {
 
     /** Starts a {@link TimedChange}, which {@link #decode} refuses. */
     static final int TIMED_CHANGE = 32;
+
+    // Like the types above, with the node's machine after its zone.
+    private static final int ADD_NODE_ON_MACHINE = 40;
+    private static final int REPLACE_NODE_ON_MACHINE = 41;
+    private static final int MOVE_NODE_ON_MACHINE = 42;
 
     private MetadataChangeCodec() {}
 
@@ -78,7 +84,20 @@ final class MetadataChangeCodec {
         }
     }
 
+    /** Apply refuses a change of another length. */
+    static int findClusterVersion(byte[] bytes) {
+        return bytes.length == 1 + Long.BYTES + Integer.BYTES
+                        && bytes[0] == RAISE_CLUSTER_VERSION
+                        && decode(bytes) instanceof MetadataChange.RaiseClusterVersion raise
+                ? raise.clusterVersion()
+                : 0;
+    }
+
     static int getMinFormatVersion(byte[] bytes) {
+        if (bytes[0] == RAISE_CLUSTER_VERSION
+                || (bytes[0] >= ADD_NODE_ON_MACHINE && bytes[0] <= MOVE_NODE_ON_MACHINE)) {
+            return ReplicatedFormat.V5;
+        }
         if (bytes[0] == OPEN_SHARD || bytes[0] == SET_FORMAT_4_SETTING) {
             return ReplicatedFormat.V4;
         }
@@ -104,14 +123,17 @@ final class MetadataChangeCodec {
             writeHeader(output, OPEN_SHARD, change);
             output.writeLong(open.generation());
             output.writeInt(open.shard());
+        } else if (change instanceof MetadataChange.RaiseClusterVersion raise) {
+            writeHeader(output, RAISE_CLUSTER_VERSION, change);
+            output.writeInt(raise.clusterVersion());
         } else if (change instanceof MetadataChange.Reinstate reinstate) {
             writeHeader(output, REINSTATE, change);
             output.write(MetadataCodec.encode(reinstate.metadata()));
         } else if (change instanceof AddNode add) {
-            writeHeader(output, ADD_NODE, change);
+            writeHeader(output, add.node().machine().isEmpty() ? ADD_NODE : ADD_NODE_ON_MACHINE, change);
             writeNode(output, add.node());
         } else if (change instanceof MetadataChange.MoveNode move) {
-            writeHeader(output, MOVE_NODE, change);
+            writeHeader(output, move.node().machine().isEmpty() ? MOVE_NODE : MOVE_NODE_ON_MACHINE, change);
             writeNode(output, move.node());
         } else if (change instanceof DrainNode drain) {
             writeHeader(output, DRAIN_NODE, change);
@@ -120,7 +142,7 @@ final class MetadataChangeCodec {
             writeHeader(output, REMOVE_NODE, change);
             output.writeInt(remove.nodeId());
         } else if (change instanceof ReplaceNode replace) {
-            writeHeader(output, REPLACE_NODE, change);
+            writeHeader(output, replace.node().machine().isEmpty() ? REPLACE_NODE : REPLACE_NODE_ON_MACHINE, change);
             output.writeInt(replace.oldNodeId());
             writeNode(output, replace.node());
         } else if (change instanceof MetadataChange.Enroll enroll) {
@@ -146,12 +168,15 @@ final class MetadataChangeCodec {
             case INITIALIZE_CLUSTER -> new InitializeCluster(MetadataCodec.decode(input.readAllBytes()));
             case START_GENERATION -> new MetadataChange.StartGeneration(input.readLong(), input.readInt());
             case OPEN_SHARD -> new MetadataChange.OpenShard(input.readLong(), input.readInt());
+            case RAISE_CLUSTER_VERSION -> new MetadataChange.RaiseClusterVersion(expectedVersion, input.readInt());
             case REINSTATE -> new MetadataChange.Reinstate(MetadataCodec.decode(input.readAllBytes()));
-            case ADD_NODE -> new AddNode(expectedVersion, readNode(input));
-            case MOVE_NODE -> new MetadataChange.MoveNode(expectedVersion, readNode(input));
+            case ADD_NODE, ADD_NODE_ON_MACHINE -> new AddNode(expectedVersion, readNode(input, type != ADD_NODE));
+            case MOVE_NODE, MOVE_NODE_ON_MACHINE ->
+                new MetadataChange.MoveNode(expectedVersion, readNode(input, type != MOVE_NODE));
             case DRAIN_NODE -> new DrainNode(expectedVersion, input.readInt());
             case REMOVE_NODE -> new RemoveNode(expectedVersion, input.readInt());
-            case REPLACE_NODE -> new ReplaceNode(expectedVersion, input.readInt(), readNode(input));
+            case REPLACE_NODE, REPLACE_NODE_ON_MACHINE ->
+                new ReplaceNode(expectedVersion, input.readInt(), readNode(input, type != REPLACE_NODE));
             case PREFER_LEADER -> new PreferLeader(expectedVersion, input.readInt(), input.readInt());
             case ENROLL -> new MetadataChange.Enroll(expectedVersion, input.readLong(), readDirectoryIds(input));
             case SET_SETTING, SET_LATER_SETTING, SET_FORMAT_4_SETTING ->
@@ -189,9 +214,12 @@ final class MetadataChangeCodec {
         output.writeInt(node.httpPort());
         output.writeInt(node.peerPort());
         output.writeUTF(node.zone());
+        if (!node.machine().isEmpty()) {
+            output.writeUTF(node.machine());
+        }
     }
 
-    private static NodeInfo readNode(DataInput input) throws IOException {
+    private static NodeInfo readNode(DataInput input, boolean hasMachine) throws IOException {
         return new NodeInfo(
                 input.readInt(),
                 input.readUTF(),
@@ -199,6 +227,7 @@ final class MetadataChangeCodec {
                 input.readInt(),
                 input.readInt(),
                 input.readUTF(),
+                hasMachine ? input.readUTF() : "",
                 false);
     }
 }
