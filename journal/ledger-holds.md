@@ -62,8 +62,15 @@ Shenandoah reported 153 used bytes per hold after `System.gc()`; the 104 are the
 In both runs the sampled accounts had no hold left after those 10 s. The noise is larger than the difference between 32 and 128 releases, so the limit stayed at 128.
 Ten million holds have expired only in `HoldCost`, without a cluster.
 
+## Under faults
+
+`chaos cards --seed 1 --scale 0.2 --duration 60` failed twice, with 3 and 8 violations of `MINORITY_REFUSAL` and no other. Each was a write that was answered in about a millisecond while three nodes were down,
+at an offset from long before. They were repetitions of settled keys, which the guarantees let a leader answer until it steps down; no earlier scenario had combined those with an outage.
+The check now exempts a write only if a client had its verdict before it was sent. The history of the second run, with 503,327 commits, 11,530 holds that lost to their void and 2.4 million balances, has no violation under it.
+A repetition whose first answer was lost is still reported, although the guarantees allow it too.
+
 ## Open
 
 - A hold can outlast the retention of a key with a time. Its retry then gets `KEY_EXPIRED`, and a capture or a void still ends it. If an expired key ever becomes usable again, an open hold must pin its key.
 - The `int64` after a void's account is 0. It is meant for the hold's creation time, which the Resolve needs once a key's time can be given beside the key.
-- The checker's model knows every operation, but `bench` generates only transfers, and records no balance in a named currency.
+- The checker's model knows every operation, but `bench` generates no settings and no named currency, and its sample check knows only plain transfers. No scenario of `chaos` restores a backup or recovers a lost majority under card payments.
