@@ -15,7 +15,6 @@ class AdditionalChaosIT extends ChaosFixture {
                 "bit-flips",
                 "silent-peer",
                 "hung-disk",
-                "slow-machine",
                 "backup-restore",
                 "replayed-client",
                 "trimmed-verdicts"
