@@ -23,6 +23,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The longest wait when a node fails](failover.md)
 - [One health value](health.md)
 - [Slow, cold and silent nodes](slow-nodes.md)
+- [Leaders follow the backlog](leaders-follow-backlog.md)
 - [Write availability under overlapping faults](write-availability.md)
 - [Acknowledgements of an earlier boot](stale-acknowledgements.md)
 - [Counting time constants](time-constants.md)
@@ -45,6 +46,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Recognizing a copy, and what a restore leaves behind](copy-detection.md)
 - [Birth times, mounts and marked directories](birth-times.md)
 - [Cluster identity](cluster-identity.md)
+- [One cluster version](cluster-version.md)
 
 ## Storage
 
@@ -90,6 +92,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The cost of many shards](idle-shards.md)
 - [Windows in place of refusals](flow-control.md)
 - [A budget that follows throughput](budget-follows-throughput.md)
+- [Floods of lookups](lookup-floods.md)
 - [Sharing a node by cost](share-by-cost.md)
 - [Keeping other paths from delaying commits](side-path-isolation.md)
 - [Large records and pages](large-inputs.md)
@@ -104,6 +107,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Client batching and the in-flight window](client-batching.md)
 - [The client's backlog](client-backlog.md)
 - [The client refuses an overload](client-overload.md)
+- [The I/O threads of a transport, and batches of keyed calls](client-threads.md)
 - [Threads for the client's callbacks](client-callbacks.md)
 - [Client failover](client-failover.md)
 - [Wire codec](wire-codec.md)
@@ -119,6 +123,7 @@ Each entry records one design decision: the problem, the options with their numb
 
 - [Baseline](baseline.md)
 - [The load generator and the checker](bench.md)
+- [Load from several machines](several-generators.md)
 - [Where the time goes in 0.5.0, and how bench measures it](time-breakdown.md)
 - [Keeping the generator out of the measurement](generator-overhead.md)
 - [Capacity and overload](capacity.md)
@@ -139,6 +144,7 @@ Each entry records one design decision: the problem, the options with their numb
 
 ## Tests and reviews
 
+- [The slow machine in `chaos`](slow-machine-scenario.md)
 - [Fault scenarios on real processes](fault-scenarios.md)
 - [Checking every credit of a run](checking-credits.md)
 - [Bugs found by simulation](bugs-found-by-simulation.md)
