@@ -67,6 +67,7 @@ Ten million holds have expired only in `HoldCost`, without a cluster.
 `chaos cards --seed 1 --scale 0.2 --duration 60` failed twice, with 3 and 8 violations of `MINORITY_REFUSAL` and no other. Each was a write that was answered in about a millisecond while three nodes were down,
 at an offset from long before. They were repetitions of settled keys, which the guarantees let a leader answer until it steps down; no earlier scenario had combined those with an outage.
 The check now exempts a write only if a client had its verdict before it was sent. The history of the second run, with 503,327 commits, 11,530 holds that lost to their void and 2.4 million balances, has no violation under it.
+Seed 2 then passed, and a small run with the seeded bug `hold-captured-twice` failed with 1,809 violations.
 A repetition whose first answer was lost is still reported, although the guarantees allow it too.
 
 ## Open
