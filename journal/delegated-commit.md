@@ -25,7 +25,8 @@ A lost request or notice costs the selector's timeout. Followers in the leader's
 A follower commits index `i` only if the entry has the current term, and if the leader and each named follower have reported an fsync of the leader's log through `i`. Those are the facts on which the leader commits. Only who counts them has changed.
 
 - **Who counts.** A follower sends notices and counts itself only through its `verifiedIndex`, once it has recovered, and without a conflict: exactly when the leader would count its acknowledgement. The leader names only voters.
-- **Membership.** The named nodes were a majority of the leader's latest membership at a time when its log held `i`. That membership may change before the last notice arrives. But every node with the later one holds `i` too, and a candidate with that one or its predecessor needs a vote from the named majority.
+- **Membership.** A delegated commit never overlaps a membership change. The leader delegates nothing while a membership is uncommitted. Before it appends one, it stops delegating, and waits until it has itself committed what it delegated.
+  The first version allowed the overlap, on the argument that every node with the later membership holds `i` too. Default seeds 1049 and 2126 then had a follower commit without a majority of its own latest membership, which the simulator forbids.
 - **Old disks.** Recovery already allows that an acknowledgement of an earlier boot is counted at any later time, since it may be delayed in the network. A Rejoin gives the replica the log through a later entry of a leader that holds `i`, or shows that a majority
   without the replica has left the term. Recovery from peers moves the peers out of the term before it copies their logs. Neither step depends on who counts, so a notice needs no boot ID of its sender.
   What is new is that the leader's own report can outlive its process. A restarted leader recovers like any other replica, so the same argument covers it.

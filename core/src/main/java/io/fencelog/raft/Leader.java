@@ -20,6 +20,9 @@ public final class Leader implements Role, Leadership {
 
     private static final long LAGGING_MILLIS = 1000;
 
+    /** Exceeds the interval at which a membership change is attempted again. */
+    private static final long DELEGATION_PAUSE_MILLIS = 500;
+
     private final ShardContext context;
     private final RoleTransitions roles;
     private final RaftLog log;
@@ -45,6 +48,8 @@ public final class Leader implements Role, Leadership {
     private long transferDeadlineMillis;
     private long nextTransferMillis;
     private boolean stepDownDue;
+    private long delegatedIndex;
+    private long nextDelegationMillis = Long.MIN_VALUE;
 
     Leader(ShardContext context, RoleTransitions roles, boolean transferred) {
         this.context = context;
@@ -101,14 +106,17 @@ public final class Leader implements Role, Leadership {
 
     /**
      * Lets {@code followerIds} commit what this replica has fsynced, once all of them have too. Returns false, and sends nothing, unless they
-     * are voters that complete a majority.
+     * are voters that complete a majority, and no membership change is due or uncommitted.
      */
     public boolean tryDelegateCommit(List<Integer> followerIds) {
-        if (getMajorityValue(1, follower -> followerIds.contains(follower.nodeId) ? 1 : 0) == 0) {
+        if (context.getNowMillis() < nextDelegationMillis
+                || log.getCommitIndex() < log.getMembershipIndex()
+                || getMajorityValue(1, follower -> followerIds.contains(follower.nodeId) ? 1 : 0) == 0) {
             return false;
         }
+        delegatedIndex = log.getDurableIndex();
         RaftMessage request = new RaftMessage.CommitRequest(
-                context.shard(), context.getTerm(), context.bootId(), log.getDurableIndex(), followerIds);
+                context.shard(), context.getTerm(), context.bootId(), delegatedIndex, followerIds);
         followerIds.forEach(nodeId -> context.send(nodeId, request));
         return true;
     }
@@ -134,10 +142,16 @@ public final class Leader implements Role, Leadership {
     }
 
     @Override
+    public boolean tryEndDelegation() {
+        nextDelegationMillis = context.getNowMillis() + DELEGATION_PAUSE_MILLIS;
+        return log.getCommitIndex() >= delegatedIndex;
+    }
+
+    @Override
     public void changeMembership(Membership membership) {
-        if (!canChangeMembership()) {
+        if (!canChangeMembership() || log.getCommitIndex() < delegatedIndex) {
             throw new InvariantViolationError(
-                    "changeMembership: shard=" + context.shard() + " has a change in progress");
+                    "changeMembership: shard=" + context.shard() + " has a change or a delegated commit in progress");
         }
         append(LogEntry.Kind.MEMBERSHIP, membership.encode());
         updateFollowers();

@@ -42,6 +42,12 @@ public interface Leadership {
      */
     boolean canChangeMembership();
 
-    /** Appends a membership that differs from the current one by at most one voter. */
+    /**
+     * Delegates no commit to followers for a while, and returns whether this leader has committed all that it delegated. So the majority of a
+     * delegated commit is always one of the latest membership.
+     */
+    boolean tryEndDelegation();
+
+    /** Appends a membership that differs from the current one by at most one voter. Requires both of the above. */
     void changeMembership(Membership membership);
 }

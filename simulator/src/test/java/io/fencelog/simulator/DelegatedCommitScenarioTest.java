@@ -165,6 +165,29 @@ class DelegatedCommitScenarioTest extends Scenario {
     }
 
     @Test
+    void membershipChangesUnderLoadAndOverlapsNoDelegatedCommit() {
+        long[] delegatedIndex = {0};
+        ActiveFault observer = network.observePackets((packet, delivery) -> {
+            if (packet.senderId() == 1 && packet.message() instanceof RaftMessage.CommitRequest request) {
+                delegatedIndex[0] = request.index();
+            }
+        });
+        simulation.operator.replaceNode(3);
+
+        for (int sequence = 1; getLog(1).getMembership().voters().contains(3); sequence++) {
+            assertThat(sequence).isLessThan(3000);
+            depositIntoQueriedAccount(sequence);
+            events.runFor(5);
+            if (getLog(1).getMembershipIndex() > getLog(1).getCommitIndex()) {
+                assertThat(delegatedIndex[0]).isLessThanOrEqualTo(getLog(1).getCommitIndex());
+            }
+        }
+
+        assertThat(delegatedIndex[0]).isGreaterThan(committedIndex);
+        observer.heal();
+    }
+
+    @Test
     void leaderReturnsNoAnswerFromAStateBeyondItsCommitIndex() {
         ActiveFault loss = dropAcknowledgements();
         depositIntoQueriedAccount(1);

@@ -72,9 +72,14 @@ public final class MembershipReconciler {
             if (!Set.copyOf(learners).equals(Set.copyOf(current.learners()))
                     || promoteLearner(replica, leader, voters, learners, target)
                     || removeVoter(leader, voters, target)) {
-                LOG.info(
-                        "shard={}: changing membership to voters={} learners={}", replica.getShard(), voters, learners);
-                leader.changeMembership(new Membership(metadata.version(), voters, learners));
+                if (leader.tryEndDelegation()) {
+                    LOG.info(
+                            "shard={}: changing membership to voters={} learners={}",
+                            replica.getShard(),
+                            voters,
+                            learners);
+                    leader.changeMembership(new Membership(metadata.version(), voters, learners));
+                }
             } else if (!target.contains(localNodeId) || !voters.contains(localNodeId)) {
                 leaderPolicy.transferAway(replica, true);
             }
