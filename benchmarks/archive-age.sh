@@ -9,21 +9,26 @@ rate=$1 seconds=$2 location=$3
 read -ra bench_options <<<"${BENCH_OPTIONS:-}"
 read -ra store_options <<<"${STORE_OPTIONS:-}"
 cd "$(mktemp -d)"
-trap 'jobs -p | xargs -r kill; "$fencelog" cluster down --dir cluster >&2 || true; rm -rf "$PWD"' EXIT
+trap 'jobs -pr | xargs -r kill || true; "$fencelog" cluster down --dir cluster >&2 || true; rm -rf "$PWD"' EXIT
 
 "$fencelog" cluster up --dir cluster "${@:4}" >&2
 "$fencelog" backup create --follow --json --dir cluster --to "$location" "${store_options[@]}" >backups.jsonl &
 follower=$!
 until [[ -s backups.jsonl ]]; do kill -0 "$follower" && sleep 0.2 || exit 1; done
-"$fencelog" bench --dir cluster --rate "$rate" --duration "$seconds" "${bench_options[@]}" 2>&1 | grep -Ev '^ *[0-9]+ s '
+"$fencelog" bench --dir cluster --rate "$rate" --duration "$seconds" "${bench_options[@]}" 2>&1 | while read -r line; do
+  case $line in
+    funded*) date +%s%3N >load-start ;;
+    'per second'* | transfers* | reads* | checked* | error*) echo "$line" ;;
+  esac
+done
 echo "follower: $(ps -o cputimes= -p "$follower") s of processor time, $(($(ps -o rss= -p "$follower") / 1024)) MiB resident"
 kill "$follower"
 
-# The newest archived record is oldest just before the next backup completes.
-jq -rs '
+# The newest archived record is oldest just before the next backup completes. The funding of the accounts is left out.
+jq -rs --slurpfile start load-start '
   def millis: (sub("\\.[0-9]+"; "") | fromdate) * 1000 + ((capture("\\.(?<fraction>[0-9]+)").fraction // "0") | tonumber);
   def summary: sort | "median \(.[length / 2 | floor]) ms, maximum \(.[-1]) ms";
-  [range(1; length) as $index | .[$index] + {previousMillis: (.[$index - 1].time | millis)} | select(.copiedRecordCount > 0)]
+  [range(1; length) as $index | .[$index] + {previousMillis: (.[$index - 1].time | millis)} | select(.copiedRecordCount > 0 and .previousMillis > $start[0])]
   | "\(length) backups with \(map(.copiedRecordCount) | add) records and \(map(.copiedBytes) | add / 1e6 | floor) MB",
     "from the cut to the moved checkpoint: \(map(.ageMillis) | summary)",
     "age of the newest archived record: \(map((.time | millis) + .ageMillis - .previousMillis) | summary)"' backups.jsonl
