@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BackupFollower {
     /** Enough for a backup and for the maintenance beside it. */
-    public static final int THREAD_COUNT = BackupJob.CONCURRENT_SHARDS + ArchiveMaintenance.CONCURRENT_SHARDS;
+    public static final int THREAD_COUNT = BackupJob.CONCURRENT_FOLLOWED_SHARDS + ArchiveMaintenance.CONCURRENT_SHARDS;
 
     private static final int STANDBY_INTERVALS = 3;
     private static final int MAX_RETRY_MILLIS = 2000;

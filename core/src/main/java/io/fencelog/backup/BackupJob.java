@@ -30,6 +30,9 @@ public final class BackupJob {
     /** Each has at most one chunk in flight, which bounds the memory. */
     public static final int CONCURRENT_SHARDS = 8;
 
+    /** A follower's shards mostly wait for the upload of one small file. The fetch window still limits their chunks. */
+    static final int CONCURRENT_FOLLOWED_SHARDS = 20;
+
     /** A leader deletes a temporary checkpoint that was not saved for 15 s. */
     public static final int RENEWAL_INTERVAL_MILLIS = 4000;
 
@@ -243,7 +246,9 @@ public final class BackupJob {
                 })
                 .thenAccept(taken -> cut = taken)
                 .thenCompose(unused -> context.runOnShardsInTurn(
-                        CONCURRENT_SHARDS, shard -> shards.get(shard).copyThroughCut(cut.get(shard))))
+                        context.target().isFollowing ? CONCURRENT_FOLLOWED_SHARDS : CONCURRENT_SHARDS,
+                        shard -> shards.get(shard).copyThroughCut(cut.get(shard))))
+                .thenCompose(unused -> runOnAllShards(ShardBackup::describeAbandonedRecords))
                 .thenApply(unused -> !IntStream.range(0, shardCount)
                         .allMatch(shard -> shards.get(shard).canReplayThrough(cut.get(shard))));
     }

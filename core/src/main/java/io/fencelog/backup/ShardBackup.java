@@ -138,10 +138,13 @@ final class ShardBackup {
 
     CompletableFuture<Void> copyThroughCut(Reply.ShardInfo cut) {
 
-        return records.copyThrough(cut)
-                .thenRun(records::finishFile)
-                .thenCompose(unused ->
-                        context.source().fetchBytes(files.shard, new BackupRequest.DescribeAbandoned(files.generation)))
+        return records.copyThrough(cut).thenRun(records::finishFile);
+    }
+
+    /** Follows {@link #copyThroughCut}, which skips the abandoned records. */
+    CompletableFuture<Void> describeAbandonedRecords() {
+        return context.source()
+                .fetchBytes(files.shard, new BackupRequest.DescribeAbandoned(files.generation))
                 .thenAccept(bytes -> abandoned = BackupContext.decodeReply(
                         files.shard,
                         () -> AbandonedRecords.decode(new DataInputStream(new ByteArrayInputStream(bytes)))));
