@@ -61,9 +61,11 @@ final class LedgerReplayCommand implements Callable<Integer> {
     /** A mistake in any line is found before the first is sent. */
     private void readLines(PaymentReplayer replayer) throws IOException {
         long number = 1;
+        boolean isEmpty = true;
         try (BufferedReader reader = Files.newBufferedReader(file)) {
             for (String text = reader.readLine(); text != null; text = reader.readLine(), number++) {
                 if (!text.isBlank()) {
+                    isEmpty = false;
                     replayer.addLine(number, PaymentLines.parseLine(text.getBytes(StandardCharsets.UTF_8)));
                 }
             }
@@ -72,6 +74,10 @@ final class LedgerReplayCommand implements Callable<Integer> {
         } catch (IllegalArgumentException e) {
             throw new UsageException(
                     "file=%s, line %d: %s; nothing was replayed".formatted(file, number, e.getMessage()));
+        }
+        // After a failed export, a script would go on to open the shards.
+        if (isEmpty) {
+            throw new UsageException("file=" + file + " has no line to replay");
         }
     }
 

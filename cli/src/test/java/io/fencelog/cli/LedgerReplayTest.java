@@ -100,6 +100,11 @@ class LedgerReplayTest {
     }
 
     @Test
+    void refusesAnEmptyFile() throws IOException {
+        assertThat(replayLines(2, "1m", List.of(""))).contains("has no line");
+    }
+
+    @Test
     void readsAFileFromWindows() throws IOException {
         replayLines(0, "1m", List.of("\uFEFF" + formatDeposit("a", 500, 1) + "\r", " \r", formatDeposit("b", 500, 2)));
 

@@ -16,6 +16,8 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs an {@link ArchiveReader} beside a node's event loop, so that a slow or failed store delays only the reads that need it. */
 public final class NodeArchive implements Archive {
@@ -28,6 +30,8 @@ public final class NodeArchive implements Archive {
     private static final int READ_TIMEOUT_MILLIS = 1500;
 
     private static final int NAME_REFRESH_MILLIS = 1000;
+    private static final int MISSES_PER_WARNING = 60;
+    private static final Logger LOGGER = LoggerFactory.getLogger(NodeArchive.class);
 
     private final ArchiveReader reader;
     private final Executor workers;
@@ -38,6 +42,7 @@ public final class NodeArchive implements Archive {
 
     private @Nullable String checkpointName;
     private String missingCheckpointCause = "the node has yet to read its archive";
+    private long missCount;
     private boolean isRefreshing;
 
     private static final class PendingRead {
@@ -136,12 +141,21 @@ public final class NodeArchive implements Archive {
         Long offset = checkpointName == null ? null : info.checkpoints().get(checkpointName);
         if (offset == null && !isRefreshing) {
             isRefreshing = true;
+            logMissingCheckpoint();
             runOnWorker(
                     () -> reader.readCheckpointName(metadata),
                     name -> finishRefresh(name, "it lacks checkpoint=" + name + "; run `backup create --follow`"),
                     cause -> finishRefresh(checkpointName, cause));
         }
         return offset == null ? OptionalLong.empty() : OptionalLong.of(offset);
+    }
+
+    /** A retention that waits has no caller to tell. */
+    private void logMissingCheckpoint() {
+        // The first miss only starts the first read of the name.
+        if (missCount++ % MISSES_PER_WARNING == 1) {
+            LOGGER.warn("a shard trims only what is archived, but {}", missingCheckpointCause);
+        }
     }
 
     private void finishRefresh(@Nullable String name, String cause) {
