@@ -39,7 +39,8 @@ public sealed interface PeerMessage extends Message
             int refusedGrowthMask,
             long wallMillis,
             LinkTiming timing,
-            List<ShardLeader> leaders)
+            List<ShardLeader> leaders,
+            LoadReport load)
             implements PeerMessage {}
 
     /** The replication messages of one loop iteration, for any shards. Each row is accepted or rejected by itself. */

@@ -8,6 +8,7 @@ import io.fencelog.node.peer.DiskPositions;
 import io.fencelog.node.peer.PeerTable;
 import io.fencelog.node.peer.StateLimit;
 import io.fencelog.protocol.Health;
+import io.fencelog.protocol.LoadReport;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.ShardLeader;
@@ -74,7 +75,7 @@ public final class HeartbeatSender {
         return peerIds;
     }
 
-    public void send(Health health, Set<Integer> additionalPeerIds) {
+    public void send(Health health, LoadReport load, Set<Integer> additionalPeerIds) {
         List<ShardLeader> leaders = new ArrayList<>();
         for (Replica replica : replicas.getAll()) {
             // A leader that sends but does not receive would otherwise keep its followers until the quorum timeout.
@@ -97,7 +98,8 @@ public final class HeartbeatSender {
                             stateLimit.getOwnRefusalMask() | diskLimit.getOwnRefusalMask(),
                             time.getWallMillis(),
                             slowness.createTiming(peerId),
-                            leaders));
+                            leaders,
+                            load));
         }
     }
 }

@@ -9,6 +9,7 @@ import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.ClusterIdentity;
 import io.fencelog.protocol.Health;
 import io.fencelog.protocol.LinkTiming;
+import io.fencelog.protocol.LoadReport;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.NodeIdentity;
 import io.fencelog.protocol.PeerMessage;
@@ -29,6 +30,8 @@ import io.fencelog.protocol.codec.sbe.HelloDecoder;
 import io.fencelog.protocol.codec.sbe.HelloEncoder;
 import io.fencelog.protocol.codec.sbe.LeadersDecoder;
 import io.fencelog.protocol.codec.sbe.LeadersEncoder;
+import io.fencelog.protocol.codec.sbe.LoadReportDecoder;
+import io.fencelog.protocol.codec.sbe.LoadReportEncoder;
 import io.fencelog.protocol.codec.sbe.PingDecoder;
 import io.fencelog.protocol.codec.sbe.PingEncoder;
 import io.fencelog.protocol.codec.sbe.ReadinessDecoder;
@@ -69,6 +72,7 @@ public final class MessageCodec {
     private final WindowEncoder windowEncoder = new WindowEncoder();
     private final LeadersEncoder leadersEncoder = new LeadersEncoder();
     private final HeartbeatEncoder heartbeatEncoder = new HeartbeatEncoder();
+    private final LoadReportEncoder loadEncoder = new LoadReportEncoder();
     private final TopologyPollEncoder topologyPollEncoder = new TopologyPollEncoder();
     private final HelloDecoder helloDecoder = new HelloDecoder();
     private final CallDecoder callDecoder = new CallDecoder();
@@ -78,6 +82,7 @@ public final class MessageCodec {
     private final WindowDecoder windowDecoder = new WindowDecoder();
     private final LeadersDecoder leadersDecoder = new LeadersDecoder();
     private final HeartbeatDecoder heartbeatDecoder = new HeartbeatDecoder();
+    private final LoadReportDecoder loadDecoder = new LoadReportDecoder();
     private final TopologyPollDecoder topologyPollDecoder = new TopologyPollDecoder();
 
     // Created on first use, so that a client never loads their classes.
@@ -244,6 +249,7 @@ public final class MessageCodec {
                 .delayMicros(timing.delayMicros())
                 .lossCount(timing.lossCount());
         encodeLeaders(heartbeat.leaders());
+        encodeLoad(heartbeat.load());
     }
 
     private Message decodeHeartbeat() {
@@ -263,7 +269,37 @@ public final class MessageCodec {
                         fields.echoMicros(),
                         fields.delayMicros(),
                         fields.lossCount()),
-                decodeLeaders());
+                decodeLeaders(),
+                decodeLoad());
+    }
+
+    private void encodeLoad(LoadReport load) {
+        LoadReportEncoder.RatesEncoder group = output.begin(loadEncoder)
+                .queueWaitMicros(load.queueWaitMicros())
+                .serviceDelayMicros(load.serviceDelayMicros())
+                .loopDelayMicros(load.loopDelayMicros())
+                .requestedShard(load.requestedShard())
+                .ratesCount(load.rates().size());
+        for (LoadReport.ShardRate rate : load.rates()) {
+            group.next().shard(rate.shard()).bytesPerSecond(rate.bytesPerSecond());
+        }
+    }
+
+    private LoadReport decodeLoad() {
+        LoadReportDecoder fields = input.begin(loadDecoder);
+        LoadReportDecoder.RatesDecoder group = fields.rates();
+        checkBlockLength(group.actingBlockLength(), LoadReportDecoder.RatesDecoder.sbeBlockLength());
+        List<LoadReport.ShardRate> rates = new ArrayList<>();
+        while (group.hasNext()) {
+            group.next();
+            rates.add(new LoadReport.ShardRate(group.shard(), group.bytesPerSecond()));
+        }
+        return new LoadReport(
+                fields.queueWaitMicros(),
+                fields.serviceDelayMicros(),
+                fields.loopDelayMicros(),
+                fields.requestedShard(),
+                rates);
     }
 
     private void encodeLeaders(List<ShardLeader> leaders) {
