@@ -11,7 +11,6 @@ import io.fencelog.protocol.TimeSource;
 import io.fencelog.raft.Leadership;
 import io.fencelog.replica.Replica;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
@@ -130,10 +129,10 @@ final class LoadMeter {
     }
 
     List<LoadReport.ShardRate> getRates() {
-        List<LoadReport.ShardRate> rates = new ArrayList<>();
-        getShardLoads()
-                .forEach(load -> rates.add(new LoadReport.ShardRate(load.shard(), (long) load.bytesPerSecond())));
-        return rates;
+        return getShardLoads().stream()
+                .filter(load -> load.bytesPerSecond() >= 1)
+                .map(load -> new LoadReport.ShardRate(load.shard(), (long) load.bytesPerSecond()))
+                .toList();
     }
 
     private static AppendDelay toDelay(List<Period> periods) {

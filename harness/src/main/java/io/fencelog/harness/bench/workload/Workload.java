@@ -28,13 +28,14 @@ public record Workload(
     /** One week, which keeps every time of a history within 31 bits of milliseconds. */
     public static final int MAX_SECONDS = 604_800;
 
-    /** The distribution of accounts and record sizes. */
+    /** The distribution of accounts, record sizes and operations. */
     public record Data(
             int accounts,
             double zipfExponent,
             List<RecordSize> recordBytes,
             @Nullable HotAccounts hotAccounts,
-            @Nullable HotAccounts hotPayees) {}
+            @Nullable HotAccounts hotPayees,
+            double cardShare) {}
 
     /** A payload size and its relative frequency. */
     public record RecordSize(int size, double weight) {}
@@ -130,16 +131,11 @@ public record Workload(
 
     public Workload withRate(double writesPerSecond) {
         checkRange("rate", writesPerSecond, RateSchedule.MAX_RATE);
-        return new Workload(
-                name,
-                seed,
-                durationSeconds,
-                warmupSeconds,
-                RateSchedule.of(writesPerSecond),
-                data,
-                clients,
-                retentionBytes,
-                faults);
+        return withRate(RateSchedule.of(writesPerSecond));
+    }
+
+    public Workload withRate(RateSchedule rate) {
+        return new Workload(name, seed, durationSeconds, warmupSeconds, rate, data, clients, retentionBytes, faults);
     }
 
     public Workload withTimes(double durationSeconds, double warmupSeconds) {
