@@ -41,6 +41,9 @@ Merges and new snapshots run beside the backups, so a large state does not age t
 
 The first design took the age of records from the first kept manifest. With `--keep 6h` every hour, a later `--keep 1827d --records` would then have deleted everything trimmed more than six hours ago. It now reads the entries' timestamps, by binary search over the files. That mistake is a seeded bug.
 
+The search ends at the last file that starts before the time limit, and the first version stepped back one file if that one ended after it. With two writers, the file before it can overlap and end after it too,
+so a prune gave up a young record. A random seed found that, after about 1,400 others had passed. It now steps back until a file ends in time.
+
 A manifest names the first backup with the same generations. Reads and prunes thus find the boundaries of generations without reading every manifest.
 
 ## S3
@@ -50,3 +53,29 @@ It was preferred to the SDK's trailing CRC, which is computed later and which fe
 
 SeaweedFS 4.18 let exactly one of eight concurrent conditional writes succeed, in each of 60 rounds, and refused a wrong `Content-MD5`. It answers some losers only after 2 s.
 Under `strace`, with telemetry off, it bound and connected only to loopback addresses and local sockets. AWS itself was not tested.
+
+## Measurements
+
+`benchmarks/archive-age.sh`, with 40 shards at 150,000 transfers/s and SeaweedFS on the same machine. These are single runs on 11 processors of a machine that other builds kept busy, and the cluster was saturated.
+The age is that of the newest archived record, just before the next backup completes.
+
+| Variant | Cut to checkpoint, median | Age, median | Age, maximum |
+| --- | --- | --- | --- |
+| Three nodes, without the optimizing compiler, as `backup` ran before; includes funding 12 million accounts | 2.4 s | 5.8 s | 17.4 s |
+| One node, 1 million accounts, with that compiler | 1.65 s | 3.6 s | 3.9 s |
+| The same, with 20 shards at once instead of 8, and five fewer sequential round trips | 1.68 s | 3.6 s | 4.1 s |
+
+The first two rows differ in more than the compiler, so its gain is not isolated. The last change gained nothing here. It is kept for a store whose uploads take tens of milliseconds, which was not measured.
+One node probably limits the round by its pacing, which charges a whole chunk for each fetch. The follower used about 0.8 processors and 240 MiB.
+At 15,000/s, a restore of 503 MB from the store took 15.5 s on three processors. A verification of 2.2 GB took 41 s without the optimizing compiler, on one thread.
+
+`benchmarks/archive-soak.sh 4000 330` on three nodes and two shards killed or paused a node, one of two followers or the store every 6 to 20 s, and pruned. A node's directory stayed between 195 and 306 MiB from 90 s on.
+The archive verified, all 2,182,637 records read back through the nodes from offset 0, and a restored cluster passed the audit. That run had no key retention.
+
+## Open
+
+- Key files are never pruned, and a restore imports all of them. With expiring keys, the follower should copy the index anew at intervals, so that a prune can drop the older chain.
+- Every command but a node's read holds the names of all files; see [reading from the archive](archived-reads.md#finding-a-file).
+- Each cut adds a line for each shard to the audit logs: about 230 MB a day for 40 shards, by calculation.
+- The role `consumer` gets one cut in 7.5 s, because a hold is charged at least 125 ms, however soon it ends.
+- `verify`, `list` and a restore's small files are read one request at a time. The follower has no metrics.

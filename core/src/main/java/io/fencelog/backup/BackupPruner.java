@@ -141,7 +141,8 @@ public final class BackupPruner {
                 .toList();
         int oldCount =
                 BinarySearch.findFirstIndex(unneeded.size(), index -> !startsBeforeKeptTime(unneeded.get(index)));
-        if (oldCount > 0 && !endsBeforeKeptTime(unneeded.get(oldCount - 1))) {
+        // Files may overlap, so more than one can start before that time and end after it.
+        while (oldCount > 0 && !endsBeforeKeptTime(unneeded.get(oldCount - 1))) {
             oldCount--;
         }
         if (oldCount == 0) {

@@ -19,6 +19,7 @@ import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Generation;
 import io.fencelog.simulator.MemoryBucket.Operation;
 import io.fencelog.simulator.MemoryBucket.Outcome;
+import io.fencelog.storage.objects.ObjectStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -258,6 +259,33 @@ class ArchiveScenarioTest extends MessageScenario {
         Backup latest = checker.checkArchive();
         assertThat(readRecords(latest).get(0).offset()).isBetween(1L, firstYoungOffset);
         new RestoredCluster(simulation, latest, 1, 1).checkRestore();
+    }
+
+    @Test
+    void pruneKeepsAYoungRecordThatTwoOverlappingFilesHold() throws IOException {
+        BackupMachine machine = new BackupMachine(simulation);
+        ObjectStore store = checker.bucket.connect(MemoryBucket.Faults.NONE);
+        BackupOptions options = new BackupOptions(true, Generation.UNSPECIFIED, FILE_BYTES);
+        // Each job continues after the files that it has listed when it was created.
+        BackupJob fromStart = new BackupJob(machine.source, store, options);
+        simulation.waitUntil("backup-ends", new BackupJob(machine.source, store, options).start()::isDone);
+        BackupJob fromFirstBackup = new BackupJob(machine.source, store, options);
+        commitPayments(1);
+        events.runFor(60_000);
+        for (BackupJob job : List.of(fromStart, fromFirstBackup)) {
+            commitPayments(1);
+            simulation.waitUntil("backup-ends", job.start()::isDone);
+        }
+        machine.kill();
+        FollowerProcess follower = startFollower();
+        for (int count = 0; count < 6; count++) {
+            archivePayments(follower, 30);
+        }
+        checker.prune(MemoryBucket.Faults.NONE, 0, false);
+
+        checker.prune(MemoryBucket.Faults.NONE, 30_000, true);
+
+        checker.checkArchive();
     }
 
     @Test

@@ -31,9 +31,7 @@ record ArchivedCalls(Archive archive, CallRouter router, MetadataStore metadataS
     /** The trim stays below the checkpoint as it was read, because someone may delete that before the trim is applied. */
     private void trimArchived(Call call, Command.Trim trim, Reply.ShardInfo info) {
         OptionalLong checkpoint = archive.findCheckpoint(metadataStore.getMetadata(), info);
-        if (trim.beforeOffset() > info.endOffset()) {
-            call.callback.accept(Reply.Failure.ofOffsetPastEnd("beforeOffset", trim.beforeOffset(), info.endOffset()));
-        } else if (checkpoint.isEmpty()) {
+        if (checkpoint.isEmpty()) {
             call.callback.accept(new Reply.Failure(
                     ErrorCode.UNAVAILABLE,
                     "shard=%d trims only what is archived, but %s"
