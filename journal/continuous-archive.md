@@ -63,7 +63,7 @@ The age is that of the newest archived record, just before the next backup compl
 | --- | --- | --- | --- |
 | Three nodes, without the optimizing compiler, as `backup` ran before; includes funding 12 million accounts | 2.4 s | 5.8 s | 17.4 s |
 | One node, 1 million accounts, with that compiler | 1.65 s | 3.6 s | 3.9 s |
-| The same, with 20 shards at once instead of 8, and five fewer sequential round trips | 1.68 s | 3.6 s | 4.1 s |
+| The same, with 20 shards at once instead of 8, and four fewer sequential round trips | 1.68 s | 3.6 s | 4.1 s |
 
 The first two rows differ in more than the compiler, so its gain is not isolated. The last change gained nothing here. It is kept for a store whose uploads take tens of milliseconds, which was not measured.
 One node probably limits the round by its pacing, which charges a whole chunk for each fetch. The follower used about 0.8 processors and 240 MiB.
