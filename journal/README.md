@@ -86,6 +86,7 @@ Each entry records one design decision: the problem, the options with their numb
 
 - [A machine runs several nodes](machines.md)
 - [One event loop per node](one-event-loop.md)
+- [The parts of a replica hold `ReplicaCore`](replica-packages.md)
 - [Sockets on the event loop](server-event-loop.md)
 - [More threads for one node](threads.md)
 - [Periodic work on the event loop](loop-stalls.md)

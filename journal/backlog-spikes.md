@@ -14,3 +14,9 @@ that much longer. `BacklogSpikeScenarioTest` covers the rule.
 
 A new leader could also resume such a follower from its segments. That was not built: it cannot tell a short lag from a long outage, after which
 a replay takes much longer than a snapshot. So leader changes that are more frequent than a catch-up still delay it.
+
+## The same failure through the backlog balancer
+
+Once [leaders followed the backlog](leaders-follow-backlog.md), this seed failed again. Serving two followers from its segments delayed the leader's appends, and an idle peer looked faster. So the shard was handed over 9 times in 70 s,
+the work moved with it, and each new leader sent both followers another snapshot. A leader now hands over no shard that has a live, lagging voter. In the same run, the shard then stays, and the followers catch up.
+The cost: while a wiped node recovers, the shards that it still lacks do not follow the backlog.

@@ -124,7 +124,7 @@ public final class BacklogBalancer {
         for (LoadMeter.ShardLoad load : loads) {
             Replica replica = replicas.find(load.shard());
             Leadership leader = replica == null ? null : replica.findLeadership();
-            if (replica == null || leader == null) {
+            if (replica == null || leader == null || hasVoterInCatchUp(leader)) {
                 continue;
             }
             for (int targetId : findTargets(replica, freshDelay, isContinuing)) {
@@ -142,6 +142,11 @@ public final class BacklogBalancer {
                 }
             }
         }
+    }
+
+    /** That work would move with the shard, and a new leader starts it again with a snapshot. See journal/backlog-spikes.md. */
+    private boolean hasVoterInCatchUp(Leadership leader) {
+        return leader.findLaggingVoters().stream().anyMatch(peers::isAlive);
     }
 
     /**
