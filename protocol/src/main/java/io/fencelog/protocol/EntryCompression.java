@@ -34,6 +34,11 @@ public final class EntryCompression {
     private static final int MAX_LITERAL_COUNT = MAX_COUNT + 255;
     private static final long LOW_BITS = 0x7F7F7F7F7F7F7F7FL;
 
+    private static final int PADDING_BYTES = 2 * Long.BYTES;
+    private static final ThreadLocal<byte[]> DIFFERENCES =
+            ThreadLocal.withInitial(() -> new byte[MAX_ORIGINAL_BYTES + PADDING_BYTES]);
+    private static final ThreadLocal<byte[]> OUTPUT = ThreadLocal.withInitial(() -> new byte[MAX_ORIGINAL_BYTES]);
+
     private EntryCompression() {}
 
     /** Returns the compressed form of valid, uncompressed {@code data}, or {@code data} itself unless that saves an eighth. */
@@ -41,11 +46,13 @@ public final class EntryCompression {
         if (data.length > MAX_ORIGINAL_BYTES) {
             return data;
         }
-        byte[] differences = Arrays.copyOf(data, data.length + 2 * Long.BYTES);
+        byte[] differences = DIFFERENCES.get();
+        System.arraycopy(data, 0, differences, 0, data.length);
+        Arrays.fill(differences, data.length, data.length + PADDING_BYTES, (byte) 0);
         xorHeaders(data, differences, data.length);
         int maxLength = data.length - data.length / 8;
-        byte[] output = new byte[Math.max(maxLength, HEADER_BYTES)];
-        int length = encodeRuns(differences, data.length, output);
+        byte[] output = OUTPUT.get();
+        int length = encodeRuns(differences, data.length, output, maxLength);
         if (length > maxLength || length * MAX_RATIO < data.length) {
             return data;
         }
@@ -119,15 +126,15 @@ public final class EntryCompression {
         }
     }
 
-    /** Returns the end index in {@code output}, which exceeds its length if the runs do not fit. Zeros pad {@code input}. */
-    private static int encodeRuns(byte[] input, int length, byte[] output) {
+    /** Returns the end index in {@code output}, which exceeds {@code maxLength} if the runs do not fit. Zeros pad {@code input}. */
+    private static int encodeRuns(byte[] input, int length, byte[] output, int maxLength) {
         int outputIndex = HEADER_BYTES;
         for (int index = Long.BYTES; index < length; ) {
             int zeroIndex = findZeroPair(input, index, Math.min(length, index + MAX_LITERAL_COUNT));
             int literalCount = zeroIndex - index;
             int zeroCount = Math.min(countZeros(input, zeroIndex), Math.min(MAX_COUNT, length - zeroIndex));
-            if (outputIndex + 2 + literalCount > output.length) {
-                return output.length + 1;
+            if (outputIndex + 2 + literalCount > maxLength) {
+                return maxLength + 1;
             }
             output[outputIndex++] = (byte) ((zeroCount << COUNT_BITS) | Math.min(literalCount, MAX_COUNT));
             if (literalCount >= MAX_COUNT) {
