@@ -11,7 +11,7 @@ A trial build that switched the check off every few seconds had a median of 15.8
 | The record carries the session, and apply checks it | Chosen. Once `fenceClient` has returned, nothing of the old process commits on a fenced shard. 0.5.0 let an append commit at any time after its check |
 
 The session follows the idempotency key in the batch, where earlier readers ignore it. So no message changes, and forwarding and deferral keep it. It costs 10 bytes
-and the client ID per record before compression, and one lookup in the session table per replica, without an allocation. A tag precedes it, which leaves room for further optional fields.
+and the client ID per record, which compression does not remove, and one lookup in the session table per replica, without an allocation. A tag precedes it, which leaves room for further optional fields.
 
 ## The three traps
 

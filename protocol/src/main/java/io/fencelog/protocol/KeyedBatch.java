@@ -127,6 +127,9 @@ public final class KeyedBatch {
     public static Command.Append normalizeCase(Command.Append append) {
         RecordBatch batch = new RecordBatch().wrap(append.batch(), 0);
         batch.next();
+        if (!hasUpperCaseKey(batch)) {
+            return append;
+        }
         String text = decodeIdempotencyKey(batch);
         String normalized = IdempotencyKey.normalizeCase(text);
         if (normalized.equals(text) || LookalikeKey.parseKey(text) != null) {
@@ -171,9 +174,24 @@ public final class KeyedBatch {
         return endIndex;
     }
 
+    /** Returns the length of the idempotency key of the current record. */
+    static int getIdempotencyKeyLength(RecordBatch batch) {
+        return Byte.toUnsignedInt(batch.getArray()[batch.getPayloadIndex() + batch.getPayloadLength()]);
+    }
+
     private static int getKeyEndIndex(RecordBatch batch) {
-        int lengthIndex = batch.getPayloadIndex() + batch.getPayloadLength();
-        return lengthIndex + 1 + Byte.toUnsignedInt(batch.getArray()[lengthIndex]);
+        return batch.getPayloadIndex() + batch.getPayloadLength() + 1 + getIdempotencyKeyLength(batch);
+    }
+
+    private static boolean hasUpperCaseKey(RecordBatch batch) {
+        byte[] array = batch.getArray();
+        int endIndex = getKeyEndIndex(batch);
+        for (int index = endIndex - getIdempotencyKeyLength(batch); index < endIndex; index++) {
+            if (array[index] >= 'A' && array[index] <= 'Z') {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static String decodeIdempotencyKey(RecordBatch batch) {

@@ -18,6 +18,13 @@ public record LookalikeKey(String text) {
         return !hasPlausibleTime && IdempotencyKey.isUuidOrUlid(text) ? new LookalikeKey(text) : null;
     }
 
+    /** Like {@link #parseKey}, for the current record of {@code batch}. It decodes no key of another length. */
+    public static @Nullable LookalikeKey findInRecord(RecordBatch batch) {
+        return KeyId.isKeyEpoch(batch.getEpoch()) && KeyedBatch.getIdempotencyKeyLength(batch) == ULID_LENGTH
+                ? parseKey(KeyedBatch.findIdempotencyKey(batch))
+                : null;
+    }
+
     /** Returns one bit for each character, which is set for an upper-case letter. Key entries store it, so it never changes. */
     public int computeUpperCaseMask() {
         int mask = 0;

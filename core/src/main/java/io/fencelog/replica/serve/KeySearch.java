@@ -43,7 +43,10 @@ public record KeySearch(
     public static KeySearch ofBatch(byte[] keyedBatch, KeySpellings spellings) {
         RecordBatch batch = new RecordBatch().wrap(keyedBatch, 0);
         batch.next();
-        return of(KeyId.of(batch), KeyedBatch.decodeKey(batch), spellings);
+        KeyId id = KeyId.of(batch);
+        return spellings == KeySpellings.CASE_SENSITIVE_ENTRIES
+                ? of(id, KeyedBatch.decodeKey(batch), spellings)
+                : new KeySearch(id, List.of(id), true, LookalikeKey.findInRecord(batch));
     }
 
     /** Returns a refusal if {@code lookup} is the verdict of a record that may belong to another request, or null. */

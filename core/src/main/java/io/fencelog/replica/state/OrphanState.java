@@ -67,7 +67,10 @@ public final class OrphanState {
 
     /** Returns the latest {@link Command.RecordKeyLoss#lossMillis} by {@code destinationShard}. */
     public Map<Integer, Long> getKeyLosses() {
-        return Collections.unmodifiableMap(keyLossMillisByShard.tailMap(0));
+        // Every keyed append asks, and almost every shard has lost nothing.
+        return keyLossMillisByShard.isEmpty()
+                ? Collections.emptyMap()
+                : Collections.unmodifiableMap(keyLossMillisByShard.tailMap(0));
     }
 
     /** Returns the latest {@link #KEY_TIME_BOUND}, or 0. */

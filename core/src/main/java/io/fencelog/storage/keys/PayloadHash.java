@@ -7,6 +7,7 @@ import io.fencelog.protocol.LookalikeKey;
 import io.fencelog.protocol.PaddedSpelling;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.ReplicatedFormat;
+import java.security.DigestException;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.function.ToIntFunction;
@@ -24,6 +25,9 @@ public final class PayloadHash {
 
     private static final int SPELLING_INDEX = DIGEST_BYTES - Character.BYTES;
 
+    private static final int SHA_256_BYTES = 32;
+    private static final ThreadLocal<byte[]> SHA_256_OUTPUT = ThreadLocal.withInitial(() -> new byte[SHA_256_BYTES]);
+
     private PayloadHash() {}
 
     /** Returns the hash that {@code formatVersion} stores for the current record. */
@@ -32,7 +36,7 @@ public final class PayloadHash {
             return formatVersion < ReplicatedFormat.V4 ? computeChecksum(batch) : computeDigest(batch);
         }
         byte[] digest = computeSha256(batch);
-        LookalikeKey key = LookalikeKey.parseKey(KeyedBatch.findIdempotencyKey(batch));
+        LookalikeKey key = LookalikeKey.findInRecord(batch);
         return key == null
                 ? Arrays.copyOf(digest, DIGEST_BYTES)
                 : LittleEndian.wrap(Arrays.copyOf(digest, SPELLED_DIGEST_BYTES))
@@ -61,10 +65,17 @@ public final class PayloadHash {
         return hash;
     }
 
+    /** The result is valid until this thread's next call. */
     private static byte[] computeSha256(RecordBatch batch) {
         MessageDigest digest = KeyId.getThreadDigest();
         digest.update(batch.getArray(), batch.getPayloadIndex(), batch.getPayloadLength());
-        return digest.digest();
+        byte[] output = SHA_256_OUTPUT.get();
+        try {
+            digest.digest(output, 0, SHA_256_BYTES);
+        } catch (DigestException e) {
+            throw new IllegalStateException("SHA-256 does not fit into length=" + SHA_256_BYTES, e);
+        }
+        return output;
     }
 
     /** Returns whether {@code storedHash} shows that its record's key had another letter case than {@code key}. */
