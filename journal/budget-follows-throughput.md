@@ -51,5 +51,6 @@ their window to 2.3, while their followers could apply 0.8 MiB/s. The delay show
 
 The base grows as before without answers, and while calls take over 500 ms. The second exception was missing at first. `chaos paused-leader` delays acknowledgements by 1.8 s while other appends are still answered,
 and reached under 8,000 of its 50,000 uncommitted records, although on a machine so busy that 0.5.0 might have missed them too.
+**It is not shown to pass with the exception:** two attempts on 14 processors beside another loaded cluster reached 14,152 and 4,230. It needs a run on an idle machine, beside one of 0.5.0.
 
 The test now passes on seeds 1 to 12. Before, two of six seeds also had an election. The simulator applies an entry of 512 records in 61 ms without interruption, and the shortest failure timeout is 60 ms. That is a likely cause, and it remains.

@@ -32,6 +32,7 @@ Removing its loop criterion would leave a stalling node ready, and clients with 
 | The shortest round trip is distance | A saturated loop lengthens it until the node subtracts its whole delay. Twice the loop's delay is now taken off first |
 | A node's last 200 ms can be compared with its peers' reports | Those cover 600 ms, so at the start of a common delay every node looks slower than the others. A healthy node handed a shard to the slow one |
 | A node that keeps up in three of four periods has headroom | A simulated node at a third of the speed then took a second shard by chance, and handed it over again. It must keep up for 1 s without a break, and for 3 s beyond half of its former rate |
+| A lasting delay is a backlog | `chaos silent-peer` saw a change of term at 125 commits/s on cold nodes, probably a handover. A first handover now needs 256 waiting calls |
 | A backlog shows as a queue wait of 10 ms | With a p99 of 100 to 170 ms, the first handover came after 3 s. Much of the backlog is in the sockets and the client |
 
 ## Result
@@ -39,8 +40,15 @@ Removing its loop criterion would leave a stalling node ready, and clients with 
 Five nodes with three processors each on an idle 32-core machine, 40 shards, 90,000 keyed transfers/s from 20,000 Zipf payers. After 20 s, the leader of the busiest shard is stopped for 45% of every 10 ms.
 The figure is the median of the seconds' p99, from 15 s after the first stop. Release 0.5.0 had 1.8 s to over 12 s.
 
-One run, before the last row of the wrong guesses was corrected, had 23 ms against 20 without the fault, and the slow node ended with one of its nine shards. Its cold start made three handovers.
-A cluster at 25,000/s made none in 40 s.
+The distant variant has 60,000 transfers/s from 2,000 payers, stops of 40%, and 20 ms between the nodes. The runs without the fault are single ones of an earlier commit, and all precede the minimum of waiting calls.
+
+| | p99 in ms, three runs | without the fault | handovers | first handover after the first stop |
+| --- | --- | --- | --- | --- |
+| local | 27, 23, 18 | 20 | 17, 7, 8 | about 1 s |
+| distant | 73, 57, 58 | 52 | 0, 2, 8 | |
+
+In the local runs, p99 peaked at 250 to 380 ms. It was 124, 32 and 33 in the fourth second, and single later seconds reached 97, against 49 without the fault. So twice the control's p99 within 3 s holds in two of three runs at best.
+Ten of the 17 handovers preceded the fault, on cold nodes and at a step of the rate. The third distant run shared its machine with another cluster. An earlier commit made no handover in 40 s at 25,000/s.
 
 ## Checks
 
@@ -49,6 +57,8 @@ has room for that shard. `UnevenLoadScenarioTest` runs it with a slow node, a ba
 
 ## What remains
 
+- A few clients that send large batches may never have 256 calls waiting, and then no leader moves.
+- `UnevenLoadScenarioTest` is sensitive to its scenario seed. On seeds 3 and 5, the slow node took a second shard back while no leader should move. On seeds 4 and 6, the bare majority's backlog drained too slowly, and on one seed the last shard returned after over 15 s. These are open.
 - Credits are not counted in a shard's rate, so a hot payee's shard stays, and its node's other shards leave.
 - A shard that has most of its node's load stays on a node that was slow before that load began, unless another node has led more.
 - With random routing, a slow node without leaders still forwards its share of the calls.

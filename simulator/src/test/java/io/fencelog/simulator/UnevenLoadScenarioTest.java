@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.Routing;
 import io.fencelog.protocol.Setting;
+import io.fencelog.protocol.TrafficClass;
 import io.fencelog.replica.core.ReplicaMetrics;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -50,19 +51,17 @@ class UnevenLoadScenarioTest extends Scenario {
         assertThat(load.measureP99Millis(2000))
                 .isLessThanOrEqualTo((routing == Routing.LEADER ? 2 : 4) * healthyP99Millis);
         events.runFor(10_000);
-        // The node has room for two shards, and may still take the second.
-        int shardCount = getLedShards(1).size();
-        long transferCount = countTransfers();
-        events.runFor(15_000);
-        assertThat(getLedShards(1)).hasSizeLessThan(3).hasSize(shardCount + (int) (countTransfers() - transferCount));
+        checkNoLeaderMoves(15_000);
+        assertThat(getLedShards(1)).hasSizeLessThan(3);
 
         cluster.getNode(1).slowdownFactor = 1;
-        simulation.pollUntil("leaders-return", () -> getLedShards(1).size() == 4);
+        events.runFor(15_000);
+        assertThat(getLedShards(1)).hasSize(4);
     }
 
     @Test
     void slowNodeOfABareMajorityHandsShardsOver() {
-        startLoad(Routing.LEADER, 22);
+        startLoad(Routing.LEADER, 25);
         crashNodes(List.of(4, 5));
         events.runFor(3000);
 
@@ -138,6 +137,20 @@ class UnevenLoadScenarioTest extends Scenario {
         events.runFor(5000);
 
         assertThat(countTransfers()).isEqualTo(initialTransferCount);
+    }
+
+    @Test
+    void delayedNodeWithFewWaitingCallsKeepsItsLeaders() {
+        startCluster(Profile.createForBacklogs(SHARD_COUNT));
+        simulation.operator.setSetting(Setting.LEADER_BALANCING, 1);
+        events.runFor(3L * simulation.context.profile().tuning().warmUpMillis());
+        load = new OpenLoopLoad(simulation, Routing.LEADER, 0);
+        checker = new BacklogChecker(simulation, load);
+        network.delayPackets(
+                packet -> packet.senderId() == 1 && packet.trafficClass() == TrafficClass.REPLICATION ? 40 : 0);
+        getLedShards(1).forEach(shard -> load.setRate(shard, SHARD_RATE));
+
+        checkNoLeaderMoves(5000);
     }
 
     /** The base of the budget holds 160 of these calls, and over 450 are in transit. */

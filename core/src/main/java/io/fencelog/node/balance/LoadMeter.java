@@ -30,6 +30,13 @@ final class LoadMeter {
     /** The time constant of the means of a shard. */
     private static final double SMOOTHING_SECONDS = 0.4;
 
+    /** Fewer waiting calls are no backlog, however long they take. These fill a quarter of the base of the budget. */
+    private static final int MIN_WAITING_CALLS = 256;
+
+    /** A budget below its base lets fewer calls wait. */
+    private static final int BUDGET_BYTES_PER_WAITING_CALL = 2048;
+
+    private final long minWaitingCalls;
     private final ReplicaSet replicas;
     private final TimeSource time;
     private final CallScheduler scheduler;
@@ -45,12 +52,14 @@ final class LoadMeter {
 
     private long lastGainMillis;
 
-    private record Period(AppendTotals appends, double distanceMillis, double loopMillis) {}
+    private record Period(AppendTotals appends, double waitingCalls, double distanceMillis, double loopMillis) {}
 
     /** {@code waitingCalls} is the mean number of appends between their arrival and their reply. */
     record ShardLoad(int shard, double bytesPerSecond, double waitingCalls) {}
 
     LoadMeter(NodeContext context, CallScheduler scheduler, PeerTable peers) {
+        minWaitingCalls =
+                Math.min(MIN_WAITING_CALLS, context.tuning().maxUncommittedBytes() / BUDGET_BYTES_PER_WAITING_CALL);
         replicas = context.replicas();
         time = context.time();
         this.scheduler = scheduler;
@@ -92,7 +101,7 @@ final class LoadMeter {
             }
         }
         loadsByShard = nextLoads;
-        periods.addFirst(new Period(period, distanceMillis, loopMillis));
+        periods.addFirst(new Period(period, period.getTotalNanos() / 1e9 / seconds, distanceMillis, loopMillis));
         tickCount = 0;
         tickDelayMicros = 0;
         if (periods.size() > PERIOD_COUNT) {
@@ -106,9 +115,10 @@ final class LoadMeter {
         return toDelay(periods.stream().limit(periodCount).toList());
     }
 
-    /** Returns whether all periods but one had a noticeable delay. One stall affects fewer. */
+    /** Returns whether all periods but one had many calls with a noticeable delay. One stall affects fewer. */
     boolean hasLastingDelay() {
         return periods.stream()
+                        .filter(period -> period.waitingCalls() >= minWaitingCalls)
                         .map(period -> toDelay(List.of(period)))
                         .filter(AppendDelay::isNoticeable)
                         .count()
