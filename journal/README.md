@@ -127,6 +127,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Baseline](baseline.md)
 - [The load generator and the checker](bench.md)
 - [Load from several machines](several-generators.md)
+- [Nine machines in three regions](regions-first-run.md)
 - [Where the time goes in 0.5.0, and how bench measures it](time-breakdown.md)
 - [Keeping the generator out of the measurement](generator-overhead.md)
 - [Capacity and overload](capacity.md)
