@@ -35,12 +35,12 @@ A late check goes out with the current commit index, because the further voters 
 
 ## Awaited entries go to workers at once
 
-Workers used to start only at a tick, so an awaited follower applied on the loop. Now the loop applies the first 2 KiB of awaited entries of an iteration, and lends the other states
+Workers used to start only at a tick, so an awaited follower applied on the loop. Now the loop applies the first 16 KiB of awaited entries of an iteration, and lends the other states
 at the end of the flush. A worker takes those first, and wakes the loop when it has finished them.
 
 ## Each step by itself
 
-A switch chose the variant at random for each second of a run, on 32 idle cores with a million accounts. All variants have the keyed append without `CheckSession`.
+A switch chose the variant at random for each second of a run, on 32 idle cores with a million accounts. The hand-off began at 2 KiB. All variants have the keyed append without `CheckSession`.
 Cells are the median of the seconds' p50 in ms, for three runs with two to five seconds per variant. The host withheld 31, 20 and 1 s of processor time from them.
 
 | | `production` with TLS | `peak` | random keys, 150,000/s |
@@ -55,6 +55,29 @@ Cells are the median of the seconds' p50 in ms, for three runs with two to five 
 | no confirmation and no round, as a bound | 3.7, 3.5, 2.8 | 1.2, 1.1, 1.2 | |
 
 **The steps did not lower the median of transfers at 25,000/s.** They gain near capacity, mostly through the workers. A hand-off of every entry costs `peak` 0.5 ms.
+
+## What stands in the way of `production`
+
+A profile of the loops at 12,000/s on a busy machine was flat: socket writes with TLS 20%, reads and decoding 15%, apply 12%, confirmation about 10%, ticks and status 10%, and nothing else above 7%.
+With a fixed cost `F` per iteration and a share `u` of the loop for work per transfer, an iteration lasts `F / (1 - u)`. At 25,000/s `u` seems to be near three quarters, which would explain why confirmation doubles the median with only two more hops.
+
+The same method, with seven to nine seconds per variant and later features in the build. The host withheld 37, 1 and 1 s; 1e01aa45 had 3.6 ms in one run, with 12 s withheld.
+
+| `production` with TLS | p50 | median of the seconds' p99 |
+| --- | --- | --- |
+| none of the steps | 12.4, 6.3, 6.2 | 25, 17, 18 |
+| the steps above | 10.3, 7.4, 6.4 | 23, 14, 13 |
+| and a hand-off only from 16 KiB on | 10.4, 6.8, 5.5 | 20, 14, 12 |
+| **and credits wait for the entry of a busy shard (kept)** | **9.6, 6.0, 5.2** | **16, 13, 10** |
+| that, but all followers are asked | 11.0, 6.7, 5.9 | 21, 15, 15 |
+| that, and forwarded calls share the replication connection | 10.1, 6.4, 5.5 | 19, 13, 16 |
+| that, and a polling thread makes the `send` calls | 9.5, 6.7, 6.4 | 18, 14, 14 |
+
+At 150,000/s with random keys, the larger threshold cost 0.5 to 3.7 ms of 9 to 12, and with the credits' wait the medians were 15, 8.6 and 9.7 against 12, 9.0 and 9.4.
+The credits' wait lowered entries per transfer from 0.75 to 0.61 in a trial on a busy machine. A credit waits until its shard has had no command for 10 ms at most; its lag was not measured.
+
+**The goal of 1e01aa45's median is missed by a factor of about two.** The last two rows, which are in [send-variants.patch](../experiments/send-variants.patch), cut `F` and gained nothing: presumably shorter iterations only make more and smaller entries.
+That leaves `u`, the work per entry and per call on each loop. More loops per machine divide it, and so would batches of keyed calls and decoding off the loop.
 
 ## Wrong guesses
 

@@ -18,7 +18,8 @@ final class ApplyPool implements ApplyWorkers {
     /** A worker applies this much in about an iteration of a saturated event loop. */
     static final int AWAITED_BYTES_PER_WORKER = 32 << 10;
 
-    private static final int HAND_OFF_BYTES = 2 << 10;
+    /** A hand-off delays the report by an iteration. See journal/cheap-confirmation.md. */
+    private static final int HAND_OFF_BYTES = 16 << 10;
 
     /** The event loop and the WAL writer. */
     private static final int RESERVED_PROCESSORS = 2;

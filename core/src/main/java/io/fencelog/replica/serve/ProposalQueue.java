@@ -38,6 +38,10 @@ import org.jspecify.annotations.Nullable;
 public final class ProposalQueue implements ApplyListener {
     private static final byte[] NO_BYTES = new byte[0];
     private static final int MIN_CONTROL_BYTES = 128;
+    private static final int MAX_WAITING_MESSAGE_BYTES = 4096;
+
+    /** A shard counts as busy for this long after an entry with a command. See journal/cheap-confirmation.md. */
+    private static final int BUSY_SHARD_MILLIS = 10;
 
     /** Where an entry's commands are cut, and also its messages, so that both with their last element can be compressed. */
     private static final int COMPRESSIBLE_PART_BYTES = EntryCompression.MAX_ORIGINAL_BYTES / 3;
@@ -65,6 +69,7 @@ public final class ProposalQueue implements ApplyListener {
     private int resultBytesPerRecord;
 
     private long queuedBytes;
+    private long nextMessageEntryMillis = Long.MIN_VALUE;
     private long nextProposalMillis = Long.MIN_VALUE;
     private long clockRetryMillis = Long.MIN_VALUE;
 
@@ -197,6 +202,9 @@ public final class ProposalQueue implements ApplyListener {
         }
         timestampMillis = Math.max(timestampMillis, clockMillis);
         nextProposalMillis = context.getNowMillis() + context.tuning().proposalIntervalMillis();
+        if (!queued.isEmpty()) {
+            nextMessageEntryMillis = context.getNowMillis() + BUSY_SHARD_MILLIS;
+        }
         queuedBytes = 0;
         messageEntryRequested = false;
         byte[] messageBytes = messagesHeld || messageCommands.getLength() == 0 ? NO_BYTES : messageCommands.takeBytes();
@@ -301,12 +309,19 @@ public final class ProposalQueue implements ApplyListener {
 
     /** Every tick flushes the replica, so commands that wait for the interval need no timer. */
     public boolean isProposalDue() {
-        return (!queued.isEmpty() || messageEntryRequested)
+        return (!queued.isEmpty() || isMessageEntryDue())
                 && !leader.isTransferring()
                 && !leader.isThrottled()
                 && context.getNowMillis() >= clockRetryMillis
                 && (context.getNowMillis() >= nextProposalMillis
                         || queuedBytes >= context.tuning().chunkBytes());
+    }
+
+    /** A busy shard soon has another entry, which a few messages can join. An entry of their own would cost every replica as much. */
+    private boolean isMessageEntryDue() {
+        return messageEntryRequested
+                && (context.getNowMillis() >= nextMessageEntryMillis
+                        || messageCommands.getLength() > MAX_WAITING_MESSAGE_BYTES);
     }
 
     private void finish(Proposal proposal, @Nullable Reply reply) {
