@@ -15,4 +15,5 @@ A damaged WAL file belongs to several replicas, so a restart in those 500 ms sti
 
 Seed 34578 made the same false report after three restarts with read errors, which left the node with no trace of a replica but its entries that were set aside.
 After a start with a damaged WAL, such files now wait 60 s for the node to create their replica again, which delays a true report by as much.
+Seed 202824 then restarted such a node once more, before it had created the replica. That boot found an intact WAL, and did not wait. Every boot now waits, for the files that were set aside by its start.
 `PreservedFilesTest.entriesAwaitTheReplicaThatALostWalHasForgotten` fails without that.

@@ -205,7 +205,7 @@ public final class DiskStorage implements Storage, AutoCloseable {
         }
         // The old generation in the identity files is what tells the leftover files, so they are renamed first.
         UnreplayedData.setAside(context, lostHistory, scan);
-        leftoverFiles.setDirectoryListing(context.disk.listFiles());
+        leftoverFiles.setStartupListing(context.disk.listFiles());
         marker.openFile();
         // The WAL is fsynced by now. Otherwise a power loss could restore the boot record of the copy rewritten here.
         identity.write(context.disk, 1 - scan.retainedIdentityCopy);

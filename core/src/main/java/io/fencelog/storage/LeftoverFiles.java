@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 final class LeftoverFiles {
     private static final int LIST_INTERVAL_MILLIS = 500;
 
-    /** How long a node that may have lost the list of its replicas with its WAL has to create them again. */
+    /** How long a node has to create its replicas again. This boot or an earlier one may have lost their list with the WAL. */
     private static final int OWNER_TIMEOUT_MILLIS = 60_000;
 
     private final StorageContext context;
@@ -31,6 +31,7 @@ final class LeftoverFiles {
     private final LostHistory lostHistory;
     private final SegmentReimports reimports;
     private List<PreservedFiles.Leftover> leftovers = List.of();
+    private Set<PreservedFiles.Leftover> startupFiles = Set.of();
     private List<String> preservedNames = List.of();
     private final Map<Integer, Long> removedGenerationsByShard = new HashMap<>();
     private final Map<Integer, PrefixImporter> importersByShard = new TreeMap<>();
@@ -38,7 +39,7 @@ final class LeftoverFiles {
     /** The only shards whose records a damaged WAL file can hold, where this boot has proof of that. */
     private final Map<PreservedFiles.Leftover, Set<Integer>> shardsByWalFile = new HashMap<>();
 
-    private long ownerDeadlineMillis = Long.MIN_VALUE;
+    private final long ownerDeadlineMillis;
     private long listedChangeCount = -1;
     private long nextListMillis = Long.MIN_VALUE;
 
@@ -48,20 +49,25 @@ final class LeftoverFiles {
         this.shards = shards;
         this.lostHistory = lostHistory;
         reimports = new SegmentReimports(context, shards);
+        ownerDeadlineMillis = context.time.getMonotonicMillis() + OWNER_TIMEOUT_MILLIS;
     }
 
-    void setDirectoryListing(List<String> names) {
+    void setStartupListing(List<String> names) {
+        setDirectoryListing(names);
+        startupFiles = Set.copyOf(leftovers);
+    }
+
+    private void setDirectoryListing(List<String> names) {
         leftovers = names.stream()
                 .flatMap(name -> PreservedFiles.Leftover.parseName(name).stream())
                 .toList();
         preservedNames = names.stream().filter(PreservedFiles::isPreserved).toList();
     }
 
-    /** Like {@link #setDirectoryListing}, for the listing that follows the start-up's renames of damaged WAL files. */
+    /** Like {@link #setStartupListing}, for the listing that follows the start-up's renames of damaged WAL files. */
     void addDamagedWalFiles(List<String> names, boolean areAllReplicasKnown) {
-        ownerDeadlineMillis = context.time.getMonotonicMillis() + OWNER_TIMEOUT_MILLIS;
-        Set<PreservedFiles.Leftover> earlierFiles = Set.copyOf(leftovers);
-        setDirectoryListing(names);
+        Set<PreservedFiles.Leftover> earlierFiles = startupFiles;
+        setStartupListing(names);
         for (PreservedFiles.Leftover file : leftovers) {
             if (areAllReplicasKnown && !earlierFiles.contains(file)) {
                 shardsByWalFile.put(file, Set.copyOf(shards.keySet()));
@@ -163,7 +169,9 @@ final class LeftoverFiles {
     }
 
     private boolean isAwaitingOwner(PreservedFiles.Leftover file) {
-        return findShard(file).isPresent() && context.time.getMonotonicMillis() < ownerDeadlineMillis;
+        return startupFiles.contains(file)
+                && findShard(file).isPresent()
+                && context.time.getMonotonicMillis() < ownerDeadlineMillis;
     }
 
     /** The name of a WAL file has the highest generation of all shards, which the shard of {@code store} may never have had. */

@@ -257,6 +257,11 @@ class PreservedFilesTest {
         node.open();
         node.runMillis(2000);
         assertThat(node.listFiles("lost-history")).isEmpty();
+        // This boot finds an intact WAL, which lacks the replica too.
+        node.stop();
+        node.open();
+        node.runMillis(2000);
+        assertThat(node.listFiles("lost-history")).isEmpty();
 
         if (isRecreated) {
             node.storage.createShard(0).saveHardState(new HardState(2, StorageFixture.NODE_ID, DiskTrust.INTACT));
