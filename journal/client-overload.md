@@ -43,4 +43,7 @@ So the next step is a window that holds less than half a second of the node's ra
 An overload differs from a burst only after about 2 s, and the backlog of those seconds is served first. The longest waits above are those of that backlog, during which its shard admits nothing. In a run at four times the capacity, it lasted 10 s.
 A limit of one deadline's work from the start would shorten that. It was not built, because the first rates of a cold process are too low to refuse on.
 
+**Open:** a round trip that rises to 1.8 s lowers a shard's rate until the node's window has grown, and that looks like an overload. In one full-size run of `chaos paused-leader` on 11 processors, the client therefore refused
+four bursts of 17,500 transfers, and the scenario missed its 50,000 uncommitted records. An attempt without a refusal missed them too, so the node's budget is a second cause. A rising round trip should start the same exemption as an outage.
+
 HTTP has its own [limits](../docs/http-api.md#batches). Reads, lookups and Resolves are bounded only by their number. The clients of one transport share a shard's limit, in order of arrival.

@@ -29,6 +29,11 @@ A deposed leader that has applied the fence answers `FENCED` for a key that anot
 
 Nodes still answer `CheckSession`, for the clients of wire version 4.
 
+## Measurement
+
+Two builds differed in this change, and in [one list](client-threads.md) of the client. They alternated twice on 11 processors of a busy machine, with `production` under TLS, reduced to 10,000 transfers/s, 400 clients and 100,000 accounts.
+The medians were 55.9 and 26.9 ms with the check, and 42.8 and 14.2 ms without it. The machine's load fell between the pairs, so only their ratios count: 0.77 and 0.53. It was not measured by itself at full size on an idle machine.
+
 ## Checks
 
 The simulator's keyed caller now also sends from sessions that fence each other. `FenceModel` reads the fences from the log, without the session table. The seven seeded bugs `sender-*` fail directed scenarios;
