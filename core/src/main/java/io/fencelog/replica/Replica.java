@@ -172,11 +172,12 @@ public final class Replica extends ReplicaCore {
         }
     }
 
-    /** Returns whether this replica is steady: it has halted, or it follows a leader and lacks nothing. */
-    public boolean tryEndTickRequest() {
-        tickRequested = sendListener != null
+    /** Returns whether this replica is steady: it has halted, or it lacks nothing and follows a leader or is an idle one. */
+    public boolean tryEndTickRequest(boolean isLeaderIdle) {
+        boolean needsLeaderTicks = !(isLeaderIdle && isServing());
+        tickRequested = (sendListener != null && needsLeaderTicks)
                 || (haltReason == null
-                        && (raft.getLeader() != null
+                        && ((raft.getLeader() != null && needsLeaderTicks)
                                 || !raft.hasCurrentHistory()
                                 || raft.isRecovering()
                                 || !isHistoryComplete()

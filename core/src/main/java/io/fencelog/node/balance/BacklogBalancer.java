@@ -124,7 +124,7 @@ public final class BacklogBalancer {
         for (LoadMeter.ShardLoad load : loads) {
             Replica replica = replicas.find(load.shard());
             Leadership leader = replica == null ? null : replica.findLeadership();
-            if (replica == null || leader == null) {
+            if (replica == null || leader == null || hasVoterInCatchUp(leader)) {
                 continue;
             }
             for (int targetId : findTargets(replica, freshDelay, isContinuing)) {
@@ -142,6 +142,11 @@ public final class BacklogBalancer {
                 }
             }
         }
+    }
+
+    /** That work would move with the shard, and a new leader starts it again with a snapshot. See journal/backlog-spikes.md. */
+    private boolean hasVoterInCatchUp(Leadership leader) {
+        return leader.findLaggingVoters().stream().anyMatch(peers::isAlive);
     }
 
     /**
@@ -174,8 +179,8 @@ public final class BacklogBalancer {
     private boolean hasHeadroom(int nodeId, AppendDelay freshDelay, boolean isBareMajority, boolean isContinuing) {
         AppendDelay peerDelay = AppendDelay.of(peers.getLoad(nodeId));
         if (isBareMajority) {
-            return freshDelay.hasMuchSlowerLoopThan(peerDelay)
-                    && (isContinuing || delay.hasMuchSlowerLoopThan(peerDelay));
+            return freshDelay.hasMuchSlowerLoopThan(peerDelay, isContinuing)
+                    && (isContinuing || delay.hasMuchSlowerLoopThan(peerDelay, false));
         }
         return freshDelay.isMuchSlowerThan(peerDelay, isContinuing)
                 && (isContinuing || (delay.isMuchSlowerThan(peerDelay, false) && !hasHadRecentBacklog(nodeId)));
