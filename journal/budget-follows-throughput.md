@@ -45,11 +45,11 @@ their window to 2.3, while their followers could apply 0.8 MiB/s. The delay show
 | Each row adds to the one above | Sends, on seeds 1, 2 and 7 |
 | --- | --- |
 | While calls queue, the window holds only 250 ms of throughput beyond the budget | 108,539; passed; 115,092 |
-| That limit lasts for a second after the queue has emptied, since it empties whenever the budget grows | 103,199; 105,203; 107,888 |
-| **While answers arrive, the base grows by at most 500 ms of throughput** | 101,105; 101,697; 101,398 |
+| **That limit lasts for a second after the queue has emptied**, since it empties whenever the budget grows | 103,199; 105,203; 107,888 |
+| While answers arrive, the base grows by at most 500 ms of throughput | 101,105; 101,697; 101,398. Removed again, see below |
 | Instead, no growth of the base while answers arrive | 101,091; 101,432; 101,235. Rejected: heartbeats do not see a delay of the replication links alone |
 
-The base grows as before without answers, and while calls take over 500 ms. The second exception was missing at first. `chaos paused-leader` delays acknowledgements by 1.8 s while other appends are still answered,
-and reached under 8,000 of its 50,000 uncommitted records, although on a machine so busy that 0.5.0 might have missed them too.
+`chaos paused-leader` delays acknowledgements by 1.8 s while other appends are still answered, and needs 50,000 uncommitted records. With the third row's limit it reached 14,619 and 2,541, although the limit
+exempted calls of over 500 ms, and 14 in an attempt without the client's refusals. Without the limit, its first attempt reached 52,508, although the client still refused 15,000 transfers. So the limit was removed. Each figure is one attempt on 11 processors.
 
-The test now passes on seeds 1 to 12. Before, two of six seeds also had an election. The simulator applies an entry of 512 records in 61 ms without interruption, and the shortest failure timeout is 60 ms. That is a likely cause, and it remains.
+With the third row, the test passed on seeds 1 to 12; without it, only its own seed was run again. Before, two of six seeds also had an election. The simulator applies an entry of 512 records in 61 ms without interruption, and the shortest failure timeout is 60 ms. That is a likely cause, and it remains.

@@ -40,9 +40,6 @@ final class Budget {
     /** A queue is empty at times although its senders have a backlog. */
     private static final long BACKLOG_MEMORY_NANOS = 1_000_000_000;
 
-    /** After this long without an answer, there is no throughput that could limit {@link #multiplier}. */
-    private static final long SILENCE_NANOS = 100_000_000;
-
     private static final int AVERAGED_CALL_COUNT = 256;
     private static final double STEP_PER_TICK = 0.1;
 
@@ -56,7 +53,6 @@ final class Budget {
     private double drainedBytes;
 
     private long backlogEndNanos = Long.MIN_VALUE;
-    private long answerNanos = Long.MIN_VALUE / 2;
 
     private double multiplier = 1;
     private double answeredBytes;
@@ -74,7 +70,6 @@ final class Budget {
         answeredBytes += costBytes;
         pipelineBytes += costBytes;
         drainedBytes += costBytes;
-        answerNanos = updateNanos;
         meanDurationMillis += (durationMillis - meanDurationMillis) / AVERAGED_CALL_COUNT;
     }
 
@@ -86,12 +81,7 @@ final class Budget {
 
     /** Called at each tick. An unused budget does not grow, or a sudden backlog would start all at once. */
     void adaptToQueueDelay(long queueDelayMicros, long usedBytes) {
-        // The queue of a slow follower is no part of queueDelayMicros until replies wait for it.
-        // Throughput can limit only calls that are answered, and that take less than the longest pipeline.
-        boolean isAnswerable = BASE_BYTES * (multiplier - 1) < drainedBytes * MAX_PIPELINE_NANOS / MAX_QUEUE_NANOS
-                || updateNanos - answerNanos > SILENCE_NANOS
-                || meanDurationMillis * 1e6 > MAX_PIPELINE_NANOS;
-        boolean isNeeded = isAnswerable && 2 * usedBytes >= limitBytes && BASE_BYTES * multiplier < maxBytes;
+        boolean isNeeded = 2 * usedBytes >= limitBytes && BASE_BYTES * multiplier < maxBytes;
         multiplier *= isNeeded ? 1 + STEP_PER_TICK : 1 - STEP_PER_TICK;
         double neutralMicros = Math.max(NEUTRAL_QUEUE_DELAY_MICROS, 1000 * meanDurationMillis / DURATION_DIVISOR);
         multiplier = Math.max(1, multiplier / (1 + STEP_PER_TICK * queueDelayMicros / neutralMicros));
