@@ -71,6 +71,7 @@ An index of 0.5.0 opened in 0.15 s, and had its filters after 20 to 29 s. Until 
 
 One node with that index and budget, in the closed loop of `aged load`, alternating with a new node. Client and node shared three processors of an overloaded machine, and each run had 700,000 keys
 after as many for warm-up. The aged node stored 65,000, 51,000 and 62,000 keys per second, and the new one 65,000, 78,000 and 68,000: **90% by the medians, and 66% in the worst pair**.
+On eleven processors of that machine, the rates were 85,000, 80,000 and 87,000 against 106,000, 97,000 and 95,000: 87%.
 **The goal of 90% with 500 million keys is not shown**, and neither is the commit latency of an aged cluster. Both need an idle machine:
 
 ```sh
