@@ -9,6 +9,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Idempotency keys and their index](idempotency-keys.md)
 - [Spellings of an idempotency key](key-spellings.md)
 - [A keyed append names its sender](keyed-sender.md)
+- [What a keyed transfer allocates](keyed-allocation.md)
 - [Delayed changes without a request ID](delayed-changes.md)
 - [A read without a generation](reader-generations.md)
 - [Tables for balances and sessions](state-tables.md)
@@ -74,6 +75,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Verifying that a backup restores, and is whole](backup-verification.md)
 - [A continuous archive in an object store](continuous-archive.md)
 - [Reading trimmed records from the archive](archived-reads.md)
+- [Replaying a file of payments](replaying-a-file.md)
 - [Generations](generations.md)
 - [What a generation keeps](kept-prefix.md)
 - [Uncommitted tails of a lost history](forked-tails.md)
@@ -86,6 +88,7 @@ Each entry records one design decision: the problem, the options with their numb
 
 - [A machine runs several nodes](machines.md)
 - [One event loop per node](one-event-loop.md)
+- [The parts of a replica hold `ReplicaCore`](replica-packages.md)
 - [Sockets on the event loop](server-event-loop.md)
 - [More threads for one node](threads.md)
 - [Periodic work on the event loop](loop-stalls.md)
@@ -124,6 +127,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Baseline](baseline.md)
 - [The load generator and the checker](bench.md)
 - [Load from several machines](several-generators.md)
+- [Nine machines in three regions](regions-first-run.md)
 - [Where the time goes in 0.5.0, and how bench measures it](time-breakdown.md)
 - [Keeping the generator out of the measurement](generator-overhead.md)
 - [Capacity and overload](capacity.md)

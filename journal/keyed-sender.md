@@ -11,7 +11,7 @@ A trial build that switched the check off every few seconds had a median of 15.8
 | The record carries the session, and apply checks it | Chosen. Once `fenceClient` has returned, nothing of the old process commits on a fenced shard. 0.5.0 let an append commit at any time after its check |
 
 The session follows the idempotency key in the batch, where earlier readers ignore it. So no message changes, and forwarding and deferral keep it. It costs 10 bytes
-and the client ID per record before compression, and one lookup in the session table per replica, without an allocation. A tag precedes it, which leaves room for further optional fields.
+and the client ID per record, which compression does not remove, and one lookup in the session table per replica, without an allocation. A tag precedes it, which leaves room for further optional fields.
 
 ## The three traps
 
@@ -28,6 +28,11 @@ of every client, because a recovery ends all sessions. So the client never resol
 A deposed leader that has applied the fence answers `FENCED` for a key that another process has settled since. That is true of the attempt, and it is no verdict, so the leader takes no ReadIndex round for it.
 
 Nodes still answer `CheckSession`, for the clients of wire version 4.
+
+## Measurement
+
+Two builds differed in this change, and in [one list](client-threads.md) of the client. They alternated twice on 11 processors of a busy machine, with `production` under TLS, reduced to 10,000 transfers/s, 400 clients and 100,000 accounts.
+The medians were 55.9 and 26.9 ms with the check, and 42.8 and 14.2 ms without it. The machine's load fell between the pairs, so only their ratios count: 0.77 and 0.53. It was not measured by itself at full size on an idle machine.
 
 ## Checks
 
