@@ -69,15 +69,24 @@ the snapshot writer and 4.3 to 5.5 µs of the readers. The p99 of a lookup was 4
 
 An index of 0.5.0 opened in 0.15 s, and had its filters after 20 to 29 s. Until then it answered about 50,000 lookups per second, with 10 to 12 page reads each.
 
-One node with that index and budget, in the closed loop of `aged load`, alternating with a new node. Client and node shared three processors of an overloaded machine, and each run had 700,000 keys
-after as many for warm-up. The aged node stored 65,000, 51,000 and 62,000 keys per second, and the new one 65,000, 78,000 and 68,000: **90% by the medians, and 66% in the worst pair**.
-On eleven processors of that machine, the rates were 85,000, 80,000 and 87,000 against 106,000, 97,000 and 95,000: 87%.
-**The goal of 90% with 500 million keys is not shown**, and neither is the commit latency of an aged cluster. Both need an idle machine:
+### One node with 500 million keys
+
+An idle machine ran an aged node and a new one side by side, each with a 1,200 MiB heap and eight processors that it shared with its client. Its page cache could hold the whole index.
+The two commits alternated; they differ in more than the index, so compare within a commit.
 
 ```sh
-benchmarks/keys/aged /data/aged create 12500000 random --nodes 1 --heap 1200     # about 100 s; 0 keys per shard for the new node
-benchmarks/keys/aged /data/aged load 2500000 random                              # repeat until all 40 diskfilter_ files exist
+benchmarks/keys/aged /data/aged create 12500000 random --nodes 1 --heap 1200     # 105 s; 0 keys per shard for the new node
+benchmarks/keys/aged /data/aged load 2000000 random
 ```
+
+| thousand keys per second, in three runs | new node | aged node | aged / new |
+| --- | --- | --- | --- |
+| a filter per run, `0b61db79` | 157, 123, 148 | two runs timed out after warm-ups of 52 and 54; 68 | 46% |
+| C, `8de672d2` | 150, 152, 163 | 96, 135, 139 | 64%, **89%, 85%** |
+
+**The goal of 90% is missed by one to five points.** In C's first run, seven shards still had no disk filter at the end. Building all 40 from the runs took about three minutes under this load, at 42,000
+to 96,000 keys per second. The remaining gap was not profiled. The aged node's merges, its readers and the extra iteration are candidates, and a measurement lasts only 15 s.
+With 200 million keys on a busy machine, the medians were 87% and 90%. The commit latency of an aged cluster, and a node whose page cache is too small, are not measured.
 
 ## What stands in the way
 
