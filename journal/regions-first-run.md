@@ -15,13 +15,13 @@ Each run lasted 55 s: a ramp of 14 s, warm-up until 25 s, and 30 s of measuremen
 
 ## Results
 
-| Nodes per machine | Regions up | Transfers/s | p50 ms | p99 ms | p99.9 ms | Worst shard's p99 | Credit lag p99 | Reads p99 | Refused by the client | Servers' median CPU |
+| Nodes per machine | Regions up | Transfers/s | p50 ms | p99 ms | p99.9 ms | Worst shard's p99 | Credit lag p99 | Reads p99 | Refused by the client | Busiest server's CPU at the end |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| 1 | 3 | 99,927 | 61 | 124 | 168 | 177 | 252 | 189 | 0 | about 55% |
-| 1 | 3 | 200,512 | 83; 92 | 247; 224 | 622; 368 | 692; 367 | | | 97,029 | about 50% |
+| 1 | 3 | 99,927 | 61 | 124 | 168 | 177 | 252 | 189 | 0 | 60% |
+| 1 | 3 | 200,512 | 83; 92 | 247; 224 | 622; 368 | 692; 367 | | | 97,029 | 52% |
 | 3, just started | 3 | 200,069 | 82 | 243 | 932 | 1,106 | 513 | 281 | 0 | |
-| 3 | 3 | 299,939 | 87 | 203 | 329 | 317 | 428 | 257 | 0 | about 77% |
-| 3 | 2 | 299,296 | 117 | 675 | 989 | 1,065 | 1,852 | 2,488 | 334 | about 77% |
+| 3 | 3 | 299,939 | 87 | 203 | 329 | 317 | 428 | 257 | 0 | 83% |
+| 3 | 2 | 299,296 | 117 | 675 | 989 | 1,065 | 1,852 | 2,488 | 334 | 79% |
 
 The second row was meant to offer 300,000/s, but one generator missed its start time. It lists the other two separately, and their check is incomplete.
 The region of the last row was killed 40 s before its run, so the outage itself was not measured. No transfer of any run waited for 2 s.
