@@ -129,6 +129,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Load from several machines](several-generators.md)
 - [Nine machines in three regions](regions-first-run.md)
 - [Where the time goes in 0.5.0, and how bench measures it](time-breakdown.md)
+- [Where the time goes in 0.6.0](time-breakdown-0.6.0.md)
 - [Keeping the generator out of the measurement](generator-overhead.md)
 - [Capacity and overload](capacity.md)
 - [The cost of a transfer with many clients](call-cost.md)
