@@ -121,6 +121,11 @@ public final class Leader implements Role, Leadership {
         return true;
     }
 
+    /** Returns the index through which followers may commit without this leader, or 0. */
+    public long getDelegatedIndex() {
+        return delegatedIndex;
+    }
+
     /** Returns whether {@code nodeId} has recovered, and has acknowledged the entry at {@code index}. */
     public boolean hasAcknowledged(int nodeId, long index) {
         Progress follower = findFollower(nodeId);

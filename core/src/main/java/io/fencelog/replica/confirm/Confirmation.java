@@ -143,18 +143,18 @@ public final class Confirmation {
         }
         applier.runQueryChecks();
         for (QueryRunner.Answer answer : queryRunner.takeAnswers()) {
-            RaftMessage.QueryReport report = new RaftMessage.QueryReport(
-                    replica.getShard(),
-                    0,
-                    answer.check().term(),
-                    answer.check().checkId(),
-                    answer.index(),
-                    answer.hash(),
-                    replica.isStateCopied(),
-                    answer.bytes());
             if (replica.isLeading()) {
-                unconfirmedQueries.onReport(context.raft().nodeId(), report);
+                unconfirmedQueries.onOwnAnswer(answer);
             } else if (replica.getLeaderId() != NodeInfo.NO_NODE) {
+                RaftMessage.QueryReport report = new RaftMessage.QueryReport(
+                        replica.getShard(),
+                        0,
+                        answer.check().term(),
+                        answer.check().checkId(),
+                        answer.index(),
+                        answer.hash(),
+                        replica.isStateCopied(),
+                        answer.getReportedValue());
                 context.raft().peers().send(replica.getLeaderId(), report);
             }
         }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** The queries of one {@link RaftMessage.QueryCheck}, with the leader's answers and the votes so far. */
 final class HeldCheck {
@@ -25,7 +26,7 @@ final class HeldCheck {
     /** Whether a differing vote has had the check repeated at once. Further repetitions wait for their interval. */
     boolean hasDissent;
 
-    private final List<Vote> votes = new ArrayList<>();
+    final List<Vote> votes = new ArrayList<>();
 
     /** A query that the leader has answered from its state at {@code index}. */
     @SuppressWarnings("ArrayRecordComponent")
@@ -37,7 +38,8 @@ final class HeldCheck {
         }
     }
 
-    private record Vote(int nodeId, long index, long answerHash) {}
+    /** {@code values} has an answer for each query, or is empty if the voter has sent only their hash. */
+    record Vote(int nodeId, long index, long answerHash, List<byte[]> values) {}
 
     HeldCheck(RaftMessage.QueryCheck check, List<HeldQuery> queries, TimeSource time) {
         this.check = check;
@@ -51,8 +53,15 @@ final class HeldCheck {
         return queries.get(0).index();
     }
 
-    void addVote(int nodeId, long index, long answerHash) {
-        votes.add(new Vote(nodeId, index, answerHash));
+    /** Returns the vote of {@code nodeId} from its state at {@code index}, or null. */
+    @Nullable
+    Vote findVote(int nodeId, long index) {
+        for (Vote vote : votes) {
+            if (vote.nodeId() == nodeId && vote.index() == index) {
+                return vote;
+            }
+        }
+        return null;
     }
 
     boolean hasVote(int nodeId, long answerHash) {
@@ -75,11 +84,6 @@ final class HeldCheck {
 
     /** Returns whether {@code nodeId} has voted from its state at the index of {@link #check}. */
     boolean hasCurrentVote(int nodeId) {
-        for (Vote vote : votes) {
-            if (vote.nodeId() == nodeId && vote.index() == check.index()) {
-                return true;
-            }
-        }
-        return false;
+        return findVote(nodeId, check.index()) != null;
     }
 }

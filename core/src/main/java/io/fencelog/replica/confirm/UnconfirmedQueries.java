@@ -3,6 +3,7 @@ package io.fencelog.replica.confirm;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.Reply;
+import io.fencelog.raft.Leader;
 import io.fencelog.raft.Peers;
 import io.fencelog.replica.core.MessageRecovery;
 import io.fencelog.replica.core.QueryRunner;
@@ -17,7 +18,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,6 +31,8 @@ import org.slf4j.LoggerFactory;
  * <p>Invariant: each vote is from a committed state at or after the read index, and from a voter that confirmed the leader's term after
  * the query had arrived. So the votes are the query's ReadIndex round too, and its answer is linearizable.
  *
+ * <p>If followers may commit before the leader, the check names an index that it has yet to apply, and it runs the queries again there.
+ *
  * <p>The queries of one flush share a check and a hash. If that has no majority, each is checked by itself.
  */
 final class UnconfirmedQueries {
@@ -39,7 +42,7 @@ final class UnconfirmedQueries {
     private static final long RETRY_MILLIS = 100;
     private static final long MISSING_VOTE_RETRY_MILLIS = 750;
 
-    /** Includes the leader's own execution, so it bounds the time for which the checks in flight occupy a voter. */
+    /** Beyond a round trip. It includes the leader's own execution, so it bounds the time for which the checks in flight occupy a voter. */
     private static final long MAX_VOTE_DELAY_MILLIS = 100;
 
     /** The queries in flight of all shards. Appends share their connections, so this is far below a peer's congestion threshold. */
@@ -152,26 +155,18 @@ final class UnconfirmedQueries {
     void onReport(int senderId, RaftMessage.QueryReport report) {
         selector.onAnswer(senderId, VoterSelector.Subject.QUERIES, report.checkId());
         HeldCheck held = checksById.get(report.checkId());
-        if (held == null || report.checkTerm() != held.check.term()) {
-            return;
+        if (held != null && report.checkTerm() == held.check.term()) {
+            boolean hasValue = held.queries.size() == 1 && report.answerHash() != held.check.answerHash();
+            List<byte[]> values = hasValue ? List.of(report.answer()) : List.of();
+            addVote(held, new HeldCheck.Vote(senderId, report.index(), report.answerHash(), values));
         }
-        long hash = report.answerHash();
-        held.addVote(senderId, report.index(), hash);
-        boolean isOwnAnswer = hash == held.check.answerHash();
-        if (isOwnAnswer || report.index() == held.getAnswerIndex()) {
-            selector.onComparison(senderId, VoterSelector.Subject.QUERIES, isOwnAnswer);
-        }
-        // A later read at this leader must not precede the state from which the answer is.
-        boolean hasMajority =
-                (isOwnAnswer || (hash != RaftMessage.QueryReport.FAILED && report.index() <= getCommitIndex()))
-                        && quorum.isMetBy(nodeId -> held.hasVote(nodeId, hash));
-        if (hasMajority && isOwnAnswer) {
-            completeCheck(held, HeldCheck.HeldQuery::answer);
-        } else if (hasMajority || haveLiveVotersReported(held)) {
-            rejectOwnAnswer(held, hasMajority ? report : null);
-        } else if (!isOwnAnswer && !held.hasDissent) {
-            held.hasDissent = true;
-            sendCheck(held, nodeId -> !held.askedIds.containsInt(nodeId));
+    }
+
+    /** Counts the answers that the leader has computed again, at the index of their check. */
+    void onOwnAnswer(QueryRunner.Answer answer) {
+        HeldCheck held = checksById.get(answer.check().checkId());
+        if (held != null && answer.check().term() == held.check.term()) {
+            addVote(held, new HeldCheck.Vote(context.raft().nodeId(), answer.index(), answer.hash(), answer.values()));
         }
     }
 
@@ -217,7 +212,8 @@ final class UnconfirmedQueries {
         }
         for (HeldCheck held : checksById.values()) {
             if (!hasDisagreement(held)) {
-                return context.time().getMonotonicMillis() - held.startMillis >= MAX_VOTE_DELAY_MILLIS;
+                return context.time().getMonotonicMillis() - held.startMillis
+                        >= MAX_VOTE_DELAY_MILLIS + selector.getMajorityRoundTripMillis();
             }
         }
         return false;
@@ -263,42 +259,108 @@ final class UnconfirmedQueries {
             }
         }
         long hash = values.isEmpty() ? RaftMessage.QueryReport.FAILED : QueryRunner.hashAnswers(digest, values);
-        long commitIndex = getCommitIndex();
         HeldCheck held = new HeldCheck(
                 new RaftMessage.QueryCheck(
                         replica.getShard(),
                         replica.getTerm(),
-                        commitIndex,
-                        commitIndex,
+                        getCommitIndex(),
+                        getCheckIndex(),
                         ++lastCheckId,
                         hash,
                         isRecovery,
                         inputs),
                 queries,
                 context.time());
-        held.addVote(context.raft().nodeId(), held.getAnswerIndex(), hash);
+        held.votes.add(new HeldCheck.Vote(context.raft().nodeId(), held.getAnswerIndex(), hash, values));
         checksById.put(lastCheckId, held);
         timelyChecks.add(held);
         selector.selectFollowers(VoterSelector.Subject.QUERIES);
         sendCheck(held, nodeId -> isRecovery || selector.isSelected(nodeId));
     }
 
-    /** Ends a check whose votes are not for the leader's answers. They are for that of {@code majorityReport}, or for none. */
-    private void rejectOwnAnswer(HeldCheck held, RaftMessage.@Nullable QueryReport majorityReport) {
+    private void addVote(HeldCheck held, HeldCheck.Vote vote) {
+        held.votes.add(vote);
+        compareVotes(held);
+        HeldCheck.Vote majorityVote = findMajorityVote(held);
+        if (majorityVote != null) {
+            acceptVote(held, majorityVote);
+        } else if (haveLiveVotersReported(held)) {
+            rejectVotes(held);
+        } else if (!held.hasDissent && hasDissentingVote(held)) {
+            held.hasDissent = true;
+            sendCheck(held, nodeId -> !held.askedIds.containsInt(nodeId));
+        }
+    }
+
+    /** Tells the selector which followers have computed the leader's answers, and which have computed others from the same entries. */
+    private void compareVotes(HeldCheck held) {
+        for (HeldCheck.Vote vote : held.votes) {
+            boolean isMatch = held.hasVote(context.raft().nodeId(), vote.answerHash());
+            if (isMatch || held.findVote(context.raft().nodeId(), vote.index()) != null) {
+                selector.onComparison(vote.nodeId(), VoterSelector.Subject.QUERIES, isMatch);
+            }
+        }
+    }
+
+    /** Returns a vote whose hash has a majority, with its values if any has them, or null. */
+    private HeldCheck.@Nullable Vote findMajorityVote(HeldCheck held) {
+        HeldCheck.Vote majorityVote = null;
+        for (HeldCheck.Vote vote : held.votes) {
+            long hash = vote.answerHash();
+            boolean isFirstAnswer = hash == held.check.answerHash();
+            // A later read at this leader must not precede the state from which the answer is.
+            if ((isFirstAnswer || (hash != RaftMessage.QueryReport.FAILED && vote.index() <= getCommitIndex()))
+                    && quorum.isMetBy(nodeId -> held.hasVote(nodeId, hash))) {
+                if (isFirstAnswer || !vote.values().isEmpty()) {
+                    return vote;
+                }
+                majorityVote = vote;
+            }
+        }
+        return majorityVote;
+    }
+
+    /** Delegates vote before the leader has reached the index of the check, so their votes differ only once it has. */
+    private boolean hasDissentingVote(HeldCheck held) {
+        int ownId = context.raft().nodeId();
+        HeldCheck.Vote ownVote = held.findVote(ownId, held.check.index());
+        if (ownVote == null && held.askedIds.containsInt(ownId)) {
+            return false;
+        }
+        long ownHash = ownVote == null ? held.check.answerHash() : ownVote.answerHash();
+        for (HeldCheck.Vote vote : held.votes) {
+            if (vote.nodeId() != ownId && vote.answerHash() != ownHash) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void acceptVote(HeldCheck held, HeldCheck.Vote majorityVote) {
+        if (majorityVote.answerHash() == held.check.answerHash()) {
+            completeCheck(held, index -> held.queries.get(index).answer());
+        } else if (majorityVote.values().isEmpty()) {
+            splitCheck(held);
+        } else {
+            HeldCheck.Vote ownVote = held.findVote(context.raft().nodeId(), majorityVote.index());
+            if (ownVote != null && ownVote.answerHash() != majorityVote.answerHash()) {
+                warnOfWrongAnswer(majorityVote.index());
+            }
+            completeCheck(held, index -> new Reply.Value(majorityVote.values().get(index)));
+        }
+    }
+
+    /** Ends a check for which no hash can get a majority. */
+    private void rejectVotes(HeldCheck held) {
         if (held.queries.size() > 1) {
             splitCheck(held);
-        } else if (majorityReport == null) {
+        } else {
             failCheck(
                     held,
                     new Reply.Failure(
                             ErrorCode.UNAVAILABLE,
                             "the replicas of shard=" + replica.getShard()
                                     + " have different answers to the query, and none has a majority; check that the query is deterministic"));
-        } else {
-            if (majorityReport.index() == held.getAnswerIndex()) {
-                warnOfWrongAnswer(majorityReport.index());
-            }
-            completeCheck(held, query -> new Reply.Value(majorityReport.answer()));
         }
     }
 
@@ -319,15 +381,10 @@ final class UnconfirmedQueries {
         return held.sentMillis + Math.max(minDelayMillis, held.sentMillis - held.startMillis);
     }
 
-    /**
-     * Sends the check to the voters that pass {@code filter}. It names the commit index, which only the followers of a delegated commit
-     * can have passed. After a differing vote it names the last index if there are such, so that all answer from the same state, however often it changes.
-     */
+    /** Sends the check to the voters that pass {@code filter}. */
     private void sendCheck(HeldCheck held, IntPredicate filter) {
         RaftMessage.QueryCheck previous = held.check;
-        long index = held.hasDissent && selector.areFollowersDistant()
-                ? replica.getRaft().getLog().getLastIndex()
-                : getCommitIndex();
+        long index = getCheckIndex();
         if (previous.index() != index) {
             held.askedIds.clear();
             held.check = new RaftMessage.QueryCheck(
@@ -346,19 +403,26 @@ final class UnconfirmedQueries {
         boolean ignoresCongestion =
                 previous.recovery() && !quorum.isMetBy(nodeId -> nodeId == ownId || selector.isReachable(nodeId));
         for (int nodeId : replica.getMembership().voters()) {
-            if (nodeId == ownId) {
-                if (filter.test(nodeId) && !held.hasCurrentVote(nodeId)) {
-                    queryRunner.addCheck(held.check);
-                    replica.requestFlush();
-                }
-            } else if (filter.test(nodeId)
+            if (nodeId != ownId
+                    && filter.test(nodeId)
                     && (ignoresCongestion ? peers.isAlive(nodeId) : selector.isReachable(nodeId))) {
                 peers.send(nodeId, held.check);
                 held.askedIds.addInt(nodeId);
                 selector.onRequestSent(nodeId, VoterSelector.Subject.QUERIES, previous.checkId());
             }
         }
+        if (!held.hasCurrentVote(ownId) && (filter.test(ownId) || index > getCommitIndex())) {
+            held.askedIds.addInt(ownId);
+            queryRunner.addCheck(held.check);
+            replica.requestFlush();
+        }
         held.sentMillis = context.time().getMonotonicMillis();
+    }
+
+    /** Returns the lowest index that no follower can have passed when a check arrives, so that all answer from one state, however often it changes. */
+    private long getCheckIndex() {
+        Leader leader = replica.getRaft().getLeader();
+        return Math.max(getCommitIndex(), leader == null ? 0 : leader.getDelegatedIndex());
     }
 
     private long getCommitIndex() {
@@ -377,12 +441,14 @@ final class UnconfirmedQueries {
     }
 
     private void failCheck(HeldCheck held, Reply.Failure failure) {
-        completeCheck(held, query -> failure);
+        completeCheck(held, index -> failure);
     }
 
-    private void completeCheck(HeldCheck held, Function<HeldCheck.HeldQuery, Reply> replies) {
+    private void completeCheck(HeldCheck held, IntFunction<Reply> replies) {
         if (checksById.remove(held.check.checkId()) != null) {
-            held.queries.forEach(query -> completeQuery(query, replies.apply(query)));
+            for (int index = 0; index < held.queries.size(); index++) {
+                completeQuery(held.queries.get(index), replies.apply(index));
+            }
         }
     }
 

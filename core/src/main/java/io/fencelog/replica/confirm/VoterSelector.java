@@ -43,7 +43,7 @@ final class VoterSelector {
     private List<Follower> followers = List.of();
     private long[] sortedDelays = new long[0];
     private long nextDistanceMillis = Long.MIN_VALUE;
-    private boolean areFollowersDistant;
+    private long majorityRoundTripMillis;
     private long timeoutNanos = MIN_TIMEOUT_NANOS;
 
     /** What a request asks about. The requests of each subject have increasing numbers. */
@@ -87,17 +87,20 @@ final class VoterSelector {
         Leader leader = replica.getRaft().getLeader();
         if (leader != null && context.getNowMillis() >= nextDistanceMillis) {
             nextDistanceMillis = context.getNowMillis() + DISTANCE_INTERVAL_MILLIS;
-            long majorityMillis = leader.getMajorityRoundTripMillis();
-            areFollowersDistant = majorityMillis >= DISTANT_MILLIS;
-            followers.forEach(follower ->
-                    follower.isNear = areFollowersDistant && 2 * getRoundTripMillis(follower) < majorityMillis);
+            majorityRoundTripMillis = leader.getMajorityRoundTripMillis();
+            followers.forEach(follower -> follower.isNear =
+                    areFollowersDistant() && 2 * getRoundTripMillis(follower) < majorityRoundTripMillis);
             voterIds = List.of();
             updateFollowers();
         }
     }
 
     boolean areFollowersDistant() {
-        return areFollowersDistant;
+        return majorityRoundTripMillis >= DISTANT_MILLIS;
+    }
+
+    long getMajorityRoundTripMillis() {
+        return majorityRoundTripMillis;
     }
 
     /** Returns the selected followers on whose answers the leader relies. They are too few if several are suspect. */

@@ -46,9 +46,13 @@ public final class QueryRunner {
     private long scheduledTerm;
     private long answerBytes;
 
-    /** The outcome of {@code check} after the entry at {@code index}, with the fields of a {@link RaftMessage.QueryReport}. */
-    @SuppressWarnings("ArrayRecordComponent")
-    public record Answer(RaftMessage.QueryCheck check, long index, long hash, byte[] bytes) {}
+    /** The outcome of {@code check} after the entry at {@code index}. It has a value for each query, or none if one has failed. */
+    public record Answer(RaftMessage.QueryCheck check, long index, long hash, List<byte[]> values) {
+        /** Returns the {@code answer} of a {@link RaftMessage.QueryReport}. */
+        public byte[] getReportedValue() {
+            return hash != check.answerHash() && values.size() == 1 ? values.get(0) : NO_ANSWER;
+        }
+    }
 
     private record ReceivedCheck(RaftMessage.QueryCheck check, long expiryMillis) {}
 
@@ -158,15 +162,13 @@ public final class QueryRunner {
                 values.add(value);
                 if (values.size() < check.queries().size() && answerBytes >= 2 * maxBytes) {
                     // The leader's answers fit in its window, so these differ.
-                    return new Answer(check, appliedIndex, RaftMessage.QueryReport.FAILED, NO_ANSWER);
+                    return new Answer(check, appliedIndex, RaftMessage.QueryReport.FAILED, List.of());
                 }
             }
-            long hash = hashAnswers(digest, values);
-            boolean isAnswerNeeded = hash != check.answerHash() && values.size() == 1;
-            return new Answer(check, appliedIndex, hash, isAnswerNeeded ? values.get(0) : NO_ANSWER);
+            return new Answer(check, appliedIndex, hashAnswers(digest, values), values);
         } catch (Throwable exception) {
             // As on the leader, a failed query halts nothing.
-            return new Answer(check, appliedIndex, RaftMessage.QueryReport.FAILED, NO_ANSWER);
+            return new Answer(check, appliedIndex, RaftMessage.QueryReport.FAILED, List.of());
         }
     }
 

@@ -53,7 +53,8 @@ public final class ReadQueue {
 
     private static final Reply QUERY_EXPIRY = new Reply.Failure(
             ErrorCode.UNAVAILABLE,
-            "the query was not executed, because it waited behind large results for " + QUERY_EXPIRY_MILLIS + " ms");
+            "the query was not executed, because it waited behind large results, slow queries or unconfirmed answers for "
+                    + QUERY_EXPIRY_MILLIS + " ms");
 
     private final ReplicaContext context;
     private final AppliedState applied;
