@@ -14,13 +14,13 @@ final class BlockBuilder {
     private long nextIndex;
     private long endOffset;
 
-    /** Creates an empty block, to which {@code first} must be added next. */
-    BlockBuilder(int shard, AppliedEntry first, int capacityBytes) {
+    /** Creates an empty block in {@code array}, to which {@code first} must be added next. */
+    BlockBuilder(int shard, AppliedEntry first, byte[] array) {
         this.shard = shard;
         firstIndex = first.entry().index();
         firstOffset = first.firstOffset();
         nextIndex = firstIndex;
-        body = LittleEndian.wrap(new byte[Math.max(capacityBytes, EntryBlocks.PREFIX_BYTES)]);
+        body = LittleEndian.wrap(array);
         EntryBlocks.putPrefix(body, shard, first);
     }
 

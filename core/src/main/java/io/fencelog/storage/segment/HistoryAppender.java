@@ -26,8 +26,7 @@ public final class HistoryAppender {
     private long retryMillis;
     private int runningWriteCount;
 
-    /** Follows the size of the previous block, so that a busy shard allocates once per block, and an idle one little. */
-    private int nextCapacityBytes;
+    private int previousBlockBytes;
 
     HistoryAppender(
             SegmentResources resources,
@@ -50,7 +49,7 @@ public final class HistoryAppender {
         BlockBuilder block = catalog.openBlock;
         if (block == null || block.getNextIndex() != applied.entry().index()) {
             closeBlock();
-            block = new BlockBuilder(shard, applied, nextCapacityBytes);
+            block = new BlockBuilder(shard, applied, resources.blockArrays.takeArray(previousBlockBytes));
             catalog.openBlock = block;
         }
         block.addEntry(applied);
@@ -65,7 +64,7 @@ public final class HistoryAppender {
             MemoryBlock block = catalog.openBlock.createView();
             catalog.openBlock = null;
             catalog.closedBlocks.add(block);
-            nextCapacityBytes = Math.min(block.getBodyBytes(), context.options.blockBytes()) / 8 * 9;
+            previousBlockBytes = block.getBodyBytes();
             addClosedBytes(block.getBodyBytes());
         }
     }
@@ -126,6 +125,7 @@ public final class HistoryAppender {
                             resources.isPlanStale = true;
                             catalog.updateGaps();
                         }
+                        releaseBlocks(index);
                         removeBlocksThrough(index);
                     } else {
                         retryMillis = context.time.getMonotonicMillis() + StorageContext.RETRY_MILLIS;
@@ -133,6 +133,18 @@ public final class HistoryAppender {
                     }
                     callback.accept(result);
                 });
+    }
+
+    /** Lets later blocks reuse the arrays of the written ones, except those that a read or another write may still use. */
+    private void releaseBlocks(long writtenIndex) {
+        for (MemoryBlock block : catalog.closedBlocks) {
+            Extent extent = block.extent();
+            if (runningWriteCount == 0
+                    && extent.firstIndex() > catalog.sharedIndex
+                    && extent.lastIndex() <= writtenIndex) {
+                resources.blockArrays.releaseArray(block);
+            }
+        }
     }
 
     void removeBlocksThrough(long index) {

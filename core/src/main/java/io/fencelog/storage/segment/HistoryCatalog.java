@@ -21,6 +21,9 @@ final class HistoryCatalog {
     @Nullable
     BlockBuilder openBlock;
 
+    /** A reader may hold the blocks that start at or before this index. */
+    long sharedIndex;
+
     List<Segment> segments = List.of();
     long appliedIndex;
     long appliedEndOffset;
@@ -57,7 +60,13 @@ final class HistoryCatalog {
                         .toList();
     }
 
-    List<MemoryBlock> getUnwrittenBlocks() {
+    /** Returns the unwritten blocks for another thread, which may read them at any later time. */
+    List<MemoryBlock> shareUnwrittenBlocks() {
+        sharedIndex = Math.max(sharedIndex, appliedIndex);
+        return getUnwrittenBlocks();
+    }
+
+    private List<MemoryBlock> getUnwrittenBlocks() {
         List<MemoryBlock> blocks = new ArrayList<>(closedBlocks);
         if (openBlock != null) {
             blocks.add(openBlock.createView());

@@ -116,7 +116,7 @@ public final class HistoryReader {
                 context.header,
                 replica,
                 segments,
-                catalog.getUnwrittenBlocks(),
+                catalog.shareUnwrittenBlocks(),
                 lastReadableIndex);
     }
 

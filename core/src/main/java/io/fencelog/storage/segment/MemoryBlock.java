@@ -6,13 +6,13 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
- * Consecutive applied entries, encoded as the body of one of the {@link EntryBlocks}. Immutable.
+ * Consecutive applied entries, encoded as the body of one of the {@link EntryBlocks}. Immutable until {@link BlockArrays#releaseArray}.
  *
  * @param sequenceRows the entries' {@link SequenceRows}, in log order
  */
 record MemoryBlock(int shard, Extent extent, ByteBuffer body, IndexRows sequenceRows) {
     static MemoryBlock of(int shard, List<AppliedEntry> entries) {
-        BlockBuilder builder = new BlockBuilder(shard, entries.get(0), EntryBlocks.getBodyBytes(entries));
+        BlockBuilder builder = new BlockBuilder(shard, entries.get(0), new byte[EntryBlocks.getBodyBytes(entries)]);
         entries.forEach(builder::addEntry);
         return builder.createView();
     }

@@ -14,6 +14,7 @@ public final class SegmentResources {
     private static final int MAX_INDEX_BYTES = 1 << 20;
 
     final StorageContext context;
+    final BlockArrays blockArrays;
     final ChunkPrefetcher prefetcher = new ChunkPrefetcher();
 
     /** Includes the history of a deleted replica until the deletion is durable. */
@@ -29,6 +30,7 @@ public final class SegmentResources {
 
     public SegmentResources(StorageContext context) {
         this.context = context;
+        blockArrays = new BlockArrays(context.options.blockBytes());
     }
 
     public long getBacklogBytes() {
