@@ -1,5 +1,4 @@
 import io.fencelog.protocol.Command;
-import io.fencelog.protocol.EntrySlice;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.PeerMessage;
@@ -41,7 +40,7 @@ public final class CodecBenchmark {
     private static Message createAppendEntries(int dataBytes) {
         LogEntry entry = new LogEntry(4, 2, LogEntry.Kind.COMMANDS, new byte[dataBytes]);
         return new PeerMessage.Bundle(
-                List.of(new RaftMessage.AppendEntries(1, 2, 3, 2, 0, 3, 0, true, List.of(EntrySlice.of(entry)))));
+                List.of(new RaftMessage.AppendEntries(1, 2, 3, 2, 0, 3, 0, true, List.of(entry))));
     }
 
     private static void timeFirstUse(String name, Supplier<Message> message) {

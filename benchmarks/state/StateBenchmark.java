@@ -3,7 +3,6 @@ import io.fencelog.ledger.Accounts;
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.ledger.LedgerStateMachine;
 import io.fencelog.protocol.Command;
-import io.fencelog.protocol.EntrySlice;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Reply;
@@ -50,7 +49,7 @@ public final class StateBenchmark {
         Shard(int shard) {
             state = new ShardState(shard, SHARD_COUNT, createMachine(shard));
             // Every lookup hits the cache, so no store is needed.
-            reader = new RecordReader(state, null, entryIndex -> log.getSlice(entryIndex).toEntry());
+            reader = new RecordReader(state, null, entryIndex -> log.getSlice(entryIndex).detachData());
             for (int client = 0; client < CLIENT_COUNT; client++) {
                 timeEntry(new Command.Open(getSession(client)), 1);
             }
@@ -70,7 +69,7 @@ public final class StateBenchmark {
             LogEntry entry = new LogEntry(++index, 1, LogEntry.Kind.COMMANDS, EntryBuilder.encode(0, List.of(command)));
             List<Reply> replies = new ArrayList<>(1);
             long startNanos = System.nanoTime();
-            log.append(EntrySlice.of(entry));
+            log.append(entry);
             reader.add(state.apply(entry, replies));
             log.removeThrough(Math.max(log.getBaseIndex(), index - CACHED_RECORDS_PER_SHARD / recordCount));
             reader.evictThrough(log.getBaseIndex());

@@ -97,7 +97,7 @@ final class ArchiveBlocks {
                 endOffset = entry.getEndOffset();
                 if (entry.recordCount() > 0) {
                     entries.add(entry);
-                    heapBytes += ENTRY_OVERHEAD_BYTES + entry.entry().data().length + entry.results().length;
+                    heapBytes += ENTRY_OVERHEAD_BYTES + entry.entry().length() + entry.results().length;
                 }
             }
         } while (reader.hasFrame() && reader.getPosition() - startPosition < BLOCK_BYTES / 2);

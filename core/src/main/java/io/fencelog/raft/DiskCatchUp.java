@@ -80,7 +80,7 @@ final class DiskCatchUp {
         for (long bytes = 0;
                 end < currentEntries.size() && bytes < context.node().chunkBytes();
                 end++) {
-            bytes += currentEntries.get(end).data().length;
+            bytes += currentEntries.get(end).length();
         }
         return currentEntries.subList(start, end);
     }

@@ -1,6 +1,6 @@
 package io.fencelog.raft;
 
-import io.fencelog.protocol.EntrySlice;
+import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.RaftMessage;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -52,7 +52,7 @@ final class DurableState {
     }
 
     /** Precedes the write of a peer's {@code entry}, so that no crash keeps a late entry without its mark. */
-    void markIfLate(EntrySlice entry, RaftLog log) {
+    void markIfLate(LogEntry entry, RaftLog log) {
         if (entry.term() < getTerm()
                 && !log.contains(entry)
                 && entry.index() < hardState.findFirstLateIndex(entry.term())) {

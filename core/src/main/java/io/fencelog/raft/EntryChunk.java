@@ -1,6 +1,5 @@
 package io.fencelog.raft;
 
-import io.fencelog.protocol.EntrySlice;
 import io.fencelog.protocol.LittleEndian;
 import io.fencelog.protocol.LogEntry;
 
@@ -23,7 +22,7 @@ public final class EntryChunk {
     private int dataBytes;
 
     /** Copies {@code first}, and leaves {@code freeBytes} for its successors. */
-    EntryChunk(EntrySlice first, int freeBytes, long startPosition) {
+    EntryChunk(LogEntry first, int freeBytes, long startPosition) {
         this.startPosition = startPosition;
         firstIndex = first.index();
         term = first.term();
@@ -41,13 +40,13 @@ public final class EntryChunk {
         return firstIndex + entryCount - 1;
     }
 
-    public EntrySlice getSlice(long index) {
+    public LogEntry getSlice(long index) {
         int offset = getEndOffset(index - 1);
-        return new EntrySlice(index, term, kind, array, offset, getEndOffset(index) - offset);
+        return new LogEntry(index, term, kind, array, offset, getEndOffset(index) - offset);
     }
 
     /** Copies {@code entry}, if it continues this chunk and fits. */
-    boolean tryAppend(EntrySlice entry) {
+    boolean tryAppend(LogEntry entry) {
         if (entry.index() != getLastIndex() + 1
                 || entry.term() != term
                 || entry.kind() != kind

@@ -1,6 +1,6 @@
 package io.fencelog.raft;
 
-import io.fencelog.protocol.EntrySlice;
+import io.fencelog.protocol.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -34,7 +34,7 @@ public final class EntryList {
     }
 
     /** Copies {@code entry}, which must follow the last one, and returns the chunk that now ends with it. */
-    public EntryChunk append(EntrySlice entry) {
+    public EntryChunk append(LogEntry entry) {
         if (chunks.isEmpty() || !getLastChunk().tryAppend(entry)) {
             // The space that was too small for the entry counts as part of it, so that budgets cover that space.
             int unusedBytes = chunks.isEmpty() ? 0 : Math.min(getLastChunk().getFreeBytes(), entry.length());
@@ -64,7 +64,7 @@ public final class EntryList {
         }
     }
 
-    public EntrySlice getSlice(long index) {
+    public LogEntry getSlice(long index) {
         return findChunk(index).getSlice(index);
     }
 

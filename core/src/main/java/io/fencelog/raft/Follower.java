@@ -1,7 +1,7 @@
 package io.fencelog.raft;
 
 import io.fencelog.protocol.EntryDigest;
-import io.fencelog.protocol.EntrySlice;
+import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.RaftMessage;
 import java.util.List;
@@ -66,7 +66,7 @@ final class Follower implements Role {
         if (log.findConflictIndex(append.entries()) <= log.getCommitIndex()) {
             context.conflicts().add(leaderId, context.getTerm());
         } else if (verifyPrefix(append.previousIndex(), append.previousTerm(), append.previousChecksum())) {
-            List<EntrySlice> entries = selectEntries(append);
+            List<LogEntry> entries = selectEntries(append);
             if (context.tryMergeEntries(entries, context.getTerm())) {
                 verifiedIndex = Math.max(verifiedIndex, append.previousIndex() + entries.size());
                 log.commitThrough(Math.min(append.commitIndex(), verifiedIndex));
@@ -78,7 +78,7 @@ final class Follower implements Role {
      * An untrusted replica may have forgotten a later term. If such replicas stored the tail of a deposed leader, a new
      * generation would find it on a majority and keep it. So they wait until the leader has committed without them.
      */
-    private List<EntrySlice> selectEntries(RaftMessage.AppendEntries append) {
+    private List<LogEntry> selectEntries(RaftMessage.AppendEntries append) {
         long lastIndex = append.previousIndex() + append.entries().size();
         if (context.state().getTrust().isTrusted() || append.commitIndex() >= Math.min(lastIndex, deferredIndex)) {
             return append.entries();

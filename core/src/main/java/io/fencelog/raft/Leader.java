@@ -1,7 +1,6 @@
 package io.fencelog.raft;
 
 import io.fencelog.protocol.ClusterMetadata;
-import io.fencelog.protocol.EntrySlice;
 import io.fencelog.protocol.LittleEndian;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.Membership;
@@ -367,7 +366,7 @@ public final class Leader implements Role, Leadership {
     }
 
     private long append(LogEntry.Kind kind, byte[] data) {
-        log.append(new EntrySlice(log.getLastIndex() + 1, context.getTerm(), kind, data, 0, data.length));
+        log.append(new LogEntry(log.getLastIndex() + 1, context.getTerm(), kind, data));
         return log.getLastIndex();
     }
 

@@ -1,6 +1,5 @@
 package io.fencelog.raft;
 
-import io.fencelog.protocol.EntrySlice;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.TrafficClass;
 import java.util.Comparator;
@@ -249,8 +248,7 @@ final class LogCopier {
     private void mergeChunk(RaftMessage.LogFetch fetch, RaftMessage.LogChunk chunk) {
         boolean isCommitted = chunk.snapshotRequired();
         if ((isCommitted && Math.min(log.getDurableIndex(), context.owner().getAppliedIndex()) < log.getCommitIndex())
-                || !context.tryMergeEntries(
-                        chunk.entries().stream().map(EntrySlice::of).toList(), fetch.lastTerm())) {
+                || !context.tryMergeEntries(chunk.entries(), fetch.lastTerm())) {
             deferredChunk = chunk;
             return;
         }

@@ -1,7 +1,6 @@
 package io.fencelog.raft;
 
 import io.fencelog.protocol.EntryDigest;
-import io.fencelog.protocol.EntrySlice;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.RaftMessage;
 import java.util.List;
@@ -200,7 +199,7 @@ final class Progress {
                 ? 0
                 : Math.min(budgetBytes, windowBytes);
         while (messageDue || (remainingBytes > 0 && sentIndex < log.getLastIndex())) {
-            List<EntrySlice> entries = log.getSlices(
+            List<LogEntry> entries = log.getSlices(
                     sentIndex,
                     log.getLastIndex(),
                     Math.min(remainingBytes, context.node().chunkBytes()));
@@ -255,8 +254,7 @@ final class Progress {
             return false;
         }
         EntryDigest previous = EntryDigest.of(stored.get(0));
-        List<EntrySlice> entries =
-                entriesDue ? stored.stream().skip(1).map(EntrySlice::of).toList() : List.of();
+        List<LogEntry> entries = entriesDue ? stored.subList(1, stored.size()) : List.of();
         sendEntries(previous.term(), previous.checksum(), entries, readRound);
         if (entriesDue) {
             evicted.recordSent(sentIndex);
@@ -269,7 +267,7 @@ final class Progress {
         return replyRequired || matchIndex == 0;
     }
 
-    private void sendEntries(long previousTerm, int previousChecksum, List<EntrySlice> entries, long readRound) {
+    private void sendEntries(long previousTerm, int previousChecksum, List<LogEntry> entries, long readRound) {
         if (matchIndex == sentIndex && confirmedReadRound == sentReadRound) {
             exchangeMillis = context.getNowMillis();
         }

@@ -1,6 +1,5 @@
 package io.fencelog.raft;
 
-import io.fencelog.protocol.EntrySlice;
 import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.Membership;
@@ -229,8 +228,7 @@ public final class Raft {
      */
     public void forceMembership(long generation, long keptIndex, Membership membership) {
         observeGeneration(generation);
-        log.merge(List.of(
-                EntrySlice.of(new LogEntry(keptIndex + 1, getTerm(), LogEntry.Kind.MEMBERSHIP, membership.encode()))));
+        log.merge(List.of(new LogEntry(keptIndex + 1, getTerm(), LogEntry.Kind.MEMBERSHIP, membership.encode())));
         state.saveTrust(DiskTrust.INTACT);
     }
 

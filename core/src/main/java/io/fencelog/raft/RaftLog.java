@@ -1,7 +1,6 @@
 package io.fencelog.raft;
 
 import io.fencelog.protocol.EntryDigest;
-import io.fencelog.protocol.EntrySlice;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.Membership;
 import java.util.ArrayList;
@@ -63,14 +62,14 @@ public final class RaftLog {
 
     /** Adds an entry that was read from disk at start-up. */
     public void restore(LogEntry entry, boolean committed) {
-        add(EntrySlice.of(entry));
+        add(entry);
         durableIndex = getLastIndex();
         if (committed) {
             commitIndex = getLastIndex();
         }
     }
 
-    void append(EntrySlice entry) {
+    void append(LogEntry entry) {
         if (getLastIndex() - durableIndex == writeIds.length) {
             // Each index now maps to its old slot or to that slot's copy.
             writeIds = Arrays.copyOf(writeIds, 2 * writeIds.length);
@@ -84,9 +83,9 @@ public final class RaftLog {
      *
      * @return the number of truncated entries
      */
-    long merge(List<EntrySlice> newEntries) {
+    long merge(List<LogEntry> newEntries) {
         long truncatedCount = 0;
-        for (EntrySlice entry : newEntries) {
+        for (LogEntry entry : newEntries) {
             if (!contains(entry)) {
                 if (entry.index() <= getLastIndex()) {
                     truncatedCount = getLastIndex() - entry.index() + 1;
@@ -150,14 +149,14 @@ public final class RaftLog {
                 && (index > getBaseIndex() || (index == getBaseIndex() && baseChecksum != EntryDigest.NO_CHECKSUM));
     }
 
-    boolean contains(EntrySlice entry) {
+    boolean contains(LogEntry entry) {
         return contains(entry.index(), entry.term())
                 && (entry.index() <= getBaseIndex()
                         || entries.getSlice(entry.index()).hasSameData(entry));
     }
 
     /** Returns the first index at which a {@link #merge} of {@code newEntries} would replace an entry, or {@link Long#MAX_VALUE}. */
-    long findConflictIndex(List<EntrySlice> newEntries) {
+    long findConflictIndex(List<LogEntry> newEntries) {
         for (int i = 0; i < newEntries.size() && newEntries.get(i).index() <= getLastIndex(); i++) {
             if (!contains(newEntries.get(i))) {
                 return newEntries.get(i).index();
@@ -175,7 +174,7 @@ public final class RaftLog {
     /** Returns as much of the digest of the entry at {@code index} as memory holds. */
     public EntryDigest getDigest(long index) {
         if (index > getBaseIndex()) {
-            return index > getLastIndex() ? EntryDigest.ABSENT : EntryDigest.of(getEntry(index));
+            return index > getLastIndex() ? EntryDigest.ABSENT : EntryDigest.of(entries.getSlice(index));
         }
         return index == getBaseIndex() ? new EntryDigest(baseTerm, baseChecksum) : EntryDigest.UNKNOWN;
     }
@@ -204,9 +203,9 @@ public final class RaftLog {
     }
 
     /** Returns the entries after {@code previousIndex} through {@code toIndex}, stopping once they reach {@code maxBytes}. */
-    public List<EntrySlice> getSlices(long previousIndex, long toIndex, long maxBytes) {
+    public List<LogEntry> getSlices(long previousIndex, long toIndex, long maxBytes) {
         int count = (int) (findEndIndex(previousIndex, toIndex, maxBytes) - previousIndex);
-        List<EntrySlice> slices = new ArrayList<>(count);
+        List<LogEntry> slices = new ArrayList<>(count);
         for (int i = 1; i <= count; i++) {
             slices.add(entries.getSlice(previousIndex + i));
         }
@@ -216,7 +215,7 @@ public final class RaftLog {
     /** Returns copies of {@link #getSlices}. */
     public List<LogEntry> getEntries(long previousIndex, long toIndex, long maxBytes) {
         return getSlices(previousIndex, toIndex, maxBytes).stream()
-                .map(EntrySlice::toEntry)
+                .map(LogEntry::detachData)
                 .toList();
     }
 
@@ -258,7 +257,7 @@ public final class RaftLog {
 
     /** Returns a copy. */
     public LogEntry getEntry(long index) {
-        return entries.getSlice(index).toEntry();
+        return entries.getSlice(index).detachData();
     }
 
     long getTerm(long index) {
@@ -308,13 +307,13 @@ public final class RaftLog {
         return durableIndex;
     }
 
-    private EntryChunk add(EntrySlice entry) {
+    private EntryChunk add(LogEntry entry) {
         if (entry.index() != getLastIndex() + 1 || entry.term() < getLastTerm()) {
             throw new InvariantViolationError("add: index=%d term=%d does not follow lastIndex=%d lastTerm=%d"
                     .formatted(entry.index(), entry.term(), getLastIndex(), getLastTerm()));
         }
         if (entry.kind() == LogEntry.Kind.MEMBERSHIP) {
-            membership = Membership.decode(entry.toEntry().data());
+            membership = Membership.decode(entry.data());
             memberships.put(entry.index(), membership);
         }
         return entries.append(entry);

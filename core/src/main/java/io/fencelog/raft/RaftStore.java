@@ -1,6 +1,5 @@
 package io.fencelog.raft;
 
-import io.fencelog.protocol.EntrySlice;
 import io.fencelog.protocol.LogEntry;
 
 /**
@@ -13,7 +12,7 @@ public interface RaftStore {
 
     /** Like {@link #appendLastEntry}, for an entry that no log caches. */
     default long appendEntry(LogEntry entry) {
-        return appendLastEntry(new EntryChunk(EntrySlice.of(entry), 0, 0));
+        return appendLastEntry(new EntryChunk(entry, 0, 0));
     }
 
     long saveHardState(HardState state);

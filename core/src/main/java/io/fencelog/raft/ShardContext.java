@@ -1,7 +1,7 @@
 package io.fencelog.raft;
 
-import io.fencelog.protocol.EntrySlice;
 import io.fencelog.protocol.Generation;
+import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.RaftMessage;
 import java.util.List;
 
@@ -51,14 +51,14 @@ record ShardContext(
      *
      * @param peerLastTerm the term of the last entry in the peer's log
      */
-    boolean tryMergeEntries(List<EntrySlice> entries, long peerLastTerm) {
+    boolean tryMergeEntries(List<LogEntry> entries, long peerLastTerm) {
         long conflictIndex = log.findConflictIndex(entries);
         if (conflictIndex <= log.getLastIndex()
                 && isForkedAt(conflictIndex, entries, peerLastTerm)
                 && !owner.trySaveForkedEntries(conflictIndex)) {
             return false;
         }
-        for (EntrySlice entry : entries) {
+        for (LogEntry entry : entries) {
             state.markIfLate(entry, log);
         }
         long truncatedCount = log.merge(entries);
@@ -73,7 +73,7 @@ record ShardContext(
      * in both after a conflict had two leaders, and this log's entries may have committed under one of them. A generation starts
      * without a majority, so the entries that it replaces may have committed too, unless an elected leader had replaced them before.
      */
-    private boolean isForkedAt(long conflictIndex, List<EntrySlice> entries, long peerLastTerm) {
+    private boolean isForkedAt(long conflictIndex, List<LogEntry> entries, long peerLastTerm) {
         return isReplacedByGeneration(conflictIndex, entries, peerLastTerm)
                 || log.hasTermFrom(conflictIndex, peerLastTerm)
                 || entries.stream()
@@ -81,7 +81,7 @@ record ShardContext(
                                 entry.index() >= conflictIndex && log.hasTermFrom(conflictIndex, entry.term()));
     }
 
-    private boolean isReplacedByGeneration(long conflictIndex, List<EntrySlice> entries, long peerLastTerm) {
+    private boolean isReplacedByGeneration(long conflictIndex, List<LogEntry> entries, long peerLastTerm) {
         long generation = Generation.of(log.getEntry(conflictIndex).term());
         return generation < Generation.of(peerLastTerm)
                 && entries.stream()

@@ -1,7 +1,6 @@
 package io.fencelog.storage;
 
 import io.fencelog.protocol.EntryDigest;
-import io.fencelog.protocol.EntrySlice;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.raft.EntryChunk;
 import io.fencelog.raft.EntryList;
@@ -47,8 +46,8 @@ final class ShardLog {
         EntryList entries = new EntryList();
         entries.reset(manifest.syncPoint().index());
         stored.tail()
-                .forEach(replayed -> addLastEntry(
-                        entries.append(EntrySlice.of(replayed.entry())), replayed.writeId(), replayed.writeId()));
+                .forEach(replayed ->
+                        addLastEntry(entries.append(replayed.entry()), replayed.writeId(), replayed.writeId()));
     }
 
     Manifest getManifest() {
@@ -56,11 +55,11 @@ final class ShardLog {
     }
 
     List<LogEntry> getTail() {
-        return getTailSlices().stream().map(EntrySlice::toEntry).toList();
+        return getTailSlices().stream().map(LogEntry::detachData).toList();
     }
 
-    List<EntrySlice> getTailSlices() {
-        List<EntrySlice> entries = new ArrayList<>();
+    List<LogEntry> getTailSlices() {
+        List<LogEntry> entries = new ArrayList<>();
         for (TailRange range : tail) {
             for (long index = range.firstIndex; index <= range.lastIndex; index++) {
                 entries.add(range.chunk.getSlice(index));
@@ -70,7 +69,7 @@ final class ShardLog {
     }
 
     long appendLastEntry(EntryChunk chunk, long appliedIndex) {
-        EntrySlice entry = chunk.getSlice(chunk.getLastIndex());
+        LogEntry entry = chunk.getSlice(chunk.getLastIndex());
         long lastIndex = Math.max(appliedIndex, tail.isEmpty() ? 0 : tail.getLast().lastIndex);
         if (entry.index() <= appliedIndex || entry.index() > lastIndex + 1) {
             throw new InvariantViolationError(
@@ -119,8 +118,7 @@ final class ShardLog {
                 break;
             }
             if (index <= range.lastIndex) {
-                return next.withSyncedDigest(
-                        EntryDigest.of(range.chunk.getSlice(index).toEntry()));
+                return next.withSyncedDigest(EntryDigest.of(range.chunk.getSlice(index)));
             }
         }
         return next;

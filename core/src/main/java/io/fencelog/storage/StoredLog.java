@@ -1,7 +1,7 @@
 package io.fencelog.storage;
 
 import io.fencelog.protocol.EntryDigest;
-import io.fencelog.protocol.EntrySlice;
+import io.fencelog.protocol.LogEntry;
 import java.util.List;
 
 /**
@@ -12,7 +12,7 @@ import java.util.List;
  * @param syncedDigest of the entry at {@code syncedIndex}, or unknown
  * @param tail the entries after {@code syncedIndex}
  */
-public record StoredLog(long term, long syncedIndex, EntryDigest syncedDigest, List<EntrySlice> tail) {
+public record StoredLog(long term, long syncedIndex, EntryDigest syncedDigest, List<LogEntry> tail) {
     public static final StoredLog EMPTY = new StoredLog(0, 0, EntryDigest.UNKNOWN, List.of());
 
     public long getLastIndex() {
@@ -24,13 +24,11 @@ public record StoredLog(long term, long syncedIndex, EntryDigest syncedDigest, L
         if (index < syncedIndex || index > getLastIndex()) {
             return EntryDigest.UNKNOWN;
         }
-        return index == syncedIndex
-                ? syncedDigest
-                : EntryDigest.of(getEntry(index).toEntry());
+        return index == syncedIndex ? syncedDigest : EntryDigest.of(getEntry(index));
     }
 
     /** Requires that {@code index} is in the tail. */
-    public EntrySlice getEntry(long index) {
+    public LogEntry getEntry(long index) {
         return tail.get((int) (index - syncedIndex - 1));
     }
 }

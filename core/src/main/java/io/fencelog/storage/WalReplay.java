@@ -60,8 +60,8 @@ final class WalReplay implements WalReader.Listener {
     public void onRecord(WalRecord record) throws DamagedFileException {
         int key = record.key();
         switch (record.type()) {
-            case ENTRY -> getEntries(key).appendEntry(new ReplayedEntry(record.toEntry(), writeId));
-            case REWRITTEN_ENTRY -> getEntries(key).addRewrittenEntry(new ReplayedEntry(record.toEntry(), writeId));
+            case ENTRY -> getEntries(key).appendEntry(new ReplayedEntry(record.body(), writeId));
+            case REWRITTEN_ENTRY -> getEntries(key).addRewrittenEntry(new ReplayedEntry(record.body(), writeId));
             case MANIFEST -> putManifest(key, Manifest.decode(record.data()));
             case RESET -> {
                 removeShard(key);

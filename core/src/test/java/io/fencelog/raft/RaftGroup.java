@@ -136,7 +136,7 @@ final class RaftGroup {
 
         @Override
         public long appendLastEntry(EntryChunk chunk) {
-            LogEntry entry = chunk.getSlice(chunk.getLastIndex()).toEntry();
+            LogEntry entry = chunk.getSlice(chunk.getLastIndex()).detachData();
             writes.add(entry);
             return writes.size();
         }

@@ -3,7 +3,6 @@ package io.fencelog.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.fencelog.protocol.EntrySlice;
 import io.fencelog.protocol.LogEntry;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -33,9 +32,9 @@ class RaftLogTest {
         SplittableRandom random = new SplittableRandom(seed);
         CountingStore store = new CountingStore();
         RaftLog log = new RaftLog(store);
-        List<EntrySlice> expected = new ArrayList<>();
-        List<EntrySlice> originals = new ArrayList<>();
-        List<EntrySlice> slices = new ArrayList<>();
+        List<LogEntry> expected = new ArrayList<>();
+        List<LogEntry> originals = new ArrayList<>();
+        List<LogEntry> slices = new ArrayList<>();
         for (int term = 1; term < 40; term++) {
             expected.subList(random.nextInt((int) log.getCommitIndex(), expected.size() + 1), expected.size())
                     .clear();
@@ -43,7 +42,7 @@ class RaftLogTest {
                 byte[] data = new byte[random.nextInt(1 << random.nextInt(10))];
                 random.nextBytes(data);
                 LogEntry.Kind kind = random.nextInt(20) == 0 ? LogEntry.Kind.BARRIER : LogEntry.Kind.COMMANDS;
-                expected.add(EntrySlice.of(new LogEntry(expected.size() + 1L, term, kind, data)));
+                expected.add(new LogEntry(expected.size() + 1L, term, kind, data));
                 log.merge(expected.subList(expected.size() - 1, expected.size()));
                 originals.add(expected.get(expected.size() - 1));
                 slices.addAll(log.getSlices(expected.size() - 1L, expected.size(), 1));
@@ -52,10 +51,10 @@ class RaftLogTest {
             log.markDurable(store.writeId);
             log.evict(random.nextInt(20_000), log.getCommitIndex());
 
-            List<EntrySlice> retained = expected.subList((int) log.getBaseIndex(), expected.size());
+            List<LogEntry> retained = expected.subList((int) log.getBaseIndex(), expected.size());
             assertThat(describeEntries(log.getSlices(log.getBaseIndex(), log.getLastIndex(), Long.MAX_VALUE)))
                     .isEqualTo(describeEntries(retained));
-            long dataBytes = retained.stream().mapToLong(EntrySlice::length).sum();
+            long dataBytes = retained.stream().mapToLong(LogEntry::length).sum();
             assertThat(log.getBytesBetween(log.getBaseIndex(), log.getLastIndex())
                             - (long) retained.size() * RaftLog.ENTRY_OVERHEAD_BYTES)
                     .isBetween(dataBytes, 2 * dataBytes);
@@ -95,14 +94,14 @@ class RaftLogTest {
         assertThatThrownBy(() -> log.merge(List.of(createEntry(1, 2)))).isInstanceOf(InvariantViolationError.class);
     }
 
-    private static List<String> describeEntries(List<EntrySlice> entries) {
+    private static List<String> describeEntries(List<LogEntry> entries) {
         return entries.stream()
                 .map(entry -> entry.index() + " " + entry.term() + " " + entry.kind() + " "
-                        + HexFormat.of().formatHex(entry.toEntry().data()))
+                        + HexFormat.of().formatHex(entry.data()))
                 .toList();
     }
 
-    private static EntrySlice createEntry(long index, long term) {
-        return EntrySlice.of(new LogEntry(index, term, LogEntry.Kind.BARRIER, new byte[0]));
+    private static LogEntry createEntry(long index, long term) {
+        return new LogEntry(index, term, LogEntry.Kind.BARRIER, new byte[0]);
     }
 }

@@ -3,7 +3,6 @@ package io.fencelog.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.protocol.EntryDigest;
-import io.fencelog.protocol.EntrySlice;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.Membership;
 import io.fencelog.protocol.RaftMessage;
@@ -68,7 +67,7 @@ class RaftTest {
         int checksum = log.getDigest(index).checksum();
 
         for (long entryTerm : List.of(term + 1, term)) {
-            EntrySlice entry = EntrySlice.of(new LogEntry(index + 1, entryTerm, LogEntry.Kind.BARRIER, new byte[8]));
+            LogEntry entry = new LogEntry(index + 1, entryTerm, LogEntry.Kind.BARRIER, new byte[8]);
             follower.raft.onMessage(
                     3, new RaftMessage.AppendEntries(0, term + 1, index, term, checksum, 0, 0, true, List.of(entry)));
         }

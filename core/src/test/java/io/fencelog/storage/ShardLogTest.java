@@ -2,7 +2,6 @@ package io.fencelog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fencelog.protocol.EntrySlice;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.raft.EntryChunk;
 import io.fencelog.raft.EntryList;
@@ -19,8 +18,8 @@ class ShardLogTest {
         EntryList cache = new EntryList();
         EntryChunk chunk;
         do {
-            chunk = cache.append(EntrySlice.of(
-                    fixture.createApplied(cache.getLastIndex() + 1, 1).entry()));
+            chunk = cache.append(
+                    fixture.createApplied(cache.getLastIndex() + 1, 1).entry());
             store.appendLastEntry(chunk);
         } while (chunk.getLastIndex() < chunk.getFirstIndex() + 2);
         long appliedIndex = chunk.getFirstIndex() - 1;

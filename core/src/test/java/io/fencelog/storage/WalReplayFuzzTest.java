@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.code_intelligence.jazzer.api.FuzzedDataProvider;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import com.code_intelligence.jazzer.mutation.annotation.NotNull;
-import io.fencelog.protocol.EntrySlice;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.raft.DiskTrust;
 import io.fencelog.raft.HardState;
@@ -55,7 +54,7 @@ class WalReplayFuzzTest {
                 replay.onRecord(new WalRecord(
                         input.pickValue(WalRecord.Type.values()),
                         input.consumeInt(-1, 1),
-                        EntrySlice.of(new LogEntry(index, input.consumeInt(0, 3), LogEntry.Kind.BARRIER, data))));
+                        new LogEntry(index, input.consumeInt(0, 3), LogEntry.Kind.BARRIER, data)));
             } catch (DamagedFileException e) {
                 replay.onDamage(e.toString());
             }

@@ -27,11 +27,11 @@ public final class CommandCursor {
         this(entry, NO_BYTES);
     }
 
-    /** Decompresses {@code entry} into {@code buffer}, if it is compressed and fits. */
+    /** Decompresses or copies {@code entry} into {@code buffer}, if it fits and its array does not start with its original data. */
     public CommandCursor(LogEntry entry, byte[] buffer) {
         this(
-                EntryCompression.isCompressed(entry) ? EntryCompression.decompress(entry, buffer) : entry.data(),
-                entry.kind() == LogEntry.Kind.COMMANDS ? Long.BYTES : entry.data().length,
+                readData(entry, buffer),
+                entry.kind() == LogEntry.Kind.COMMANDS ? Long.BYTES : entry.length(),
                 EntryCompression.getOriginalLength(entry));
     }
 
@@ -44,6 +44,18 @@ public final class CommandCursor {
         this.data = data;
         this.nextIndex = nextIndex;
         this.endIndex = endIndex;
+    }
+
+    /** Indexes into the result are the same wherever the entry lies, so a caller may keep them. */
+    private static byte[] readData(LogEntry entry, byte[] buffer) {
+        if (EntryCompression.isCompressed(entry)) {
+            return EntryCompression.decompress(entry, buffer);
+        } else if (entry.offset() == 0) {
+            return entry.array();
+        }
+        byte[] data = buffer.length < entry.length() ? new byte[entry.length()] : buffer;
+        System.arraycopy(entry.array(), entry.offset(), data, 0, entry.length());
+        return data;
     }
 
     /** Returns an independent cursor before the next command. */

@@ -66,13 +66,13 @@ public final class EntryCompression {
 
     public static boolean isCompressed(LogEntry entry) {
         return entry.kind() == LogEntry.Kind.COMMANDS
-                && entry.data().length >= HEADER_BYTES
-                && entry.data()[MARKER_FIELD] == MARKER;
+                && entry.length() >= HEADER_BYTES
+                && entry.array()[entry.offset() + MARKER_FIELD] == MARKER;
     }
 
     /** Returns the length that the data of {@code entry} has without compression. */
     public static int getOriginalLength(LogEntry entry) {
-        return isCompressed(entry) ? getField(entry, LENGTH_FIELD) : entry.data().length;
+        return isCompressed(entry) ? getField(entry, LENGTH_FIELD) : entry.length();
     }
 
     /** Returns the number of records in all batches of {@code entry}, without decompressing it. */
@@ -84,7 +84,8 @@ public final class EntryCompression {
         RecordBatch batch = new RecordBatch();
         for (CommandCursor commands = new CommandCursor(entry); commands.next(); ) {
             if (commands.getType() == CommandCursor.BATCH_TYPE) {
-                recordCount += batch.wrap(entry.data(), commands.getBodyIndex()).getRecordCount();
+                recordCount +=
+                        batch.wrap(commands.getData(), commands.getBodyIndex()).getRecordCount();
             }
         }
         return recordCount;
@@ -96,10 +97,10 @@ public final class EntryCompression {
      * @throws IndexOutOfBoundsException if the entry is malformed
      */
     static byte[] decompress(LogEntry entry, byte[] buffer) {
-        int length = Objects.checkIndex(getField(entry, LENGTH_FIELD), MAX_RATIO * entry.data().length + 1);
+        int length = Objects.checkIndex(getField(entry, LENGTH_FIELD), MAX_RATIO * entry.length() + 1);
         byte[] output = buffer.length < length ? new byte[length] : buffer;
-        LittleEndian.putLong(output, 0, LittleEndian.getLong(entry.data(), 0));
-        int decodedLength = decodeRuns(entry.data(), output);
+        LittleEndian.putLong(output, 0, LittleEndian.getLong(entry.array(), entry.offset()));
+        int decodedLength = decodeRuns(entry, output);
         if (decodedLength != length) {
             throw new IndexOutOfBoundsException("expected originalLength=" + length + ", found " + decodedLength);
         }
@@ -108,7 +109,7 @@ public final class EntryCompression {
     }
 
     private static int getField(LogEntry entry, int index) {
-        return Short.toUnsignedInt(LittleEndian.getShort(entry.data(), index));
+        return Short.toUnsignedInt(LittleEndian.getShort(entry.array(), entry.offset() + index));
     }
 
     /** With one array as both arguments it reverses itself, because a command is restored before it is read. */
@@ -170,14 +171,17 @@ public final class EntryCompression {
     }
 
     /** Returns the end index in {@code output}, and may overwrite the 32 bytes after it. */
-    private static int decodeRuns(byte[] input, byte[] output) {
+    private static int decodeRuns(LogEntry entry, byte[] output) {
+        byte[] input = entry.array();
+        int endIndex = entry.offset() + entry.length();
         int outputIndex = Long.BYTES;
-        for (int index = HEADER_BYTES; index < input.length; ) {
+        for (int index = entry.offset() + HEADER_BYTES; index < endIndex; ) {
             int counts = Byte.toUnsignedInt(input[index++]);
             int literalCount = counts & MAX_COUNT;
             if (literalCount == MAX_COUNT) {
                 literalCount += Byte.toUnsignedInt(input[index++]);
             }
+            Objects.checkFromIndexSize(index, literalCount, endIndex);
             copyLiterals(input, index, output, outputIndex, literalCount);
             index += literalCount;
             int zeroIndex = outputIndex + literalCount;

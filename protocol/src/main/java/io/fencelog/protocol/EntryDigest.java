@@ -18,7 +18,7 @@ public record EntryDigest(long term, int checksum) {
 
     public static EntryDigest of(LogEntry entry) {
         CRC32C crc = new CRC32C();
-        crc.update(entry.data());
+        crc.update(entry.array(), entry.offset(), entry.length());
         int checksum = (int) crc.getValue();
         return new EntryDigest(entry.term(), checksum == NO_CHECKSUM ? 1 : checksum);
     }

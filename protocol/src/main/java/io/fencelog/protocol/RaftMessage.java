@@ -26,7 +26,7 @@ public sealed interface RaftMessage extends PeerMessage {
             long commitIndex,
             long readRound,
             boolean replyRequired,
-            List<EntrySlice> entries)
+            List<LogEntry> entries)
             implements Row {}
 
     /**

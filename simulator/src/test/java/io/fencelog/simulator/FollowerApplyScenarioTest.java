@@ -3,7 +3,7 @@ package io.fencelog.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.node.Node;
-import io.fencelog.protocol.EntrySlice;
+import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
@@ -95,7 +95,7 @@ class FollowerApplyScenarioTest extends Scenario {
         long previousIndex = getLog(nodeId).getLastIndex();
         long previousTerm = getReplica(nodeId).getLogStatus().lastTerm();
         long term = getReplica(1).getTerm();
-        List<EntrySlice> entries = getLog(1).getSlices(previousIndex, lastIndex, Integer.MAX_VALUE);
+        List<LogEntry> entries = getLog(1).getSlices(previousIndex, lastIndex, Integer.MAX_VALUE);
         getReplica(nodeId)
                 .onMessage(
                         1,

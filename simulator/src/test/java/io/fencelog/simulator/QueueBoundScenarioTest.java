@@ -6,7 +6,6 @@ import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.ChunkRequest.FetchHistory;
 import io.fencelog.protocol.ChunkRequest.FetchSnapshot;
-import io.fencelog.protocol.EntrySlice;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.Reply;
@@ -63,15 +62,7 @@ class QueueBoundScenarioTest extends Scenario {
                 .onMessage(
                         1,
                         new RaftMessage.AppendEntries(
-                                SHARD,
-                                term,
-                                previousIndex,
-                                term,
-                                0,
-                                lastIndex,
-                                0,
-                                false,
-                                entries.stream().map(EntrySlice::of).toList()));
+                                SHARD, term, previousIndex, term, 0, lastIndex, 0, false, entries));
         cluster.getNode(5).getProcess().getNode().flush();
         cluster.getNode(5).getProcess().getNode().runDeferredWork();
 

@@ -1,6 +1,6 @@
 package io.fencelog.node.peer;
 
-import io.fencelog.protocol.EntrySlice;
+import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.TrafficClass;
@@ -47,7 +47,7 @@ final class BundleSender {
         }
         if (row instanceof RaftMessage.AppendEntries append) {
             destination.appends.add(append);
-            for (EntrySlice entry : append.entries()) {
+            for (LogEntry entry : append.entries()) {
                 destination.entryBytes += entry.length();
             }
             if (destination.entryBytes >= maxBundleBytes) {

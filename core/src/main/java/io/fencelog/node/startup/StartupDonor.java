@@ -111,7 +111,7 @@ final class StartupDonor {
         if (digest.isKnown() || index != log.syncedIndex() || log.tail().isEmpty()) {
             return digest;
         }
-        LogEntry next = log.getEntry(index + 1).toEntry();
+        LogEntry next = log.getEntry(index + 1).detachData();
         return next.kind() == LogEntry.Kind.COMMANDS ? new EntryDigest(next.term(), EntryDigest.NO_CHECKSUM) : digest;
     }
 
@@ -119,7 +119,7 @@ final class StartupDonor {
         List<LogEntry> entries = new ArrayList<>();
         long bytes = 0;
         for (long index = previousIndex + 1; index <= log.getLastIndex() && bytes < CHUNK_BYTES; index++) {
-            entries.add(log.getEntry(index).toEntry());
+            entries.add(log.getEntry(index).detachData());
             bytes += log.getEntry(index).length();
         }
         return entries;

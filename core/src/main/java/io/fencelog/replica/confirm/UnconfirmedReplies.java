@@ -169,7 +169,7 @@ final class UnconfirmedReplies {
             return;
         }
         selector.selectFollowers(VoterSelector.Subject.RESULTS);
-        List<Integer> followerIds = selector.listRequiredFollowers();
+        List<Integer> followerIds = selector.listDelegates();
         delegatedIndex = index;
         if (leader.tryDelegateCommit(followerIds)) {
             delegateIds = followerIds;
@@ -390,7 +390,7 @@ final class UnconfirmedReplies {
                     .sum();
         } else if (reply instanceof Reply.Entries page) {
             return page.entries().stream()
-                    .mapToLong(applied -> OBJECT_BYTES + applied.entry().data().length + applied.results().length)
+                    .mapToLong(applied -> OBJECT_BYTES + applied.entry().length() + applied.results().length)
                     .sum();
         }
         return reply instanceof Reply.Value value ? value.bytes().length : 0;

@@ -3,7 +3,6 @@ package io.fencelog.replica.core;
 import io.fencelog.api.internal.MachineFailures;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.ClusterMetadata;
-import io.fencelog.protocol.EntrySlice;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.raft.HardState;
 import io.fencelog.raft.LogBase;
@@ -257,7 +256,7 @@ public final class Applier {
 
     private void replayEntry(AppliedEntry stored) {
         if (failure == null) {
-            batch.entries = List.of(EntrySlice.of(stored.entry()));
+            batch.entries = List.of(stored.entry());
             batch.applyTo(applied.state, false, () -> true);
             if (!batch.results.isEmpty()) {
                 long index = stored.entry().index();

@@ -3,7 +3,6 @@ package io.fencelog.replica.core;
 import io.fencelog.api.internal.MachineFailures;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.EntryCompression;
-import io.fencelog.protocol.EntrySlice;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.Reply;
 import io.fencelog.replica.state.ShardState;
@@ -25,7 +24,7 @@ final class ApplyBatch {
     /** No limit on entries accounts for results or spilled messages that exceed their entry by this much. */
     private static final int MIN_OVERSIZED_RESULT_BYTES = 64 << 10;
 
-    List<EntrySlice> entries = List.of();
+    List<LogEntry> entries = List.of();
     final List<AppliedEntry> results = new ArrayList<>();
 
     /** The hash of all of the shard's results and messages after each entry. */
@@ -61,13 +60,13 @@ final class ApplyBatch {
         long amplifiedBytes = 0;
         try {
             do {
-                LogEntry entry = entries.get(results.size()).toEntry();
+                LogEntry entry = entries.get(results.size());
                 AppliedEntry result = state.apply(entry, needsReplies ? replies : null);
                 long operationCount = Math.max(result.recordCount(), state.getLastCommandCount());
                 replayBytes += Math.max(
-                        entry.data().length, Math.max(operationCount * MIN_OPERATION_BYTES, state.getLastSentBytes()));
+                        entry.length(), Math.max(operationCount * MIN_OPERATION_BYTES, state.getLastSentBytes()));
                 if (result.recordCount() > 0) {
-                    int excessBytes = result.results().length - entry.data().length;
+                    int excessBytes = result.results().length - entry.length();
                     hasLargeResults = excessBytes > 0;
                     excessResultBytes += excessBytes;
                     if (excessBytes >= MIN_OVERSIZED_RESULT_BYTES

@@ -70,14 +70,14 @@ public final class MessageRecovery {
                 new byte
                         [entries.stream()
                                 .mapToInt(applied ->
-                                        ENTRY_HEADER_BYTES + applied.entry().data().length + applied.results().length)
+                                        ENTRY_HEADER_BYTES + applied.entry().length() + applied.results().length)
                                 .sum()]);
         for (AppliedEntry applied : entries) {
             LogEntry entry = applied.entry();
             page.putLong(entry.index())
                     .putLong(entry.term())
                     .putInt(entry.kind().ordinal());
-            page.putInt(entry.data().length).put(entry.data());
+            page.putInt(entry.length()).put(entry.data());
             page.putLong(applied.firstOffset()).putInt(applied.recordCount());
             page.putInt(applied.results().length).put(applied.results());
         }

@@ -55,7 +55,7 @@ public final class CommittedTerms {
     }
 
     private static OptionalLong findLeaderBootId(LogEntry entry) {
-        return entry.kind() == LogEntry.Kind.BARRIER && entry.data().length == Long.BYTES
+        return entry.kind() == LogEntry.Kind.BARRIER && entry.length() == Long.BYTES
                 ? OptionalLong.of(LittleEndian.wrap(entry.data()).getLong())
                 : OptionalLong.empty();
     }

@@ -113,7 +113,7 @@ final class RecentRecords {
                 && byteCount < MAX_INDEXED_BYTES_PER_LOOKUP
                 && entries.getFirstOffset(position - 1) >= indexedEndOffset) {
             unindexed.push(entries.getEntry(--position));
-            byteCount += ENTRY_COST_BYTES + unindexed.element().entry().data().length;
+            byteCount += ENTRY_COST_BYTES + unindexed.element().entry().length();
         }
         for (AppliedEntry entry : unindexed) {
             indexEntry(position++, entry);

@@ -1,7 +1,6 @@
 package io.fencelog.replica.state;
 
 import io.fencelog.protocol.AppliedEntry;
-import io.fencelog.protocol.EntrySlice;
 import io.fencelog.protocol.LittleEndian;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.raft.BinarySearch;
@@ -47,7 +46,7 @@ final class ResultCache {
         System.arraycopy(entry.results(), 0, row, HEADER_BYTES, entry.results().length);
         lastUsed = entry;
         lastUsedPosition = getEndPosition();
-        rows.append(new EntrySlice(lastUsedPosition, 0, LogEntry.Kind.COMMANDS, row, 0, row.length));
+        rows.append(new LogEntry(lastUsedPosition, 0, LogEntry.Kind.COMMANDS, row));
     }
 
     void evictThrough(long logIndex) {
@@ -61,7 +60,7 @@ final class ResultCache {
 
     AppliedEntry getEntry(long position) {
         if (lastUsed == null || lastUsedPosition != position) {
-            EntrySlice row = rows.getSlice(position);
+            LogEntry row = rows.getSlice(position);
             lastUsed = new AppliedEntry(
                     log.apply(getLongField(position, LOG_INDEX_FIELD)),
                     getFirstOffset(position),
@@ -110,7 +109,7 @@ final class ResultCache {
     }
 
     private long getLongField(long position, int field) {
-        EntrySlice row = rows.getSlice(position);
+        LogEntry row = rows.getSlice(position);
         return LittleEndian.getLong(row.array(), row.offset() + field);
     }
 }

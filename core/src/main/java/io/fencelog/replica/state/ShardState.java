@@ -13,7 +13,6 @@ import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.CommandCursor;
 import io.fencelog.protocol.CommandType;
-import io.fencelog.protocol.EntryCompression;
 import io.fencelog.protocol.IdempotencyKey;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.PairRanges;
@@ -78,7 +77,7 @@ public final class ShardState {
     private int lastCommandCount;
     private boolean isLent;
 
-    // The compressed entry that was applied last.
+    // The last applied entry that was decompressed, or copied out of its chunk.
     private byte[] decompressionBuffer = new byte[0];
     private CommandCursor decompressedCommands = new CommandCursor(decompressionBuffer);
     private long decompressedIndex = -1;
@@ -170,7 +169,7 @@ public final class ShardState {
     public AppliedEntry apply(LogEntry entry, @Nullable List<@Nullable Reply> replies) {
         retention.beginEntry(entry.index());
         CommandCursor commands = new CommandCursor(entry, decompressionBuffer);
-        if (EntryCompression.isCompressed(entry)) {
+        if (commands.getData() != entry.array()) {
             decompressionBuffer = commands.getData();
             decompressedCommands = commands.copyRemaining();
             decompressedIndex = entry.index();

@@ -50,7 +50,7 @@ final class EntryBlocks {
     private EntryBlocks() {}
 
     static int getEncodedBytes(AppliedEntry applied) {
-        return ENTRY_HEADER_BYTES + applied.entry().data().length + applied.results().length;
+        return ENTRY_HEADER_BYTES + applied.entry().length() + applied.results().length;
     }
 
     /** Returns the leading entries that form one block: consecutive, below {@code endIndex}, about {@code maxBytes}. */
@@ -88,8 +88,8 @@ final class EntryBlocks {
     static void putEntry(ByteBuffer body, AppliedEntry applied) {
         LogEntry entry = applied.entry();
         body.putLong(entry.term()).put(EntryKinds.encode(entry.kind())).putInt(applied.recordCount());
-        body.putInt(entry.data().length).putInt(applied.results().length);
-        body.put(entry.data()).put(applied.results());
+        body.putInt(entry.length()).putInt(applied.results().length);
+        body.put(entry.array(), entry.offset(), entry.length()).put(applied.results());
     }
 
     /** Returns the index of the first entry in {@code body}, which must belong to {@code shard}. */

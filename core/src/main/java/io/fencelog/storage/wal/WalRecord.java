@@ -1,7 +1,6 @@
 package io.fencelog.storage.wal;
 
 import io.fencelog.api.Limits;
-import io.fencelog.protocol.EntrySlice;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.file.EntryKinds;
@@ -20,7 +19,7 @@ import java.util.Set;
  * @param key the shard, or the key of a node value
  * @param body an entry, or the numbers and data of another type
  */
-public record WalRecord(Type type, int key, EntrySlice body) {
+public record WalRecord(Type type, int key, LogEntry body) {
     static final int HEADER_BYTES = 26;
     static final int MAX_DATA_BYTES = 32 << 20;
 
@@ -76,7 +75,7 @@ public record WalRecord(Type type, int key, EntrySlice body) {
     }
 
     private static WalRecord of(Type type, int key, long index, long term, byte[] data) {
-        return new WalRecord(type, key, new EntrySlice(index, term, LogEntry.Kind.BARRIER, data, 0, data.length));
+        return new WalRecord(type, key, new LogEntry(index, term, LogEntry.Kind.BARRIER, data));
     }
 
     public long index() {
@@ -88,11 +87,7 @@ public record WalRecord(Type type, int key, EntrySlice body) {
     }
 
     public byte[] data() {
-        return toEntry().data();
-    }
-
-    public LogEntry toEntry() {
-        return body.toEntry();
+        return body.data();
     }
 
     public int getEncodedBytes() {
@@ -118,6 +113,6 @@ public record WalRecord(Type type, int key, EntrySlice body) {
         return new WalRecord(
                 TYPES.get(type),
                 input.getInt(),
-                new EntrySlice(input.getLong(), input.getLong(), entryKind, new byte[dataLength], 0, dataLength));
+                new LogEntry(input.getLong(), input.getLong(), entryKind, new byte[dataLength]));
     }
 }

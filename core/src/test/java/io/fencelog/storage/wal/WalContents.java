@@ -77,7 +77,7 @@ public final class WalContents {
         incompleteRecord = copiedBytes < record.body().length() ? record : null;
         if (incompleteRecord == null
                 && (record.type() == WalRecord.Type.ENTRY || record.type() == WalRecord.Type.REWRITTEN_ENTRY)) {
-            visitor.accept(record.toEntry(), record.key());
+            visitor.accept(record.body(), record.key());
         }
     }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.code_intelligence.jazzer.api.FuzzedDataProvider;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import com.code_intelligence.jazzer.mutation.annotation.NotNull;
-import io.fencelog.protocol.EntrySlice;
 import io.fencelog.protocol.LittleEndian;
 import io.fencelog.storage.TestEntries;
 import io.fencelog.storage.disk.Disk;
@@ -42,8 +41,8 @@ class WalReaderFuzzTest {
     @SuppressWarnings("ByteBufferBackingArray") // The buffer wraps a whole array.
     static Stream<byte[]> listValidPayloads() {
         return Stream.of(WalRecord.Type.values()).map(type -> {
-            WalRecord record = new WalRecord(
-                    type, 0, EntrySlice.of(TestEntries.createApplied(1, 1, 8).entry()));
+            WalRecord record =
+                    new WalRecord(type, 0, TestEntries.createApplied(1, 1, 8).entry());
             ByteBuffer payload = LittleEndian.wrap(new byte[record.getEncodedBytes()]);
             record.encodeHeader(payload);
             return payload.put(record.data()).array();

@@ -4,7 +4,6 @@ import static io.fencelog.protocol.codec.MessageOutput.toFlag;
 import static io.fencelog.protocol.codec.MessageOutput.toOrdinal;
 
 import io.fencelog.api.Limits;
-import io.fencelog.protocol.EntrySlice;
 import io.fencelog.protocol.LittleEndian;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.PeerMessage;
@@ -86,7 +85,7 @@ final class BundleCodec {
                     .putInt(append.previousChecksum());
             buffer.putLong(append.commitIndex()).putLong(append.readRound()).put(toFlag(append.replyRequired()));
             buffer.putInt(append.entries().size());
-            for (EntrySlice entry : append.entries()) {
+            for (LogEntry entry : append.entries()) {
                 reserveBytes(ENTRY_HEADER_BYTES + entry.length());
                 buffer.putLong(entry.term()).put(toOrdinal(entry.kind())).putInt(entry.length());
                 buffer.put(entry.array(), entry.offset(), entry.length());
@@ -236,16 +235,16 @@ final class BundleCodec {
                 decodeEntries(bytes, previousIndex));
     }
 
-    private static List<EntrySlice> decodeEntries(ByteBuffer bytes, long previousIndex) {
+    private static List<LogEntry> decodeEntries(ByteBuffer bytes, long previousIndex) {
         int entryCount = bytes.getInt();
         Limits.checkRange("entryCount", entryCount, 0, bytes.remaining() / ENTRY_HEADER_BYTES);
-        List<EntrySlice> entries = new ArrayList<>(entryCount);
+        List<LogEntry> entries = new ArrayList<>(entryCount);
         for (int i = 1; i <= entryCount; i++) {
             long term = bytes.getLong();
             LogEntry.Kind kind = ENTRY_KINDS[bytes.get()];
             int length = bytes.getInt();
             Limits.checkRange("entry length", length, 0, bytes.remaining());
-            entries.add(new EntrySlice(
+            entries.add(new LogEntry(
                     previousIndex + i, term, kind, bytes.array(), bytes.arrayOffset() + bytes.position(), length));
             bytes.position(bytes.position() + length);
         }

@@ -215,7 +215,7 @@ final class RaftCodec {
                     .index(entry.index())
                     .term(entry.term())
                     .kind(toOrdinal(entry.kind()))
-                    .putData(entry.data(), 0, entry.data().length);
+                    .putData(entry.array(), entry.offset(), entry.length());
         }
     }
 

@@ -137,7 +137,7 @@ final class ReplyCodec {
                     .kind(toOrdinal(entry.kind()))
                     .firstOffset(applied.firstOffset())
                     .recordCount(applied.recordCount())
-                    .putData(entry.data(), 0, entry.data().length)
+                    .putData(entry.array(), entry.offset(), entry.length())
                     .putResults(applied.results(), 0, applied.results().length);
         }
     }

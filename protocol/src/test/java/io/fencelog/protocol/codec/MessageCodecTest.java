@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
-import io.fencelog.protocol.EntrySlice;
+import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.ShardLeader;
@@ -111,7 +111,7 @@ class MessageCodecTest {
                                 && first.term() == second.term()
                                 && first.kind() == second.kind()
                                 && first.hasSameData(second),
-                        EntrySlice.class)
+                        LogEntry.class)
                 .isEqualTo(expected);
         // The recursive comparison ignores types, so it would accept Open for Close.
         assertThat(describeWithoutArrays(actual)).isEqualTo(describeWithoutArrays(expected));

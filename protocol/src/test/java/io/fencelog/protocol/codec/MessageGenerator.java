@@ -3,7 +3,6 @@ package io.fencelog.protocol.codec;
 import io.fencelog.protocol.Chunk;
 import io.fencelog.protocol.ChunkRequest;
 import io.fencelog.protocol.Command;
-import io.fencelog.protocol.EntrySlice;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.RaftMessage;
@@ -104,12 +103,11 @@ final class MessageGenerator {
         return bytes;
     }
 
-    private List<EntrySlice> generateEntriesAfter(long previousIndex) {
-        List<EntrySlice> entries = new ArrayList<>();
+    private List<LogEntry> generateEntriesAfter(long previousIndex) {
+        List<LogEntry> entries = new ArrayList<>();
         for (int remaining = random.nextInt(4); remaining > 0; remaining--) {
             LogEntry.Kind kind = chooseElement(List.of(LogEntry.Kind.values()));
-            entries.add(EntrySlice.of(
-                    new LogEntry(previousIndex + entries.size() + 1, random.nextLong(), kind, generateBytes())));
+            entries.add(new LogEntry(previousIndex + entries.size() + 1, random.nextLong(), kind, generateBytes()));
         }
         return entries;
     }
@@ -125,8 +123,12 @@ final class MessageGenerator {
             ChunkRequest next = (ChunkRequest) generateValue(ChunkRequest.class);
             return Chunk.of(random.nextLong(), random.nextLong(), random.nextBoolean() ? next : null, generateBytes());
         }
-        if (type == EntrySlice.class) {
-            return EntrySlice.of((LogEntry) generateRecord(LogEntry.class));
+        if (type == LogEntry.class) {
+            return new LogEntry(
+                    random.nextLong(),
+                    random.nextLong(),
+                    chooseElement(List.of(LogEntry.Kind.values())),
+                    generateBytes());
         }
         RecordComponent[] components = type.getRecordComponents();
         Class<?>[] parameterTypes =

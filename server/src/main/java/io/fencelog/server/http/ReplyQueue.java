@@ -41,7 +41,7 @@ final class ReplyQueue {
     private static long countBytes(Reply reply) {
         if (reply instanceof Reply.Entries page) {
             return page.entries().stream()
-                    .mapToLong(applied -> (long) applied.entry().data().length + applied.results().length)
+                    .mapToLong(applied -> (long) applied.entry().length() + applied.results().length)
                     .sum();
         }
         return reply instanceof Reply.Value value ? value.bytes().length : 0;
