@@ -1,5 +1,6 @@
 package io.fencelog.replica.confirm;
 
+import io.fencelog.protocol.NodeInfo;
 import io.fencelog.raft.Leader;
 import io.fencelog.raft.Peers;
 import io.fencelog.replica.core.ReplicaContext;
@@ -12,6 +13,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,11 +106,19 @@ final class VoterSelector {
         return majorityRoundTripMillis;
     }
 
-    /** Returns the selected followers on whose answers the leader relies. They are too few if several are suspect. */
-    List<Integer> listRequiredFollowers() {
+    /**
+     * Returns the followers on whose answers the leader relies. If those are too few, late ones complete them, since a commit needs those anyway.
+     * The result is too short if a majority is unreachable.
+     */
+    List<Integer> listDelegates() {
         List<Integer> nodeIds = new ArrayList<>(followers.size());
         for (Follower follower : followers) {
             if (follower.isRequired) {
+                nodeIds.add(follower.nodeId);
+            }
+        }
+        for (Follower follower : followers) {
+            if (nodeIds.size() < countRequiredFollowers() && !follower.isRequired && isReachable(follower.nodeId)) {
                 nodeIds.add(follower.nodeId);
             }
         }
@@ -226,8 +237,38 @@ final class VoterSelector {
                     .sorted(Comparator.<Follower, Boolean>comparing(follower -> !follower.isNear)
                             .thenComparingLong(follower -> Integer.toUnsignedLong(follower.nodeId - ownId)))
                     .toList();
+            if (areFollowersDistant()) {
+                followers = putDelegateZoneFirst(followers);
+            }
             sortedDelays = new long[followers.size()];
         }
+    }
+
+    /** Distant delegates wait for each other, so they come from the first zone whose live followers complete the near ones to a majority. */
+    private List<Follower> putDelegateZoneFirst(List<Follower> ordered) {
+        List<Follower> live = ordered.stream()
+                .filter(follower -> context.raft().peers().isAlive(follower.nodeId))
+                .toList();
+        for (Follower candidate : live) {
+            String zone = getZone(candidate);
+            Predicate<Follower> isPreferred =
+                    follower -> follower.isNear || getZone(follower).equals(zone);
+            if (live.stream().filter(isPreferred).count() >= countRequiredFollowers()) {
+                return Stream.concat(
+                                ordered.stream().filter(isPreferred),
+                                ordered.stream().filter(isPreferred.negate()))
+                        .toList();
+            }
+        }
+        return ordered;
+    }
+
+    private String getZone(Follower follower) {
+        return context.host()
+                .getMetadata()
+                .findNode(follower.nodeId)
+                .map(NodeInfo::zone)
+                .orElse("");
     }
 
     private @Nullable Follower findFollower(int nodeId) {
