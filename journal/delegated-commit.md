@@ -37,7 +37,7 @@ A follower commits index `i` only if the entry has the current term, and if the 
 Nothing that a client sees may come from beyond the leader's commit index, or a later read there would go back in time. Results and pages come from the leader's own state. That leaves queries.
 
 - The leader returns an answer that outvotes its own only from a state that it has committed.
-- A check names the commit index, which the named followers may have passed. If a vote differs, the check is repeated with the leader's last index, which none has passed. So a balance that changes within a round trip takes about three to read.
+- A check names the highest delegated index, which no follower has passed, and the leader runs its queries again there. At first it named the commit index, and [a changing balance took several round trips](bugs/hot-balance-reads-fill-their-window.md).
 
 The simulator's check of linearizable reads took an entry as visible once any replica had applied it, and failed chaos seed 4 for that reason. It now does so once a leader has committed it, which was the same or earlier before.
 
@@ -56,4 +56,9 @@ On real processes, a switch chose the variant at random for each second of one r
 So it saves most of a round trip across regions, and nothing on one machine. Presumably waiting for three particular disks, and the further packets, cost as much there as the hop.
 A leader therefore delegates only while the heartbeats' round trip to a majority is 3 ms or more. A badly overloaded machine can reach that too. The threshold itself was not tuned.
 
-A leader that is alone in its region still needs one and a half round trips if its two named followers are in different regions, since it does not know their distance from each other.
+## The choice of delegates
+
+[On nine machines](regions-first-run.md), confirmation still added 14 to 41 ms. Two rules were wrong, and `DelegateSelectionScenarioTest` shows each by itself.
+
+- A leader that was alone in its region named followers in two other regions, which wait half a round trip for each other. It now takes its distant delegates from one zone.
+- A leader passed over a follower that took over 91 ms, and then did not delegate at all if too few others were left. So an overloaded bare majority needed two round trips just when they were longest. Late followers now complete the delegates.

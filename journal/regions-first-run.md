@@ -41,4 +41,4 @@ The region of the last row was killed 40 s before its run, so the outage itself 
 - Two regions carry that rate too, but with queues: the busiest loop computed or sent for 87% of the time, and waited for a processor for 10%. Less work per transfer comes first.
 - The confirmation adds 14 to 41 ms after the commit. With the client's network time, that is more than the commit itself, so leaders in the callers' region come next.
 - **Ten balance reads timed out after 10 s in the last run**. The first error of two generators named shard 39 and an expiry in `ReadQueue`, which pauses a shard's queries after one that took 2 ms on the wall clock,
-  and while the window for query votes is full. A loop that waits for a processor may make a small query look slow. Neither cause is confirmed.
+  and while the window for query votes is full. A loop that waits for a processor may make a small query look slow. Neither cause was confirmed then; [it was the window](bugs/hot-balance-reads-fill-their-window.md).

@@ -165,6 +165,19 @@ class DelegatedCommitScenarioTest extends Scenario {
     }
 
     @Test
+    void wrongAnswerAtTheDelegatedIndexIsOutvoted() {
+        depositIntoQueriedAccount(1);
+        events.runFor(5);
+        assertThat(getLog(1).getDurableIndex()).isGreaterThan(getLog(1).getCommitIndex());
+        DivergentMachine.observeQueryResults(getReplica(1), result -> result[0]++);
+
+        Reply reply = awaitReply(sendQuery());
+
+        DivergentMachine.observeQueryResults(getReplica(1), result -> {});
+        assertThat(((Reply.Value) reply).bytes()).isEqualTo(((Reply.Value) awaitReply(sendQuery())).bytes());
+    }
+
+    @Test
     void membershipChangesUnderLoadAndOverlapsNoDelegatedCommit() {
         long[] delegatedIndex = {0};
         ActiveFault observer = network.observePackets((packet, delivery) -> {

@@ -1,0 +1,70 @@
+package io.fencelog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencelog.protocol.RaftMessage;
+import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.Request;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nodes 1 and 4, nodes 2 and 5, and node 3 are three zones. A reply takes one round trip wherever the leader is. */
+class DelegateSelectionScenarioTest extends Scenario {
+    private static final int ROUND_TRIP_MILLIS = 20;
+    private static final int QUEUE_MILLIS = 100;
+
+    private long sequence;
+
+    @BeforeEach
+    void separateZones() {
+        startCluster(Profile.createFixed(1).withZones(3));
+        network.raiseDelayGradually(
+                packet -> packet.isBetweenNodes() && packet.senderId() % 3 != packet.receiverId() % 3,
+                ROUND_TRIP_MILLIS / 2,
+                200);
+        events.runFor(1000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5})
+    void everyLeaderRepliesAfterOneRoundTrip(int leaderId) {
+        moveLeader(leaderId);
+
+        assertThat(measureAppends(leaderId)).allMatch(millis -> millis < ROUND_TRIP_MILLIS * 3 / 2);
+    }
+
+    @Test
+    void bareMajorityDelegatesToALateFollower() {
+        moveLeader(1);
+        crashNodes(List.of(3, 5));
+        network.raiseDelayGradually(
+                packet -> packet.message() instanceof RaftMessage.Row && packet.senderId() == 2, QUEUE_MILLIS, 500);
+        events.runFor(1000);
+
+        assertThat(measureAppends(1)).allMatch(millis -> millis < QUEUE_MILLIS + 2 * ROUND_TRIP_MILLIS);
+    }
+
+    private void moveLeader(int leaderId) {
+        callWithRetries(new Request.TransferLeader(leaderId), SHARD);
+        simulation.waitUntil("leader-serves", () -> getReplica(leaderId).isServing());
+        // The first calls let the leader order its followers and measure their delays.
+        measureAppends(leaderId);
+        events.runFor(500);
+    }
+
+    private List<Long> measureAppends(int leaderId) {
+        return LongStream.range(0, 10)
+                .mapToObj(unused -> measureAppend(leaderId))
+                .toList();
+    }
+
+    private long measureAppend(int leaderId) {
+        long startMillis = events.getNowMillis();
+        assertThat(awaitReply(sendAppend(leaderId, ++sequence))).isInstanceOf(Reply.Applied.class);
+        return events.getNowMillis() - startMillis;
+    }
+}
