@@ -22,6 +22,9 @@ public final class SnapshotScheduler {
     /** A node with fewer loader threads replays more slowly, so these limits and the spacing shrink in proportion. */
     private static final int FULL_LIMIT_THREAD_COUNT = 6;
 
+    /** The limits grow back between this size of a node's snapshots and twice as much, where writing them costs most. */
+    private static final double LARGE_SNAPSHOT_BYTES = 128 << 20;
+
     /** Lengthens the spacing after a large snapshot, so that snapshots take no more of the disk with fewer shards. */
     private static final long MAX_BYTES_PER_MILLI = 16 << 10;
 
@@ -29,7 +32,8 @@ public final class SnapshotScheduler {
     private final ReplicaSet replicas;
     private final LoopClock clock;
     private final RandomGenerator random;
-    private final double limitShare;
+    private final int loaderThreadCount;
+    private double limitShare;
     private long nextMillis;
 
     /** The latest attempt, if it began above the replay limit. Once it has succeeded, the next one needs no spacing. */
@@ -46,7 +50,7 @@ public final class SnapshotScheduler {
         replicas = context.replicas();
         clock = context.clock();
         random = context.random();
-        limitShare = computeLimitShare(loaderThreadCount);
+        this.loaderThreadCount = loaderThreadCount;
     }
 
     public void tick() {
@@ -55,6 +59,12 @@ public final class SnapshotScheduler {
         }
         List<Replica> allReplicas = replicas.getAll();
         if (allReplicas.stream().noneMatch(replica -> replica.getSnapshots().isSaving())) {
+            limitShare = computeLimitShare(
+                    loaderThreadCount,
+                    allReplicas.stream()
+                            .mapToLong(replica ->
+                                    replica.getSnapshots().getLatest().fileBytes())
+                            .sum());
             nextMillis = clock.getNowMillis() + random.nextLong((long) (limitShare * MAX_SPACING_MILLIS));
             overdueAttempt = null;
             long intervalBytes = computeIntervalBytes(allReplicas);
@@ -90,8 +100,12 @@ public final class SnapshotScheduler {
         return replayedBytes > computeMaxReplayedBytes(intervalBytes, snapshotBytes, limitShare) ? 0 : intervalBytes;
     }
 
-    static double computeLimitShare(int loaderThreadCount) {
-        return Math.min(1, (double) loaderThreadCount / FULL_LIMIT_THREAD_COUNT);
+    static double computeLimitShare(int loaderThreadCount, long snapshotBytes) {
+        return Math.min(
+                1,
+                Math.max(
+                        (double) loaderThreadCount / FULL_LIMIT_THREAD_COUNT,
+                        snapshotBytes / LARGE_SNAPSHOT_BYTES - 1));
     }
 
     static long computeMaxReplayedBytes(long intervalBytes, long snapshotBytes, double limitShare) {

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 
 /**
  * Limits the free space of a disk by a quota that the file system does not report. A write that fails despite free space
@@ -16,14 +17,16 @@ public final class QuotaDisk implements Disk {
 
     private final Disk disk;
     private final long marginBytes;
+    private final LongConsumer writeListener;
 
     /** An estimate, which is negative once the quota was raised. */
     private final AtomicLong remainingBytes = new AtomicLong(NO_QUOTA);
 
-    /** A quota is forgotten once the files exceed it by {@code marginBytes}. */
-    public QuotaDisk(Disk disk, long marginBytes) {
+    /** A quota is forgotten once the files exceed it by {@code marginBytes}. {@code writeListener} gets the length of each write. */
+    public QuotaDisk(Disk disk, long marginBytes, LongConsumer writeListener) {
         this.disk = disk;
         this.marginBytes = marginBytes;
+        this.writeListener = writeListener;
     }
 
     public boolean hasQuota() {
@@ -121,6 +124,7 @@ public final class QuotaDisk implements Disk {
                 throw e;
             }
             addUsedBytes(addedBytes);
+            writeListener.accept(length);
         }
 
         @Override

@@ -1,7 +1,6 @@
 package io.fencelog.storage.file;
 
 import io.fencelog.protocol.TimeSource;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** Measures how much of the disk the write-ahead log needs. Thread-safe, with one thread for each method that updates it. */
 public final class CommitLoad {
@@ -11,7 +10,7 @@ public final class CommitLoad {
     /** The rate at which commits have their full weight, in units of {@code ioBytes}. */
     private static final int BUSY_WRITES_PER_SECOND = 4;
 
-    /** The time over which the rate is averaged, and in which the effect of slow fsyncs ends. */
+    /** The time in which the effect of slow fsyncs ends. */
     private static final double RECOVERY_NANOS = 1e9;
 
     private static final double MIN_HEADROOM = 0.1;
@@ -29,12 +28,10 @@ public final class CommitLoad {
     /** The usual time follows a faster fsync at once, and slower ones over this many frames. */
     private static final int AVERAGED_FRAMES = 256;
 
+    final ByteRate rate;
     private final TimeSource time;
     private final double busyBytesPerSecond;
-    private final AtomicLong unsampledBytes = new AtomicLong();
     private volatile Reduction reduction;
-    private volatile double bytesPerSecond;
-    private long sampleNanos;
     private double usualNanos;
 
     private record Reduction(double headroom, long nanos) {}
@@ -42,12 +39,12 @@ public final class CommitLoad {
     CommitLoad(TimeSource time, int ioBytes) {
         this.time = time;
         busyBytesPerSecond = (double) BUSY_WRITES_PER_SECOND * ioBytes;
-        sampleNanos = time.getMonotonicNanos();
-        reduction = new Reduction(1, sampleNanos);
+        rate = new ByteRate(time);
+        reduction = new Reduction(1, time.getMonotonicNanos());
     }
 
     public void onFrameSynced(long durationNanos, int frameBytes) {
-        unsampledBytes.addAndGet(frameBytes);
+        rate.addBytes(frameBytes);
         long latencyNanos = Math.max(0, durationNanos - (long) TRANSFER_NANOS_PER_BYTE * frameBytes);
         if (latencyNanos > TOLERANCE_NANOS + SLOW_TO_USUAL_RATIO * usualNanos) {
             long nowNanos = time.getMonotonicNanos();
@@ -58,19 +55,8 @@ public final class CommitLoad {
         usualNanos = Math.min((double) latencyNanos, usualNanos + (latencyNanos - usualNanos) / AVERAGED_FRAMES);
     }
 
-    void sampleRate() {
-        long nowNanos = time.getMonotonicNanos();
-        double decayedRate = bytesPerSecond * Math.exp((sampleNanos - nowNanos) / RECOVERY_NANOS);
-        bytesPerSecond = decayedRate + unsampledBytes.getAndSet(0) * 1e9 / RECOVERY_NANOS;
-        sampleNanos = nowNanos;
-    }
-
-    double getBytesPerSecond() {
-        return bytesPerSecond;
-    }
-
     double getWeight() {
-        return BUSY_WEIGHT * (Math.min(1, bytesPerSecond / busyBytesPerSecond) + 1 / getHeadroom() - 1);
+        return BUSY_WEIGHT * (Math.min(1, rate.getBytesPerSecond() / busyBytesPerSecond) + 1 / getHeadroom() - 1);
     }
 
     /** Returns 1 unless fsyncs were slow recently. */

@@ -17,8 +17,8 @@ public final class DiskScheduler {
     /** The assumed speed of the disk, in units of {@code ioBytes}. On a slower one, slow fsyncs raise the commits' weight. */
     private static final int WRITES_PER_SECOND = 4096;
 
-    /** Work that follows the log, such as deletion or a backup, would never end below this multiple of its rate. */
-    private static final int MIN_RATE_TO_LOG_RATIO = 2;
+    /** A backup follows the log, and deletion follows all writes. Neither would end below this multiple of that rate. */
+    private static final int MIN_RATE_TO_FOLLOWED_RATIO = 2;
 
     /** A kind may make up for this much unused time, because a tick may be as late. */
     private static final long BURST_NANOS = 10_000_000;
@@ -26,6 +26,7 @@ public final class DiskScheduler {
     private static final DiskWork[] KINDS = DiskWork.values();
 
     public final CommitLoad commits;
+    private final ByteRate writeRate;
     private final TimeSource time;
     private final double diskBytesPerSecond;
     private final Map<DiskWork, WorkQueue> queues = new EnumMap<>(DiskWork.class);
@@ -53,6 +54,7 @@ public final class DiskScheduler {
     public DiskScheduler(TimeSource time, int ioBytes) {
         this.time = time;
         commits = new CommitLoad(time, ioBytes);
+        writeRate = new ByteRate(time);
         diskBytesPerSecond = (double) WRITES_PER_SECOND * ioBytes;
         for (DiskWork kind : KINDS) {
             queues.put(kind, new WorkQueue());
@@ -76,8 +78,14 @@ public final class DiskScheduler {
         return transferBytesPerSecond;
     }
 
+    /** Counts a write to any file. Thread-safe. */
+    public void onBytesWritten(long bytes) {
+        writeRate.addBytes(bytes);
+    }
+
     public void tick() {
-        commits.sampleRate();
+        commits.rate.takeSample();
+        writeRate.takeSample();
         for (DiskWork kind : KINDS) {
             if (getQueue(kind).bytesPerSecond > 0 && !isDue(kind)) {
                 chargeBytes(kind, 0);
@@ -129,8 +137,9 @@ public final class DiskScheduler {
     }
 
     private double computeBytesPerSecond(DiskWork kind) {
-        double bytesPerSecond =
-                Math.max(computeShare(kind) * diskBytesPerSecond, MIN_RATE_TO_LOG_RATIO * commits.getBytesPerSecond());
+        ByteRate followedRate = kind == DiskWork.DELETION ? writeRate : commits.rate;
+        double bytesPerSecond = Math.max(
+                computeShare(kind) * diskBytesPerSecond, MIN_RATE_TO_FOLLOWED_RATIO * followedRate.getBytesPerSecond());
         double limitShare = kind.isFetch() ? (double) kind.weight / sumActiveWeights(kind, true) : 1;
         return kind.isTransfer ? Math.min(bytesPerSecond, limitShare * transferBytesPerSecond) : bytesPerSecond;
     }

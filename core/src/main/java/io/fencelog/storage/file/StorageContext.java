@@ -43,7 +43,8 @@ public final class StorageContext {
             TimeSource time,
             FileHeader header,
             int generation) {
-        disk = new QuotaDisk(volume, options.walRetainedBytes());
+        scheduler = new DiskScheduler(time, options.ioBytes());
+        disk = new QuotaDisk(volume, options.walRetainedBytes(), scheduler::onBytesWritten);
         this.options = options;
         this.time = time;
         this.header = header;
@@ -54,7 +55,6 @@ public final class StorageContext {
         keyReaders = executors.keyReaders().stream()
                 .map(executor -> new TaskRunner(executor, executors.eventLoop()))
                 .toList();
-        scheduler = new DiskScheduler(time, options.ioBytes());
         deleter = new FileDeleter(disk, reader, segmentWriter, scheduler, options.ioBytes());
         snapshotBuffer = disk.allocateBuffer(options.ioBytes());
         uncachedFiles = new UncachedFiles(disk, options.ioBytes());

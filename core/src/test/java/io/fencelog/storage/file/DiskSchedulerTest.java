@@ -16,6 +16,7 @@ class DiskSchedulerTest {
     private final ManualTime time = new ManualTime();
     private final DiskScheduler scheduler = new DiskScheduler(time, IO_BYTES);
     private int logBytesPerMilli = 5000;
+    private int snapshotBytesPerMilli;
     private int slowSyncMillis;
 
     /** Starts below zero, as {@link System#nanoTime} may. */
@@ -46,6 +47,17 @@ class DiskSchedulerTest {
         assertThat(measureMebibytesPerSecond(DiskWork.BACKUP).get(0)).isBetween(25.0, 35.0);
         logBytesPerMilli = 100 << 10;
         assertThat(measureMebibytesPerSecond(DiskWork.BACKUP).get(0)).isBetween(180.0, 210.0);
+    }
+
+    @Test
+    void deletionOutrunsAllWritesBesideSlowFsyncsAndAFetch() {
+        slowSyncMillis = 40;
+        logBytesPerMilli = 18 << 10;
+        snapshotBytesPerMilli = 66 << 10;
+
+        assertThat(measureMebibytesPerSecond(DiskWork.DELETION, DiskWork.STATE_FETCH)
+                        .get(0))
+                .isCloseTo(2 * (18 + 66) * 1000 / 1024.0, withinPercentage(5));
     }
 
     @Test
@@ -155,6 +167,7 @@ class DiskSchedulerTest {
             time.nowMillis++;
             scheduler.commits.onFrameSynced(
                     400_000 + (millis % 25 == 0 ? slowSyncMillis * 1_000_000L : 0), logBytesPerMilli);
+            scheduler.onBytesWritten(logBytesPerMilli + snapshotBytesPerMilli);
             scheduler.tick();
             for (int index = 0; index < kinds.length; index++) {
                 while (scheduler.tryAcquire(kinds[index], IO_BYTES)) {
