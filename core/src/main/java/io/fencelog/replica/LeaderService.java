@@ -44,6 +44,7 @@ import org.jspecify.annotations.Nullable;
 final class LeaderService {
     final Leader leader;
     final ProposalQueue proposals;
+    final EntryPacer pacer;
     final ReadQueue reads;
     final DeliveryWaits deliveryWaits;
     final DataLossService dataLoss;
@@ -76,6 +77,7 @@ final class LeaderService {
         validator = new RequestValidator(
                 replica.getShard(), context.host().getMetadata().shardCount());
         proposals = new ProposalQueue(context, leader, log, state);
+        pacer = new EntryPacer(context.time(), log);
         reads = new ReadQueue(context, applied, leader, log, confirmation.hasQueryVotes());
         CheckpointRequests checkpoints = new CheckpointRequests(applied.state, proposals, reads);
         SessionOpener opener = new SessionOpener(replica.getShard(), context.host(), proposals, replica::requestFlush);

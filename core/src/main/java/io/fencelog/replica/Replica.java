@@ -203,10 +203,17 @@ public final class Replica extends ReplicaCore {
         if (haltReason != null) {
             return;
         }
+        long previousIndex = log.getLastIndex();
         if (service != null) {
-            service.proposals.proposeQueued();
+            service.pacer.beginFlush();
+            if (!service.pacer.isHolding()) {
+                service.proposals.proposeQueued();
+            }
         }
         writesPending = raft.flush(durableWriteId);
+        if (service != null) {
+            service.pacer.timeCommit(previousIndex);
+        }
         hasInputSinceReplication = false;
     }
 
@@ -277,9 +284,11 @@ public final class Replica extends ReplicaCore {
             confirmation.reportQueryAnswers();
         }
         boolean due = haltReason == null && tryStartService();
+        boolean isPaced = service != null && service.pacer.isHolding();
         if (service != null) {
             due |= !confirmation.isSaturated()
-                    && service.reads.serveConfirmed(confirmation::isSaturated, confirmation::areQueriesSaturated);
+                    && service.reads.serveConfirmed(
+                            confirmation::isSaturated, () -> isPaced || confirmation.areQueriesSaturated());
             service.deliveryWaits.serveDelivered();
         }
         if (service != null && service.proposals.getWaitingCount() > 0) {
@@ -288,7 +297,7 @@ public final class Replica extends ReplicaCore {
         if (haltReason == null) {
             confirmation.flush();
         }
-        if (service != null) {
+        if (service != null && !isPaced) {
             // Replies can produce new requests for this shard, such as the append that waited for an Open.
             due |= service.proposals.isProposalDue();
         }
@@ -296,7 +305,7 @@ public final class Replica extends ReplicaCore {
             return NextFlush.NOW;
         }
         flushRequested = haltReason == null
-                && (writesPending || canApply || hasReadBacklog() || (isStateLent() && isAwaitedForResults()));
+                && (writesPending || isPaced || canApply || hasReadBacklog() || (isStateLent() && isAwaitedForResults()));
         return flushRequested ? NextFlush.NEXT_ITERATION : NextFlush.ON_REQUEST;
     }
 

@@ -1,0 +1,72 @@
+package io.fencelog.replica;
+
+import io.fencelog.protocol.TimeSource;
+import io.fencelog.raft.RaftLog;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Lets a busy leader start entries and checks of queries only a few times within the duration of a commit. Each costs every replica
+ * packets, an fsync and an apply, however few records it has. See journal/paced-entries.md.
+ *
+ * <p>Intervals are powers of two and start at their multiples, so the shards of a node share their packets and fsyncs.
+ */
+final class EntryPacer {
+    /** With this many, acknowledgements soon wake the event loop, so what waits needs no timer. */
+    private static final int MIN_UNCOMMITTED_ENTRIES = 4;
+
+    /** A command waits for at most this fraction of a commit. */
+    private static final int INTERVALS_PER_COMMIT = 8;
+
+    /** Keeps a stall from delaying the commands after it. */
+    private static final long MAX_COMMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** The inverse weight of a sample in {@link #commitNanos}. */
+    private static final int SMOOTHING_DIVISOR = 4;
+
+    private final TimeSource time;
+    private final RaftLog log;
+
+    private long commitNanos;
+    private long nextStartNanos;
+    private boolean isHolding;
+
+    /** The entry whose commit is being timed, or 0. */
+    private long timedIndex;
+
+    private long timedSinceNanos;
+
+    EntryPacer(TimeSource time, RaftLog log) {
+        this.time = time;
+        this.log = log;
+    }
+
+    /** Begins a flush, and decides {@link #isHolding} for it. */
+    void beginFlush() {
+        isHolding = false;
+        if (log.getLastIndex() - log.getCommitIndex() >= MIN_UNCOMMITTED_ENTRIES) {
+            long nowNanos = time.getMonotonicNanos();
+            long intervalNanos = Long.highestOneBit(commitNanos / INTERVALS_PER_COMMIT + 1);
+            isHolding = nowNanos < nextStartNanos;
+            if (!isHolding) {
+                nextStartNanos = (nowNanos / intervalNanos + 1) * intervalNanos;
+            }
+        }
+    }
+
+    boolean isHolding() {
+        return isHolding;
+    }
+
+    /** Follows the proposals and the commit of a flush. The last index was {@code previousIndex} before them. */
+    void timeCommit(long previousIndex) {
+        if (timedIndex != 0 && timedIndex <= log.getCommitIndex()) {
+            long sampleNanos = Math.min(MAX_COMMIT_NANOS, time.getMonotonicNanos() - timedSinceNanos);
+            commitNanos += (sampleNanos - commitNanos) / SMOOTHING_DIVISOR;
+            timedIndex = 0;
+        }
+        if (timedIndex == 0 && log.getLastIndex() > previousIndex) {
+            timedIndex = log.getLastIndex();
+            timedSinceNanos = time.getMonotonicNanos();
+        }
+    }
+}
