@@ -7,24 +7,24 @@ Applying before the commit would save one too, but an entry that is then truncat
 
 ## Design
 
-When the leader has fsynced an entry for which a client waits, it sends a `CommitRequest` to the followers that [confirm for it](cheap-confirmation.md). The request names its own durable index
-and those followers, who are a majority with it. Each of them sends a `StoredNotice` to the others once it has fsynced that far. A follower that has the request, its own fsync and every notice
-commits, applies, and reports its hash. With three replicas there is one such follower, and no notice.
+When the leader has fsynced an entry for which a client waits, it sends a `CommitRequest` to every live voter that has kept up. The request names its own durable index, those followers,
+and how many of them are a majority with it. Each of them sends a `StoredNotice` to the others after each fsync. A follower that has the request, its own fsync and enough notices
+commits, applies, and reports its hash. With three replicas, its own fsync suffices.
 
-The leader still counts acknowledgements, and answers only after its own commit. If it commits without one of the named followers, it sends the usual `ResultQuery`.
-A lost request or notice costs the selector's timeout. Followers in the leader's region are named first, so with two replicas there, any third one completes the majority within one round trip.
+The leader still counts acknowledgements, and answers only after its own commit, with the first reports that complete a majority. A lost request or notice costs the [selector's](cheap-confirmation.md) timeout,
+or until the next entry carries the commit index.
 
 | Option | Rows per entry, with five replicas | |
 | --- | --- | --- |
 | The leader's commit and its query | 12 | Four hops |
-| Every replica announces each fsync to all | 26 | Three hops, with the fastest majority. Each follower needs the membership. Not built |
-| **The leader names one majority** | 14, or 16 if others acknowledge first | Three hops, but it waits for those three disks. A follower needs no membership |
+| The leader names one majority | 14 | Three hops, but it waits for those three disks and loops. This was the first design |
+| **The leader names all voters and a count** | 28 | Three hops, with the fastest majority. A follower needs no membership. [Paced entries](paced-entries.md) pay for the rows |
 
 ## Why it is safe
 
-A follower commits index `i` only if the entry has the current term, and if the leader and each named follower have reported an fsync of the leader's log through `i`. Those are the facts on which the leader commits. Only who counts them has changed.
+A follower commits index `i` only if the entry has the current term, and if the leader and the required number of named followers, itself included, have reported an fsync of the leader's log through `i`. Those are the facts on which the leader commits. Only who counts them has changed.
 
-- **Who counts.** A follower sends notices and counts itself only through its `verifiedIndex`, once it has recovered, and without a conflict: exactly when the leader would count its acknowledgement. The leader names only voters.
+- **Who counts.** A follower sends notices and counts itself only through its `verifiedIndex`, once it has recovered, and without a conflict: exactly when the leader would count its acknowledgement. The leader names only voters, each once, and derives the count from their majority.
 - **Membership.** A delegated commit never overlaps a membership change. The leader delegates nothing while a membership is uncommitted. Before it appends one, it stops delegating, and waits until it has itself committed what it delegated.
   The first version allowed the overlap, on the argument that every node with the later membership holds `i` too. Default seeds 1049 and 2126 then had a follower commit without a majority of its own latest membership, which the simulator forbids.
 - **Old disks.** Recovery already allows that an acknowledgement of an earlier boot is counted at any later time, since it may be delayed in the network. A Rejoin gives the replica the log through a later entry of a leader that holds `i`, or shows that a majority
@@ -54,11 +54,37 @@ On real processes, a switch chose the variant at random for each second of one r
 | `production` with TLS there | 7.7, 8.6, 5.1 | 7.7, 7.7, 5.8 |
 
 So it saves most of a round trip across regions, and nothing on one machine. Presumably waiting for three particular disks, and the further packets, cost as much there as the hop.
-A leader therefore delegates only while the heartbeats' round trip to a majority is 3 ms or more. A badly overloaded machine can reach that too. The threshold itself was not tuned.
+A leader therefore delegates only while the heartbeats' shortest recent round trip to a majority is 3 ms or more. It used the latest one at first, which overloaded loops reach too. The threshold itself was not tuned.
 
-## The choice of delegates
+## From one named majority to all voters
 
-[On nine machines](regions-first-run.md), confirmation still added 14 to 41 ms. Two rules were wrong, and `DelegateSelectionScenarioTest` shows each by itself.
+[On nine machines](national-run.md), confirmation still added 14 to 41 ms after the commit. The first design had four faults.
 
-- A leader that was alone in its region named followers in two other regions, which wait half a round trip for each other. It now takes its distant delegates from one zone.
-- A leader passed over a follower that took over 91 ms, and then did not delegate at all if too few others were left. So an overloaded bare majority needed two round trips just when they were longest. Late followers now complete the delegates.
+1. A leader that was alone in its region named followers in two other regions, which wait half a round trip for each other.
+2. A leader passed over a follower that took over 91 ms, and did not delegate at all if too few were left. So an overloaded bare majority needed two round trips just when they were longest.
+3. A follower announced an fsync only after the request had arrived. It now does so at once, for 50 ms after any request.
+4. A commit takes the fastest followers, but a reply waited for two particular ones, whose loops lagged by up to 50 ms. The near one also hears of a distant fsync only when the leader does, so its report came a loop iteration later.
+
+The first three were repaired in that design, and alternated every 2 s within one run on 32 idle cores: 60,000 keyed transfers/s with TLS, through the fault proxy with regions 20 ms apart, and no apply threads.
+Cells are the mean confirmation in ms over 8 s. A commit took 24 ms. The switches are in [confirmation-variants.patch](../experiments/confirmation-variants.patch).
+
+| | 5 nodes | 15 nodes |
+| --- | --- | --- |
+| no delegation | 23.9 | |
+| the first design | 7.5 | 8.7 |
+| without faults 1 and 2 | 5.3 | 5.9 |
+| and without 3 | 4.9 | 5.1 |
+
+Naming all voters removes faults 1, 2 and 4 together, and needs no choice of followers. The simulator compared them at 1,000 appends/s with paced entries. Each follower's process was paused
+for up to 8 ms in every iteration, or for up to 30 ms about every 65 ms. Cells are the mean and the p99 of the whole wait, in simulated ms.
+
+| Leader | Pauses | One majority, repaired | One spare follower | **All voters** |
+| --- | --- | --- | --- | --- |
+| beside a follower | none | 23.5; 26 | 22.6; 24 | 23.2; 25 |
+| beside a follower | 8 ms | 29.1; 38 | 25.8; 31 | 26.1; 32 |
+| beside a follower | 30 ms | 30.2; 55 | 24.7; 43 | 24.4; 36 |
+| alone in its region | 8 ms | 28.7; 38 | 29.5; 38 | 26.1; 32 |
+| alone in its region | 30 ms | 28.7; 57 | 27.9; 47 | 24.2; 39 |
+| in a bare majority | 8 ms | 30.2; 40 | 29.6; 40 | 30.3; 41 |
+
+A bare majority has no choice. Its reply follows the commit by one hop within a region, and by the apply.

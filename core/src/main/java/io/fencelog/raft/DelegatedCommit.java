@@ -7,16 +7,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * Lets a follower learn of a commit from other followers, one hop before its leader could tell it. See journal/delegated-commit.md.
  *
- * <p>Invariant: it commits only an entry of the current term that the leader and every follower of one {@link RaftMessage.CommitRequest} have
+ * <p>Invariant: it commits only an entry of the current term that the leader and the required number of the followers of one {@link RaftMessage.CommitRequest} have
  * reported as fsynced, after they had recovered. The leader could have committed on the same reports.
  */
 final class DelegatedCommit {
+    /** For this long after a request, a follower announces its fsyncs without waiting for the next one. */
+    private static final long STANDING_MILLIS = 50;
+
     private final ShardContext context;
     private final Int2ObjectHashMap<RaftMessage.StoredNotice> noticesBySender = new Int2ObjectHashMap<>();
     private RaftMessage.@Nullable CommitRequest request;
 
     /** What the other followers of {@link #request} have been told. */
     private long announcedIndex;
+
+    private long requestMillis;
 
     DelegatedCommit(ShardContext context) {
         this.context = context;
@@ -27,6 +32,7 @@ final class DelegatedCommit {
             announcedIndex = 0;
         }
         request = received;
+        requestMillis = context.getNowMillis();
     }
 
     /** A notice may overtake its request. */
@@ -39,7 +45,8 @@ final class DelegatedCommit {
         if (request == null) {
             return;
         }
-        if (announcedIndex < Math.min(storedIndex, request.index())) {
+        boolean isStanding = context.getNowMillis() - requestMillis < STANDING_MILLIS;
+        if (announcedIndex < storedIndex && (isStanding || announcedIndex < request.index())) {
             announcedIndex = storedIndex;
             RaftMessage notice =
                     new RaftMessage.StoredNotice(context.shard(), request.term(), request.leaderBootId(), storedIndex);
@@ -51,17 +58,32 @@ final class DelegatedCommit {
         }
         RaftLog log = context.log();
         if (log.getCommitIndex() < request.index()) {
-            long index = Math.min(request.index(), storedIndex);
-            for (int nodeId : request.followerIds()) {
-                if (nodeId != context.getNodeId()) {
-                    index = Math.min(index, getStoredIndex(nodeId, request.leaderBootId()));
-                }
-            }
+            long index = Math.min(request.index(), findMajorityIndex(request, storedIndex));
             // An entry of an older term is never committed by counting replicas (Raft section 5.4.2).
             if (index > log.getCommitIndex() && log.getTerm(index) == request.term()) {
                 log.commitThrough(index);
             }
         }
+    }
+
+    /** Returns the highest index that this replica has fsynced, and enough other followers of {@code request} to reach its count. */
+    private long findMajorityIndex(RaftMessage.CommitRequest request, long storedIndex) {
+        long majorityIndex = 0;
+        for (int candidateId : request.followerIds()) {
+            long index = candidateId == context.getNodeId()
+                    ? storedIndex
+                    : Math.min(storedIndex, getStoredIndex(candidateId, request.leaderBootId()));
+            int holderCount = 0;
+            for (int nodeId : request.followerIds()) {
+                boolean isHolder =
+                        nodeId == context.getNodeId() || getStoredIndex(nodeId, request.leaderBootId()) >= index;
+                holderCount += isHolder ? 1 : 0;
+            }
+            if (holderCount >= request.requiredCount()) {
+                majorityIndex = Math.max(majorityIndex, index);
+            }
+        }
+        return majorityIndex;
     }
 
     /** A shard that has lost history can use one term twice, with different logs. */

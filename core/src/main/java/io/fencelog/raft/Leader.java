@@ -104,20 +104,30 @@ public final class Leader implements Role, Leadership {
     }
 
     /**
-     * Lets {@code followerIds} commit what this replica has fsynced, once all of them have too. Returns false, and sends nothing, unless they
-     * are voters that complete a majority, and no membership change is due or uncommitted.
+     * Lets the voters that keep up commit what this replica has fsynced, once a majority has. Returns their IDs. Returns none, and sends nothing,
+     * if they are too few, or if a membership change is due or uncommitted.
      */
-    public boolean tryDelegateCommit(List<Integer> followerIds) {
+    public List<Integer> delegateCommit() {
+        List<Integer> followerIds = new ArrayList<>(voters.length);
+        int requiredCount = log.getMembership().getMajority();
+        for (Progress voter : voters) {
+            if (voter == null) {
+                requiredCount--;
+            } else if (voter.getCountedIndex() >= Math.max(fenceIndex, caughtUpIndex.getIndex())
+                    && context.getPeers().isAlive(voter.nodeId)) {
+                followerIds.add(voter.nodeId);
+            }
+        }
         if (context.getNowMillis() < nextDelegationMillis
                 || log.getCommitIndex() < log.getMembershipIndex()
-                || getMajorityValue(1, follower -> followerIds.contains(follower.nodeId) ? 1 : 0) == 0) {
-            return false;
+                || followerIds.size() < requiredCount) {
+            return List.of();
         }
         delegatedIndex = log.getDurableIndex();
         RaftMessage request = new RaftMessage.CommitRequest(
-                context.shard(), context.getTerm(), context.bootId(), delegatedIndex, followerIds);
+                context.shard(), context.getTerm(), context.bootId(), delegatedIndex, requiredCount, followerIds);
         followerIds.forEach(nodeId -> context.send(nodeId, request));
-        return true;
+        return followerIds;
     }
 
     /** Returns the index through which followers may commit without this leader, or 0. */
@@ -125,10 +135,17 @@ public final class Leader implements Role, Leadership {
         return delegatedIndex;
     }
 
-    /** Returns whether {@code nodeId} has recovered, and has acknowledged the entry at {@code index}. */
-    public boolean hasAcknowledged(int nodeId, long index) {
-        Progress follower = findFollower(nodeId);
-        return follower != null && follower.getCountedIndex() >= index;
+    /** Returns whether every live majority has a voter whose recent round trips all took {@code roundTripMillis} or more. */
+    public boolean isMajorityFartherThan(long roundTripMillis) {
+        Peers peers = context.getPeers();
+        return getMajorityValue(1, follower -> peers.isAlive(follower.nodeId) ? 1 : 0) == 1
+                && getMajorityValue(
+                                1,
+                                follower -> peers.isAlive(follower.nodeId)
+                                                && peers.getMinRoundTripMillis(follower.nodeId) < roundTripMillis
+                                        ? 1
+                                        : 0)
+                        == 0;
     }
 
     /** See {@link ShardContext#getMajorityRoundTripMillis}. */

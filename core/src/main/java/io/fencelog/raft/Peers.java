@@ -25,6 +25,9 @@ public interface Peers {
     /** Returns the latest round trip of heartbeats with {@code nodeId}, or 0 before the first. */
     long getRoundTripMillis(int nodeId);
 
+    /** Returns the shortest recent round trip with {@code nodeId}, which is mostly distance. */
+    double getMinRoundTripMillis(int nodeId);
+
     /** Returns the highest disk position that {@code nodeId} ever reported. */
     long getObservedDiskPosition(int nodeId);
 

@@ -305,7 +305,11 @@ public final class Replica extends ReplicaCore {
             return NextFlush.NOW;
         }
         flushRequested = haltReason == null
-                && (writesPending || isPaced || canApply || hasReadBacklog() || (isStateLent() && isAwaitedForResults()));
+                && (writesPending
+                        || isPaced
+                        || canApply
+                        || hasReadBacklog()
+                        || (isStateLent() && isAwaitedForResults()));
         return flushRequested ? NextFlush.NEXT_ITERATION : NextFlush.ON_REQUEST;
     }
 

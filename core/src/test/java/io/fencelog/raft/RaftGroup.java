@@ -275,6 +275,11 @@ final class RaftGroup {
         }
 
         @Override
+        public double getMinRoundTripMillis(int nodeId) {
+            return 0;
+        }
+
+        @Override
         public long getObservedDiskPosition(int peerId) {
             return 0;
         }

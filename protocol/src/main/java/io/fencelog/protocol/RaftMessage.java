@@ -49,10 +49,11 @@ public sealed interface RaftMessage extends PeerMessage {
             implements Row {}
 
     /**
-     * Tells a follower that the leader has fsynced its log through {@code index}, and that it is a majority together with {@code followerIds}.
-     * Those exchange {@link StoredNotice}s, commit what all of them have fsynced, and then answer as to a {@link ResultQuery}.
+     * Tells a follower that the leader has fsynced its log through {@code index}, and that it is a majority together with any {@code requiredCount} of
+     * {@code followerIds}. Those exchange {@link StoredNotice}s, commit what that many of them have fsynced, and then answer as to a {@link ResultQuery}.
      */
-    record CommitRequest(int shard, long term, long leaderBootId, long index, List<Integer> followerIds)
+    record CommitRequest(
+            int shard, long term, long leaderBootId, long index, int requiredCount, List<Integer> followerIds)
             implements Row {}
 
     /** Tells another follower of a {@link CommitRequest} that the sender has recovered, and has fsynced that leader's log through {@code index}. */

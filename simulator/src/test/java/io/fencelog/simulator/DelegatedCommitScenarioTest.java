@@ -14,12 +14,13 @@ import io.fencelog.protocol.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Nodes 1 and 4, nodes 2 and 5, and node 3 are three regions, so the leader delegates its commits to nodes 4 and 2. */
+/** Nodes 1 and 4, nodes 2 and 5, and node 3 are three regions, so the leader delegates its commits. */
 class DelegatedCommitScenarioTest extends Scenario {
     private static final int ROUND_TRIP_MILLIS = 20;
 
@@ -65,6 +66,8 @@ class DelegatedCommitScenarioTest extends Scenario {
     @ValueSource(ints = {1, 2, 4})
     void noFollowerCommitsBeforeEachOfTheMajorityHasFsynced(int nodeId) {
         dropAcknowledgements();
+        network.dropPackets(packet -> packet.message() instanceof RaftMessage.AppendEntries
+                && (packet.receiverId() == 3 || packet.receiverId() == 5));
         ActiveFault hang = cluster.getNode(nodeId).getProcess().hangDisk();
         var unused = sendAppend(1, 1);
         events.runFor(60);
@@ -73,6 +76,23 @@ class DelegatedCommitScenarioTest extends Scenario {
         hang.heal();
         events.runFor(30);
         assertThat(listCommittedNodes()).containsExactly(2, 4);
+    }
+
+    @Test
+    void fiveVotersNeedTwoFollowersWhicheverTheyAre() {
+        dropAcknowledgements();
+        List<ActiveFault> hangs = Stream.of(5, 2, 4)
+                .map(nodeId -> cluster.getNode(nodeId).getProcess().hangDisk())
+                .toList();
+        var unused = sendAppend(1, 1);
+        events.runFor(60);
+        assertThat(listCommittedNodes()).isEmpty();
+
+        hangs.get(0).heal();
+        events.runFor(30);
+
+        assertThat(listCommittedNodes()).containsExactly(3, 5);
+        hangs.subList(1, 3).forEach(ActiveFault::heal);
     }
 
     @Test
@@ -205,9 +225,7 @@ class DelegatedCommitScenarioTest extends Scenario {
         ActiveFault loss = dropAcknowledgements();
         depositIntoQueriedAccount(1);
         events.runFor(30);
-        getReplica(5)
-                .onMessage(1, new RaftMessage.ResultQuery(SHARD, getReplica(1).getTerm(), committedIndex + 1));
-        assertThat(listCommittedNodes()).containsExactly(2, 4, 5);
+        assertThat(listCommittedNodes()).containsExactly(2, 3, 4, 5);
 
         CompletableFuture<Reply> reply = sendQuery();
         events.runFor(80);
@@ -228,7 +246,7 @@ class DelegatedCommitScenarioTest extends Scenario {
                 .onMessage(
                         1,
                         new RaftMessage.CommitRequest(
-                                SHARD, getReplica(1).getTerm(), leaderBootId, index, List.of(4, 2)));
+                                SHARD, getReplica(1).getTerm(), leaderBootId, index, 2, List.of(4, 2)));
     }
 
     private void sendNotice(int nodeId, long index, long leaderBootId) {

@@ -252,6 +252,11 @@ public final class PeerTable implements Peers {
     }
 
     @Override
+    public double getMinRoundTripMillis(int nodeId) {
+        return getPeer(nodeId).roundTrips.getMinMillis();
+    }
+
+    @Override
     public long getObservedDiskPosition(int nodeId) {
         return positions.getPeerPosition(nodeId);
     }

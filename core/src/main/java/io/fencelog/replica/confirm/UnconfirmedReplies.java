@@ -168,15 +168,9 @@ final class UnconfirmedReplies {
         if (index <= Math.max(log.getCommitIndex(), delegatedIndex) || !quorum.needsPeers()) {
             return;
         }
-        selector.selectFollowers(VoterSelector.Subject.RESULTS);
-        List<Integer> followerIds = selector.listDelegates();
         delegatedIndex = index;
-        if (leader.tryDelegateCommit(followerIds)) {
-            delegateIds = followerIds;
-            followerIds.forEach(nodeId -> selector.onRequestSent(nodeId, VoterSelector.Subject.RESULTS, index));
-        } else {
-            delegateIds = List.of();
-        }
+        delegateIds = leader.delegateCommit();
+        delegateIds.forEach(nodeId -> selector.onRequestSent(nodeId, VoterSelector.Subject.RESULTS, index));
     }
 
     /** Follows the end of a term as leader, whose uncommitted indexes a later term may use again. */
@@ -282,20 +276,6 @@ final class UnconfirmedReplies {
         }
     }
 
-    /** Returns whether the delegates can commit {@code index} without a query: all of them have what the leader has announced. */
-    private boolean isDelegated(long index) {
-        Leader leader = replica.getRaft().getLeader();
-        if (leader == null || index > delegatedIndex || delegateIds.isEmpty()) {
-            return false;
-        }
-        for (int nodeId : delegateIds) {
-            if (!leader.hasAcknowledged(nodeId, index)) {
-                return false;
-            }
-        }
-        return true;
-    }
-
     /** Returns the longest reported backlog within the fastest majority. */
     private long getMajorityBacklogMillis() {
         return replica.getMembership().voters().stream()
@@ -336,7 +316,7 @@ final class UnconfirmedReplies {
         selectionIndex = index;
         selector.selectFollowers(VoterSelector.Subject.RESULTS);
         Peers peers = context.raft().peers();
-        boolean isDelegated = !isLate && isDelegated(index);
+        boolean isDelegated = !isLate && replica.isLeading() && index <= delegatedIndex;
         // A former leader's term may not be durable yet.
         long term = replica.isLeading() ? replica.getTerm() : 0;
         for (int nodeId : replica.getMembership().voters()) {

@@ -1,11 +1,9 @@
 package io.fencelog.replica.confirm;
 
-import io.fencelog.protocol.NodeInfo;
 import io.fencelog.raft.Leader;
 import io.fencelog.raft.Peers;
 import io.fencelog.replica.core.ReplicaContext;
 import io.fencelog.replica.core.ReplicaCore;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.EnumSet;
@@ -13,8 +11,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +30,7 @@ final class VoterSelector {
     /** With two round trips, the age at which a timed request counts as lost. */
     private static final long LOSS_MILLIS = 100;
 
-    /** From this round trip of a majority on, the hop that a delegated commit saves is worth its rows. */
+    /** From this shortest round trip of a majority on, a delegated commit is worth its rows. Busy loops alone do not reach it. */
     private static final long DISTANT_MILLIS = 3;
 
     private static final long DISTANCE_INTERVAL_MILLIS = 250;
@@ -47,6 +43,7 @@ final class VoterSelector {
     private long[] sortedDelays = new long[0];
     private long nextDistanceMillis = Long.MIN_VALUE;
     private long majorityRoundTripMillis;
+    private boolean areFollowersDistant;
     private long timeoutNanos = MIN_TIMEOUT_NANOS;
 
     /** What a request asks about. The requests of each subject have increasing numbers. */
@@ -70,7 +67,6 @@ final class VoterSelector {
         long delayNanos;
 
         boolean isSelected;
-        boolean isRequired;
         boolean isNear;
 
         Follower(int nodeId, long nowNanos) {
@@ -91,38 +87,20 @@ final class VoterSelector {
         if (leader != null && context.getNowMillis() >= nextDistanceMillis) {
             nextDistanceMillis = context.getNowMillis() + DISTANCE_INTERVAL_MILLIS;
             majorityRoundTripMillis = leader.getMajorityRoundTripMillis();
+            areFollowersDistant = leader.isMajorityFartherThan(DISTANT_MILLIS);
             followers.forEach(follower -> follower.isNear =
-                    areFollowersDistant() && 2 * getRoundTripMillis(follower) < majorityRoundTripMillis);
+                    areFollowersDistant && 2 * getRoundTripMillis(follower) < majorityRoundTripMillis);
             voterIds = List.of();
             updateFollowers();
         }
     }
 
     boolean areFollowersDistant() {
-        return majorityRoundTripMillis >= DISTANT_MILLIS;
+        return areFollowersDistant;
     }
 
     long getMajorityRoundTripMillis() {
         return majorityRoundTripMillis;
-    }
-
-    /**
-     * Returns the followers on whose answers the leader relies. If those are too few, late ones complete them, since a commit needs those anyway.
-     * The result is too short if a majority is unreachable.
-     */
-    List<Integer> listDelegates() {
-        List<Integer> nodeIds = new ArrayList<>(followers.size());
-        for (Follower follower : followers) {
-            if (follower.isRequired) {
-                nodeIds.add(follower.nodeId);
-            }
-        }
-        for (Follower follower : followers) {
-            if (nodeIds.size() < countRequiredFollowers() && !follower.isRequired && isReachable(follower.nodeId)) {
-                nodeIds.add(follower.nodeId);
-            }
-        }
-        return nodeIds;
     }
 
     /** Returns whether every voter should get a request that has been open since {@code startNanos}. */
@@ -136,13 +114,11 @@ final class VoterSelector {
         long nowNanos = getNowNanos();
         int missingCount = countRequiredFollowers();
         for (Follower follower : followers) {
-            follower.isRequired = false;
             if (isSuspect(follower, subject, nowNanos)) {
                 follower.isSelected = nowNanos - follower.timedSinceNanos >= PROBE_INTERVAL_NANOS
                         && canTimeRequest(follower, nowNanos);
             } else {
-                follower.isRequired = missingCount > 0 && isReachable(follower.nodeId);
-                follower.isSelected = follower.isRequired;
+                follower.isSelected = missingCount > 0 && isReachable(follower.nodeId);
                 missingCount -= follower.isSelected ? 1 : 0;
             }
         }
@@ -237,38 +213,8 @@ final class VoterSelector {
                     .sorted(Comparator.<Follower, Boolean>comparing(follower -> !follower.isNear)
                             .thenComparingLong(follower -> Integer.toUnsignedLong(follower.nodeId - ownId)))
                     .toList();
-            if (areFollowersDistant()) {
-                followers = putDelegateZoneFirst(followers);
-            }
             sortedDelays = new long[followers.size()];
         }
-    }
-
-    /** Distant delegates wait for each other, so they come from the first zone whose live followers complete the near ones to a majority. */
-    private List<Follower> putDelegateZoneFirst(List<Follower> ordered) {
-        List<Follower> live = ordered.stream()
-                .filter(follower -> context.raft().peers().isAlive(follower.nodeId))
-                .toList();
-        for (Follower candidate : live) {
-            String zone = getZone(candidate);
-            Predicate<Follower> isPreferred =
-                    follower -> follower.isNear || getZone(follower).equals(zone);
-            if (live.stream().filter(isPreferred).count() >= countRequiredFollowers()) {
-                return Stream.concat(
-                                ordered.stream().filter(isPreferred),
-                                ordered.stream().filter(isPreferred.negate()))
-                        .toList();
-            }
-        }
-        return ordered;
-    }
-
-    private String getZone(Follower follower) {
-        return context.host()
-                .getMetadata()
-                .findNode(follower.nodeId)
-                .map(NodeInfo::zone)
-                .orElse("");
     }
 
     private @Nullable Follower findFollower(int nodeId) {

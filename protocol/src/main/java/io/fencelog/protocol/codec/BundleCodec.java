@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  *                int8 rejoinRequested, int8 historyComplete
  * ResultQuery:   int64 index
  * ResultReport:  int64 index, int64 resultsHash, int32 backlogMillis, int8 copied
- * CommitRequest: int64 leaderBootId, int64 index, int32 followerCount; per follower: int32 nodeId
+ * CommitRequest: int64 leaderBootId, int64 index, int32 requiredCount, int32 followerCount; per follower: int32 nodeId
  * StoredNotice:  int64 leaderBootId, int64 index
  * QueryCheck:    int64 commitIndex, int64 index, int64 checkId, int64 answerHash, int8 recovery, int32 queryCount; per query: int32 length, data
  * QueryReport:   int64 checkTerm, int64 checkId, int64 index, int64 answerHash, int8 copied, int32 length, answer
@@ -113,6 +113,7 @@ final class BundleCodec {
         } else if (row instanceof RaftMessage.CommitRequest request) {
             buffer.putLong(request.leaderBootId())
                     .putLong(request.index())
+                    .putInt(request.requiredCount())
                     .putInt(request.followerIds().size());
             reserveBytes(request.followerIds().size() * Integer.BYTES);
             request.followerIds().forEach(buffer::putInt);
@@ -174,7 +175,12 @@ final class BundleCodec {
                         decodeBytes(bytes));
             case COMMIT_REQUEST ->
                 new RaftMessage.CommitRequest(
-                        bytes.getInt(), bytes.getLong(), bytes.getLong(), bytes.getLong(), decodeNodeIds(bytes));
+                        bytes.getInt(),
+                        bytes.getLong(),
+                        bytes.getLong(),
+                        bytes.getLong(),
+                        bytes.getInt(),
+                        decodeNodeIds(bytes));
             case STORED_NOTICE ->
                 new RaftMessage.StoredNotice(bytes.getInt(), bytes.getLong(), bytes.getLong(), bytes.getLong());
             default -> throw new IllegalArgumentException("a bundle has a row of unknown type=" + type);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -13,15 +14,17 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes 1 and 4, nodes 2 and 5, and node 3 are three zones. A reply takes one round trip wherever the leader is. */
-class DelegateSelectionScenarioTest extends Scenario {
+class RegionalReplyScenarioTest extends Scenario {
     private static final int ROUND_TRIP_MILLIS = 20;
     private static final int QUEUE_MILLIS = 100;
+    private static final int LOAD_MILLIS = 300;
+    private static final int APPENDS_PER_MILLI = 2;
 
     private long sequence;
 
     @BeforeEach
     void separateZones() {
-        startCluster(Profile.createFixed(1).withZones(3));
+        startCluster(Profile.createForBacklogs(1));
         network.raiseDelayGradually(
                 packet -> packet.isBetweenNodes() && packet.senderId() % 3 != packet.receiverId() % 3,
                 ROUND_TRIP_MILLIS / 2,
@@ -35,6 +38,41 @@ class DelegateSelectionScenarioTest extends Scenario {
         moveLeader(leaderId);
 
         assertThat(measureAppends(leaderId)).allMatch(millis -> millis < ROUND_TRIP_MILLIS * 3 / 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 4, 5})
+    void stalledFollowerDelaysNoReply(int nodeId) {
+        moveLeader(1);
+        ActiveFault pause = cluster.getNode(nodeId).getProcess().pause();
+
+        long millis = measureAppend(1);
+
+        pause.heal();
+        assertThat(millis).isLessThan(ROUND_TRIP_MILLIS * 3 / 2);
+    }
+
+    @Test
+    void busyShardStartsAFewEntriesPerRoundTrip() {
+        moveLeader(1);
+        long firstIndex = getLog(1).getLastIndex();
+        List<Long> waitsMillis = new ArrayList<>();
+
+        for (int count = 0; count < LOAD_MILLIS * APPENDS_PER_MILLI; count++) {
+            long startMillis = events.getNowMillis();
+            KeyedPayment payment =
+                    KeyedPayment.createOrdered(simulation.context, Payment.createDeposit(simulation.context, SHARD, 0));
+            var unused = sendCall(1, payment.createAppend())
+                    .thenAccept(reply -> waitsMillis.add(
+                            reply instanceof Reply.Failure ? Long.MAX_VALUE : events.getNowMillis() - startMillis));
+            events.runFor(count % APPENDS_PER_MILLI == 0 ? 1 : 0);
+        }
+        events.runFor(2 * ROUND_TRIP_MILLIS);
+
+        assertThat(getLog(1).getLastIndex() - firstIndex).isLessThan(LOAD_MILLIS * 2 / 3);
+        assertThat(waitsMillis)
+                .hasSize(LOAD_MILLIS * APPENDS_PER_MILLI)
+                .allMatch(millis -> millis < ROUND_TRIP_MILLIS * 3 / 2);
     }
 
     @Test

@@ -1,0 +1,41 @@
+# Fewer, larger entries on a busy shard
+
+## Problem
+
+A leader started an entry in every loop iteration that had a command. Each entry costs five replicas rows, packets, an fsync and an apply with cold caches, whether it has one record or fifty.
+Between regions, a shard had dozens in flight, although the commit takes 20 ms anyway. [Delegating to all voters](delegated-commit.md#from-one-named-majority-to-all-voters) doubles an entry's rows.
+
+## Design
+
+With four entries uncommitted, a leader starts entries and runs queries only at multiples of an interval: an eighth of its recent commit time, rounded down to a power of two (`EntryPacer`).
+That is 2.1 ms between regions 20 ms apart, and at most 4.2 ms. The interval grows with the load, since the commit time does, and a command waits for a sixteenth of a commit on average at most.
+
+| Alternative | Why not |
+| --- | --- |
+| A limit on uncommitted entries | They would leave in one burst and be acknowledged in one, so a command could wait for a whole round trip. Not built |
+| [A fixed interval](scarce-processors.md#pacing-proposals) | It adds half of itself to every commit, also on an idle machine |
+
+## Measurements
+
+The variants of [confirmation-variants.patch](../experiments/confirmation-variants.patch) alternated every 2 s within one run on 32 idle cores, for 8 s each, with 200,000 accounts. Delegation still named one majority.
+Waits are the medians of the seconds' percentiles in ms; commit and confirmation are means.
+
+| Load | Intervals per commit | Entries per transfer | p50 | p99 | Commit | Confirmation | Server cores |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| three regions, 5 nodes, 60,000/s | unpaced | 0.42 | 47.8 | 64 | 24.5 | 5.3 | 7.1 |
+| | **8** | 0.27 | 47.2 | 62 | 23.7 | 4.2 | 7.2 |
+| three regions, 15 nodes, 60,000/s | unpaced | 0.41 | 49.5 | 104 | 24.1 | 5.9 | 16.0 |
+| | 16 | 0.34 | 48.9 | 87 | 23.9 | 5.2 | 15.7 |
+| | **8** | 0.25 | 49.8 | 99 | 23.6 | 4.7 | 15.4 |
+| | 4 | 0.15 | 49.4 | 110 | 23.7 | 4.9 | 15.2 |
+| random keys, 150,000/s | unpaced | 0.29 | 11.8 | 25 | 4.8 | 3.5 | 10.0 |
+| | **8** | 0.28 | 7.8 | 20 | 4.0 | 2.7 | 10.0 |
+| | 3, from two entries | 0.21 | 9.6 | 23 | 4.1 | 2.6 | 9.8 |
+| `peak` | unpaced | 0.95 | 1.22 | 3.0 | 0.70 | 0.27 | 6.9 |
+| | 4, from two entries | 0.95 | 1.21 | 3.1 | 0.70 | 0.27 | 6.9 |
+
+Between regions, pacing removes 40% of the entries and costs no wait. On one machine it seldom acts. The better median at 150,000/s is probably noise, since the number of entries is the same.
+
+## Wrong guess
+
+Entries were thought to dominate the processor time. A third as many saved only 5% of it: a loop that has less to do runs more iterations, and each has its own system calls.
