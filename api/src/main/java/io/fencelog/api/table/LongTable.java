@@ -1,5 +1,14 @@
 package io.fencelog.api.table;
 
+import static io.fencelog.api.table.PageLayout.DEPTH;
+import static io.fencelog.api.table.PageLayout.ENTRY_COUNT;
+import static io.fencelog.api.table.PageLayout.FIRST_SLOT;
+import static io.fencelog.api.table.PageLayout.GENERATION;
+import static io.fencelog.api.table.PageLayout.MAX_SLOT_COUNT;
+import static io.fencelog.api.table.PageLayout.SLOT_COUNT;
+import static io.fencelog.api.table.PageLayout.SLOT_STEP;
+import static io.fencelog.api.table.PageLayout.VALUE;
+
 import io.fencelog.api.Limits;
 import io.fencelog.api.StateMachine;
 import java.io.DataInput;
@@ -14,30 +23,28 @@ import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A map from non-negative {@code long} keys to {@code long} values. An absent key has the value 0.
+ * A map from non-negative {@code long} keys to {@code long} values. An absent key has the value 0. In a {@linkplain #createTagged
+ * tagged} table, each key also has a second {@code long}, its tag, which costs no further lookup.
  *
  * <p>It uses extendible hashing: the high bits of a key's hash select a page through a directory, and the low bits
- * start a linear probe in that page. A full page splits in two, so one insertion rehashes one page, never the table.
- * An entry takes 18 to 37 bytes. Pages never merge, so a removal only makes room for later entries.
+ * start a linear probe in that page. A full page grows by a step, and the largest splits in two, so one insertion rehashes one page,
+ * never the table. An entry takes 20 to 25 bytes, or 30 to 37 with a tag. Pages never shrink, so a removal only makes room for later entries.
  */
 public final class LongTable {
-    static final int SLOT_COUNT = 1024;
-    private static final int MAX_PAGE_ENTRIES = SLOT_COUNT / 8 * 7;
     private static final int MAX_DEPTH = 30;
     private static final int ENTRY_BYTES = 2 * Long.BYTES;
 
-    /** Most probes end within this many slots, which span at most two cache lines. */
+    /** Most probes end within this many slots. */
     private static final int PREFETCHED_SLOTS = 4;
 
-    // A page is a header, then slots of two elements: the key's complement, which is 0 only if empty, and the value.
-    private static final int GENERATION = 0;
-    private static final int DEPTH = 1;
-    private static final int ENTRY_COUNT = 2;
-    static final int FIRST_SLOT = 4;
-    private static final int PAGE_LENGTH = FIRST_SLOT + 2 * SLOT_COUNT;
+    // The first word of a snapshot. Releases before 1e01aa45 wrote the size there, and then a key and a value per
+    // entry.
+    private static final long FIXED_PAGES_FORMAT = -1;
+    private static final long PLAIN_FORMAT = -2;
+    private static final long TAGGED_FORMAT = -3;
 
-    /** Starts a snapshot of pages. Releases before 1e01aa45 wrote the size there, and then a key and a value per entry. */
-    private static final long PAGED_LAYOUT = -1;
+    /** Of every page in {@link #FIXED_PAGES_FORMAT}, which releases through 0.5.0 wrote. */
+    private static final int FIXED_SLOT_COUNT = 1024;
 
     private static final long PROCESS_SEED = new SplittableRandom().nextLong();
 
@@ -46,6 +53,8 @@ public final class LongTable {
      * out of memory. A snapshot keeps it. It affects only the positions of entries.
      */
     private final long seed;
+
+    private final PageLayout layout;
 
     /** Invariant: a page of depth d fills an aligned range of {@code 2^(depth - d)} elements. */
     private long[][] directory;
@@ -61,7 +70,7 @@ public final class LongTable {
     /** Of the latest snapshot. */
     private @Nullable UndoLog undoLog;
 
-    private long pageCount;
+    private long heapBytes;
     private long size;
     private long contentHash;
 
@@ -70,33 +79,58 @@ public final class LongTable {
     private long prefetchSink;
 
     public LongTable() {
-        this(PROCESS_SEED, 0);
-        addEmptyPages();
+        this(PageLayout.PLAIN, 0);
     }
 
-    private LongTable(long seed, int depth) {
+    /** Creates an empty table whose pages have about the size for {@code expectedSize} entries. */
+    private LongTable(PageLayout layout, long expectedSize) {
+        this(
+                layout,
+                PROCESS_SEED,
+                Long.SIZE - Long.numberOfLeadingZeros(expectedSize / PageLayout.getMaxEntryCount(MAX_SLOT_COUNT)));
+        Arrays.setAll(directory, index -> createPage(depth, PageLayout.computeSlotCount(expectedSize >> depth)));
+    }
+
+    private LongTable(PageLayout layout, long seed, int depth) {
+        this.layout = layout;
         this.seed = seed;
         this.depth = depth;
         directory = new long[1 << depth][];
     }
 
+    /** Creates a table that accepts {@link #putTagged}. */
+    public static LongTable createTagged() {
+        return new LongTable(PageLayout.TAGGED, 0);
+    }
+
     /** Reads exactly the bytes that a {@link #snapshot} of this or an earlier release wrote. */
     public static LongTable restore(DataInput input) throws IOException {
-        long layoutOrSize = input.readLong();
-        return layoutOrSize == PAGED_LAYOUT ? restorePages(input) : restoreEntries(input, layoutOrSize);
+        return restore(input, PageLayout.PLAIN);
+    }
+
+    /** As {@link #restore}, but returns a tagged table even if the snapshot has no tags. */
+    public static LongTable restoreTagged(DataInput input) throws IOException {
+        return restore(input, PageLayout.TAGGED);
     }
 
     public long get(long key) {
         long hash = hashKey(key);
         long[] page = directory[getDirectoryIndex(hash)];
-        return page[findSlot(page, key, hash) + 1];
+        return page[layout.findSlot(page, key, hash) + VALUE];
+    }
+
+    /** Returns the tag that {@link #putTagged} last set for {@code key}, or 0. */
+    public long getTag(long key) {
+        long hash = hashKey(key);
+        long[] page = directory[getDirectoryIndex(hash)];
+        return layout.getTag(page, layout.findSlot(page, key, hash));
     }
 
     /** Returns whether {@code key} is present, even with the value 0. */
     public boolean containsKey(long key) {
         long hash = hashKey(key);
         long[] page = directory[getDirectoryIndex(hash)];
-        return page[findSlot(page, key, hash)] != 0;
+        return page[layout.findSlot(page, key, hash)] != 0;
     }
 
     /**
@@ -105,52 +139,50 @@ public final class LongTable {
      */
     public void prefetch(long[] keys, int count) {
         long sum = 0;
+        int lastElement = PREFETCHED_SLOTS * layout.slotLength() - 1;
         for (int index = 0; index < count; index++) {
             long hash = hashKey(keys[index]);
             long[] page = directory[getDirectoryIndex(hash)];
-            sum += page[getHomeSlot(hash)] + page[getHomeSlot(hash + PREFETCHED_SLOTS - 1)];
+            int slot = layout.getHomeSlot(page, hash);
+            sum += page[slot] + page[Math.min(slot + lastElement, page.length - 1)];
         }
         prefetchSink = sum;
     }
 
+    /** Sets the value of {@code key}, and keeps its tag. */
     public void put(long key, long value) {
-        Limits.checkRange("key", key, 0, Long.MAX_VALUE);
-        long hash = hashKey(key);
-        long[] page = directory[getDirectoryIndex(hash)];
-        int slot = findSlot(page, key, hash);
-        if (page[GENERATION] != generation) {
-            page = prepareWrite(page, slot, hash);
+        putEntry(key, value, 0, false);
+    }
+
+    /** Sets the value and the tag of {@code key}, and returns its previous tag. */
+    public long putTagged(long key, long value, long tag) {
+        if (!layout.hasTags()) {
+            throw new IllegalStateException("putTagged needs a table from createTagged or restoreTagged");
         }
-        if (page[slot] == 0) {
-            while (page[ENTRY_COUNT] == MAX_PAGE_ENTRIES) {
-                page = splitPage(page, hash);
-                slot = findSlot(page, key, hash);
-            }
-            page[slot] = ~key;
-            page[ENTRY_COUNT]++;
-            size++;
-        }
-        contentHash += Hashing.hashChange(key, page[slot + 1], value);
-        page[slot + 1] = value;
+        return putEntry(key, value, tag, true);
     }
 
     /** Removes {@code key} if it is present. Later entries of its probe sequence move up, so that no tombstone remains. */
     public void remove(long key) {
         long hash = hashKey(key);
         long[] page = directory[getDirectoryIndex(hash)];
-        int gap = findSlot(page, key, hash);
+        int gap = layout.findSlot(page, key, hash);
         if (page[gap] == 0) {
             return;
         }
-        contentHash += Hashing.hashChange(key, page[gap + 1], 0);
-        for (int slot = getNextSlot(gap); page[slot] != 0; slot = getNextSlot(slot)) {
-            int homeSlot = getHomeSlot(hashKey(~page[slot]));
-            if (Math.floorMod(slot - homeSlot, 2 * SLOT_COUNT) >= Math.floorMod(slot - gap, 2 * SLOT_COUNT)) {
-                page = writeSlot(page, gap, hash, page[slot], page[slot + 1]);
+        contentHash -= PageLayout.hashChange(key, page[gap + VALUE], layout.getTag(page, gap));
+        int slotsLength = page.length - FIRST_SLOT;
+        for (int slot = layout.getNextSlot(page, gap); page[slot] != 0; slot = layout.getNextSlot(page, slot)) {
+            int homeSlot = layout.getHomeSlot(page, hashKey(~page[slot]));
+            if (Math.floorMod(slot - homeSlot, slotsLength) >= Math.floorMod(slot - gap, slotsLength)) {
+                page = prepareWrite(page, gap, hash);
+                System.arraycopy(page, slot, page, gap, layout.slotLength());
                 gap = slot;
             }
         }
-        writeSlot(page, gap, hash, 0, 0)[ENTRY_COUNT]--;
+        page = prepareWrite(page, gap, hash);
+        layout.setSlot(page, gap, 0, 0, 0);
+        page[ENTRY_COUNT]--;
         size--;
     }
 
@@ -161,17 +193,17 @@ public final class LongTable {
 
     /** Returns the size of the pages in constant time. */
     public long getHeapBytes() {
-        return pageCount * PAGE_LENGTH * Long.BYTES;
+        return heapBytes;
     }
 
-    /** Returns a hash of the non-zero entries in constant time. */
+    /** Returns a hash of the non-zero values and tags in constant time. */
     public long getContentHash() {
         return contentHash;
     }
 
     /**
-     * Returns a frozen view, which takes 8 to 17 bytes per entry. It is written as int64 -1, int64 seed and int8 depth,
-     * and for each page an int8 depth and the slots.
+     * Returns a frozen view, which takes 8 to 17 bytes per entry, and 4 to 8 more with tags. It is written as int64 format, int64 seed
+     * and int8 depth, and for each page an int8 depth, its size as an int8 number of steps, and the slots.
      */
     public StateMachine.Snapshot snapshot() {
         long[][] pages = directory.clone();
@@ -179,71 +211,79 @@ public final class LongTable {
         if (undoLog != null && !undoLog.isFinished()) {
             sharedGeneration = generation - 1;
         }
-        UndoLog log = new UndoLog(pages.length);
+        UndoLog log = new UndoLog(layout, pages.length);
         undoLog = log;
         generation++;
         return stream -> {
             DataOutputStream output = new DataOutputStream(stream);
-            output.writeLong(PAGED_LAYOUT);
+            output.writeLong(layout.hasTags() ? TAGGED_FORMAT : PLAIN_FORMAT);
             output.writeLong(seed);
             output.writeByte(Integer.numberOfTrailingZeros(pages.length));
-            SlotCodec codec = new SlotCodec();
-            long[] copy = new long[PAGE_LENGTH];
+            SlotCodec codec = new SlotCodec(layout);
+            long[] copy = new long[PageLayout.MAX_PAGE_LENGTH];
             long computedHash = 0;
             for (int index = 0; index < pages.length; index += pages.length >> copy[DEPTH]) {
                 log.readPage(index, pages[index], copy);
                 output.writeByte((int) copy[DEPTH]);
+                output.writeByte((int) copy[SLOT_COUNT] / SLOT_STEP);
                 codec.writeSlots(copy, output);
-                computedHash += hashEntries(copy);
+                computedHash += layout.hashEntries(copy);
             }
             log.markFinished();
             CorruptStateException.checkHash(computedHash, frozenHash);
         };
     }
 
-    /** Includes the empty slots, because {@link #get} returns their values for absent keys. */
-    private static long hashEntries(long[] page) {
-        long hash = 0;
-        for (int slot = FIRST_SLOT; slot < PAGE_LENGTH; slot += 2) {
-            hash += Hashing.hashChange(~page[slot], 0, page[slot + 1]);
-        }
-        return hash;
+    private static LongTable restore(DataInput input, PageLayout minLayout) throws IOException {
+        long formatOrSize = input.readLong();
+        Limits.checkRange("table format", formatOrSize, TAGGED_FORMAT, Long.MAX_VALUE);
+        return formatOrSize < 0
+                ? restorePages(input, formatOrSize, formatOrSize == TAGGED_FORMAT ? PageLayout.TAGGED : minLayout)
+                : restoreEntries(input, formatOrSize, minLayout);
     }
 
     /** Allocates the directory last, so that an invalid depth causes an exception and not an {@link OutOfMemoryError}. */
-    private static LongTable restorePages(DataInput input) throws IOException {
-        LongTable table = new LongTable(input.readLong(), 0);
+    private static LongTable restorePages(DataInput input, long format, PageLayout layout) throws IOException {
+        LongTable table = new LongTable(layout, input.readLong(), 0);
         int depth = input.readByte();
         Limits.checkRange("table depth", depth, 0, MAX_DEPTH);
-        SlotCodec codec = new SlotCodec();
+        PageLayout storedLayout = format == TAGGED_FORMAT ? PageLayout.TAGGED : PageLayout.PLAIN;
+        SlotCodec codec = new SlotCodec(storedLayout);
         List<long[]> pages = new ArrayList<>();
         for (int index = 0; index < 1 << depth; ) {
-            long[] page = table.createPage(input.readByte());
+            int pageDepth = input.readByte();
             // The page's range of the directory must be aligned.
             Limits.checkRange(
-                    "page depth", page[DEPTH], Math.max(0, depth - Integer.numberOfTrailingZeros(index)), depth);
+                    "page depth", pageDepth, Math.max(0, depth - Integer.numberOfTrailingZeros(index)), depth);
+            boolean isFixed = format == FIXED_PAGES_FORMAT;
+            int slotCount = isFixed ? FIXED_SLOT_COUNT : input.readByte() * SLOT_STEP;
+            Limits.checkRange("page slotCount", slotCount, SLOT_STEP, MAX_SLOT_COUNT);
+            long[] page = storedLayout.createPage(0, pageDepth, slotCount);
             page[ENTRY_COUNT] = codec.readSlots(input, page);
-            Limits.checkRange("page entryCount", page[ENTRY_COUNT], 0, MAX_PAGE_ENTRIES);
+            Limits.checkRange(
+                    "page entryCount",
+                    page[ENTRY_COUNT],
+                    0,
+                    PageLayout.getMaxEntryCount(isFixed ? MAX_SLOT_COUNT : slotCount));
+            table.heapBytes += getPageBytes(page);
             table.size += page[ENTRY_COUNT];
-            table.contentHash += hashEntries(page);
-            table.depth = Math.max(table.depth, (int) page[DEPTH]);
-            pages.add(page);
-            index += 1 << (depth - page[DEPTH]);
+            table.contentHash += storedLayout.hashEntries(page);
+            table.depth = Math.max(table.depth, pageDepth);
+            pages.add(isFixed || !storedLayout.equals(layout) ? table.resizePage(page, storedLayout) : page);
+            index += 1 << (depth - pageDepth);
         }
-        table.pageCount = pages.size();
         table.directory = pages.stream()
                 .flatMap(page -> Collections.nCopies(1 << (table.depth - page[DEPTH]), page).stream())
                 .toArray(long[][]::new);
         return table;
     }
 
-    private static LongTable restoreEntries(DataInput input, long size) throws IOException {
-        LongTable table = new LongTable(PROCESS_SEED, Long.SIZE - Long.numberOfLeadingZeros(size / MAX_PAGE_ENTRIES));
-        table.addEmptyPages();
-        ByteBuffer entries = ByteBuffer.allocate(SLOT_COUNT * ENTRY_BYTES);
-        long[] keys = new long[SLOT_COUNT];
-        for (long remaining = size; remaining > 0; remaining -= SLOT_COUNT) {
-            int entryCount = (int) Math.min(remaining, SLOT_COUNT);
+    private static LongTable restoreEntries(DataInput input, long size, PageLayout layout) throws IOException {
+        LongTable table = new LongTable(layout, size);
+        long[] keys = new long[MAX_SLOT_COUNT];
+        ByteBuffer entries = ByteBuffer.allocate(keys.length * ENTRY_BYTES);
+        for (long remaining = size; remaining > 0; remaining -= keys.length) {
+            int entryCount = (int) Math.min(remaining, keys.length);
             input.readFully(entries.array(), 0, entryCount * ENTRY_BYTES);
             Arrays.setAll(keys, index -> entries.getLong(index * ENTRY_BYTES));
             table.prefetch(keys, entryCount);
@@ -254,9 +294,28 @@ public final class LongTable {
         return table;
     }
 
-    private void addEmptyPages() {
-        Arrays.setAll(directory, index -> createPage(depth));
-        pageCount = directory.length;
+    /** Returns the previous tag. */
+    private long putEntry(long key, long value, long tag, boolean setsTag) {
+        Limits.checkRange("key", key, 0, Long.MAX_VALUE);
+        long hash = hashKey(key);
+        long[] page = directory[getDirectoryIndex(hash)];
+        int slot = layout.findSlot(page, key, hash);
+        page = prepareWrite(page, slot, hash);
+        if (page[slot] == 0) {
+            while (PageLayout.isFull(page)) {
+                page = page[SLOT_COUNT] == MAX_SLOT_COUNT
+                        ? splitPage(page, hash)
+                        : linkPage(resizePage(page, layout), hash);
+                slot = layout.findSlot(page, key, hash);
+            }
+            page[ENTRY_COUNT]++;
+            size++;
+        }
+        long previousTag = layout.getTag(page, slot);
+        long newTag = setsTag ? tag : previousTag;
+        contentHash += PageLayout.hashChange(key, value - page[slot + VALUE], newTag - previousTag);
+        layout.setSlot(page, slot, ~key, value, newTag);
+        return previousTag;
     }
 
     private long hashKey(long key) {
@@ -268,40 +327,22 @@ public final class LongTable {
         return (int) (hash >>> 1 >>> (Long.SIZE - 1 - depth));
     }
 
-    private static int getHomeSlot(long hash) {
-        return FIRST_SLOT + 2 * ((int) hash & (SLOT_COUNT - 1));
+    private static long getPageBytes(long[] page) {
+        return (long) page.length * Long.BYTES;
     }
 
-    /** Returns the slot that holds {@code key}, or the empty slot where it belongs. A page always has an empty slot. */
-    private static int findSlot(long[] page, long key, long hash) {
-        int slot = getHomeSlot(hash);
-        while (page[slot] != ~key && page[slot] != 0) {
-            slot = getNextSlot(slot);
-        }
-        return slot;
-    }
-
-    private static int getNextSlot(int slot) {
-        return slot + 2 == PAGE_LENGTH ? FIRST_SLOT : slot + 2;
-    }
-
-    /** Returns the page that has the slot afterwards. */
-    private long[] writeSlot(long[] page, int slot, long hash, long keyComplement, long value) {
-        long[] target = page[GENERATION] == generation ? page : prepareWrite(page, slot, hash);
-        target[slot] = keyComplement;
-        target[slot + 1] = value;
-        return target;
-    }
-
-    private long[] createPage(long pageDepth) {
-        long[] page = new long[PAGE_LENGTH];
-        page[GENERATION] = generation;
-        page[DEPTH] = pageDepth;
+    private long[] createPage(long pageDepth, int slotCount) {
+        long[] page = layout.createPage(generation, pageDepth, slotCount);
+        heapBytes += getPageBytes(page);
         return page;
     }
 
     /** Returns {@code page} or a copy that replaces it, in which {@code slot} can change without affecting a snapshot. */
     private long[] prepareWrite(long[] page, int slot, long hash) {
+        return page[GENERATION] == generation ? page : preserveFrozenPage(page, slot, hash);
+    }
+
+    private long[] preserveFrozenPage(long[] page, int slot, long hash) {
         if (undoLog != null && page[GENERATION] > sharedGeneration) {
             int frozenLength = undoLog.getDirectoryLength();
             int pageIndex =
@@ -316,15 +357,22 @@ public final class LongTable {
         }
         long[] copy = page.clone();
         copy[GENERATION] = generation;
-        linkPage(copy, hash);
-        return copy;
+        return linkPage(copy, hash);
     }
 
-    /** Makes {@code page} the page of every hash that shares its prefix with {@code hash}. */
-    private void linkPage(long[] page, long hash) {
+    /** Makes {@code page} the page of every hash that shares its prefix with {@code hash}, and returns it. */
+    private long[] linkPage(long[] page, long hash) {
         int span = 1 << (depth - page[DEPTH]);
         int firstIndex = getDirectoryIndex(hash) & -span;
         Arrays.fill(directory, firstIndex, firstIndex + span, page);
+        return page;
+    }
+
+    /** Returns a replacement for {@code page} that has room for one more entry, unless it is the largest. */
+    private long[] resizePage(long[] page, PageLayout pageLayout) {
+        long[] resized = createPage(page[DEPTH], PageLayout.computeSlotCount(page[ENTRY_COUNT]));
+        moveEntries(page, pageLayout, 0, resized, resized);
+        return resized;
     }
 
     /** Replaces {@code page} with two pages, and returns the one for {@code hash}. */
@@ -333,22 +381,34 @@ public final class LongTable {
             doubleDirectory();
         }
         long splitBit = Long.MIN_VALUE >>> page[DEPTH];
-        long[] low = createPage(page[DEPTH] + 1);
-        long[] high = createPage(page[DEPTH] + 1);
-        for (int slot = FIRST_SLOT; slot < PAGE_LENGTH; slot += 2) {
-            if (page[slot] != 0) {
-                long entryHash = hashKey(~page[slot]);
-                long[] target = (entryHash & splitBit) == 0 ? low : high;
-                int targetSlot = findSlot(target, ~page[slot], entryHash);
-                target[targetSlot] = page[slot];
-                target[targetSlot + 1] = page[slot + 1];
-                target[ENTRY_COUNT]++;
-            }
+        int highCount = 0;
+        for (int slot = FIRST_SLOT; slot < page.length; slot += layout.slotLength()) {
+            highCount += page[slot] != 0 && (hashKey(~page[slot]) & splitBit) != 0 ? 1 : 0;
         }
-        pageCount++;
+        long[] low = createPage(page[DEPTH] + 1, PageLayout.computeSlotCount(page[ENTRY_COUNT] - highCount));
+        long[] high = createPage(page[DEPTH] + 1, PageLayout.computeSlotCount(highCount));
+        moveEntries(page, layout, splitBit, low, high);
         linkPage(low, hash & ~splitBit);
         linkPage(high, hash | splitBit);
         return (hash & splitBit) == 0 ? low : high;
+    }
+
+    /** Inserts the entries of {@code page}, which a snapshot may still read, into {@code high} if their hash has {@code splitBit}. */
+    private void moveEntries(long[] page, PageLayout pageLayout, long splitBit, long[] low, long[] high) {
+        for (int slot = FIRST_SLOT; slot < page.length; slot += pageLayout.slotLength()) {
+            if (page[slot] != 0) {
+                long hash = hashKey(~page[slot]);
+                long[] target = (hash & splitBit) == 0 ? low : high;
+                layout.setSlot(
+                        target,
+                        layout.findSlot(target, ~page[slot], hash),
+                        page[slot],
+                        page[slot + VALUE],
+                        pageLayout.getTag(page, slot));
+                target[ENTRY_COUNT]++;
+            }
+        }
+        heapBytes -= getPageBytes(page);
     }
 
     private void doubleDirectory() {

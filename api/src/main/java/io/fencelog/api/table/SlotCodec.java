@@ -1,7 +1,8 @@
 package io.fencelog.api.table;
 
-import static io.fencelog.api.table.LongTable.FIRST_SLOT;
-import static io.fencelog.api.table.LongTable.SLOT_COUNT;
+import static io.fencelog.api.table.PageLayout.FIRST_SLOT;
+import static io.fencelog.api.table.PageLayout.MAX_SLOT_COUNT;
+import static io.fencelog.api.table.PageLayout.SLOT_COUNT;
 
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -16,7 +17,7 @@ import java.util.Arrays;
  *
  * <pre>
  * int32 wordCount (big-endian), then that many int32 words (little-endian):
- * entryCount, a bitmap of the occupied slots, the column of keys, the column of values
+ * entryCount, a bitmap of the occupied slots, the column of keys, the column of values, any column of tags
  *
  * column: the entries' low halves, highCount, highCount high halves; highCount is 1 if all high halves are equal
  * </pre>
@@ -24,80 +25,85 @@ import java.util.Arrays;
  * The loops over slots have no branch, because the occupied slots are unpredictable.
  */
 final class SlotCodec {
-    private static final int BITMAP_WORDS = SLOT_COUNT / Integer.SIZE;
-    private static final int MAX_WORDS = 1 + BITMAP_WORDS + 2 * (1 + 2 * SLOT_COUNT);
+    private static final int MAX_BITMAP_WORDS = MAX_SLOT_COUNT / Integer.SIZE;
+    private static final int MAX_WORDS = 1 + MAX_BITMAP_WORDS + 3 * (1 + 2 * MAX_SLOT_COUNT);
 
+    private final int slotLength;
     private final byte[] bytes = new byte[MAX_WORDS * Integer.BYTES];
     private final IntBuffer words =
             ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).asIntBuffer();
-    private final int[] bitmap = new int[BITMAP_WORDS];
-    private final int[] keyLows = new int[SLOT_COUNT];
-    private final int[] keyHighs = new int[SLOT_COUNT];
-    private final int[] valueLows = new int[SLOT_COUNT];
-    private final int[] valueHighs = new int[SLOT_COUNT];
+    private final int[] bitmap = new int[MAX_BITMAP_WORDS];
+
+    /** The slot of each entry. */
+    private final int[] slots = new int[MAX_SLOT_COUNT];
+
+    private final int[] lows = new int[MAX_SLOT_COUNT];
+    private final int[] highs = new int[MAX_SLOT_COUNT];
+
+    SlotCodec(PageLayout layout) {
+        slotLength = layout.slotLength();
+    }
 
     void writeSlots(long[] page, DataOutput output) throws IOException {
-        int entryCount = gatherEntries(page);
-        words.clear().put(entryCount).put(bitmap);
-        putColumn(keyLows, keyHighs, entryCount);
-        putColumn(valueLows, valueHighs, entryCount);
+        int slotCount = (int) page[SLOT_COUNT];
+        Arrays.fill(bitmap, 0);
+        for (int index = 0; index < slotCount; index++) {
+            bitmap[index >>> 5] |= (int) (page[FIRST_SLOT + slotLength * index] >>> (Long.SIZE - 1)) << (index & 31);
+        }
+        int entryCount = listSlots(slotCount);
+        words.clear().put(entryCount).put(bitmap, 0, slotCount / Integer.SIZE);
+        for (int column = 0; column < slotLength; column++) {
+            putColumn(page, column, entryCount);
+        }
         output.writeInt(words.position());
         output.write(bytes, 0, words.position() * Integer.BYTES);
     }
 
-    /** Overwrites all slots of {@code page}, and returns the number of occupied ones. */
+    /** Fills the slots of an empty {@code page}, and returns the number of occupied ones. */
     int readSlots(DataInput input, long[] page) throws IOException {
+        int slotCount = (int) page[SLOT_COUNT];
         int wordCount = input.readInt();
         input.readFully(bytes, 0, wordCount * Integer.BYTES);
         int entryCount = words.clear().limit(wordCount).get();
-        words.get(bitmap);
-        getColumn(keyLows, keyHighs, entryCount);
-        getColumn(valueLows, valueHighs, entryCount);
-        return scatterEntries(page);
-    }
-
-    private int gatherEntries(long[] page) {
-        Arrays.fill(bitmap, 0);
-        int entryCount = 0;
-        for (int index = 0; index < SLOT_COUNT; index++) {
-            long keyComplement = page[FIRST_SLOT + 2 * index];
-            long value = page[FIRST_SLOT + 2 * index + 1];
-            keyLows[entryCount] = (int) keyComplement;
-            keyHighs[entryCount] = (int) (keyComplement >>> Integer.SIZE);
-            valueLows[entryCount] = (int) value;
-            valueHighs[entryCount] = (int) (value >>> Integer.SIZE);
-            int occupiedBit = (int) (keyComplement >>> (Long.SIZE - 1));
-            bitmap[index >>> 5] |= occupiedBit << (index & 31);
-            entryCount += occupiedBit;
+        words.get(bitmap, 0, slotCount / Integer.SIZE);
+        if (listSlots(slotCount) != entryCount) {
+            throw new IOException("the bitmap of a page contradicts its entryCount=" + entryCount);
+        }
+        for (int column = 0; column < slotLength; column++) {
+            getColumn(page, column, entryCount);
         }
         return entryCount;
     }
 
-    private int scatterEntries(long[] page) {
-        int entryIndex = 0;
-        for (int index = 0; index < SLOT_COUNT; index++) {
-            int occupiedBit = (bitmap[index >>> 5] >>> (index & 31)) & 1;
-            long mask = -(long) occupiedBit;
-            page[FIRST_SLOT + 2 * index] =
-                    (((long) keyHighs[entryIndex] << Integer.SIZE) | (keyLows[entryIndex] & 0xFFFFFFFFL)) & mask;
-            page[FIRST_SLOT + 2 * index + 1] =
-                    (((long) valueHighs[entryIndex] << Integer.SIZE) | (valueLows[entryIndex] & 0xFFFFFFFFL)) & mask;
-            entryIndex += occupiedBit;
+    /** Converts {@link #bitmap} to {@link #slots}, and returns their number. */
+    private int listSlots(int slotCount) {
+        int entryCount = 0;
+        for (int index = 0; index < slotCount; index++) {
+            slots[entryCount] = FIRST_SLOT + slotLength * index;
+            entryCount += (bitmap[index >>> 5] >>> (index & 31)) & 1;
         }
-        return entryIndex;
+        return entryCount;
     }
 
-    private void putColumn(int[] lows, int[] highs, int entryCount) {
+    private void putColumn(long[] page, int column, int entryCount) {
+        for (int index = 0; index < entryCount; index++) {
+            long element = page[slots[index] + column];
+            lows[index] = (int) element;
+            highs[index] = (int) (element >>> Integer.SIZE);
+        }
         boolean isConstant = entryCount == 0 || Arrays.equals(highs, 0, entryCount - 1, highs, 1, entryCount);
         int highCount = isConstant ? 1 : entryCount;
         words.put(lows, 0, entryCount).put(highCount).put(highs, 0, highCount);
     }
 
-    private void getColumn(int[] lows, int[] highs, int entryCount) {
+    private void getColumn(long[] page, int column, int entryCount) {
         int highCount = words.get(lows, 0, entryCount).get();
         words.get(highs, 0, highCount);
         if (highCount == 1) {
             Arrays.fill(highs, 0, entryCount, highs[0]);
+        }
+        for (int index = 0; index < entryCount; index++) {
+            page[slots[index] + column] = ((long) highs[index] << Integer.SIZE) | (lows[index] & 0xFFFFFFFFL);
         }
     }
 }

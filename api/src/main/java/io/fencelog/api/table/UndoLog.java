@@ -15,21 +15,24 @@ final class UndoLog {
     /** Keeps the records of a page smaller than a copy of it. */
     private static final int MAX_RECORDS_PER_PAGE = 256;
 
-    private static final SlotRecord PAGE_READ = new SlotRecord(0, 0, 0, MAX_RECORDS_PER_PAGE, null);
+    private static final SlotRecord PAGE_READ = new SlotRecord(0, 0, 0, 0, MAX_RECORDS_PER_PAGE, null);
 
     /** The newest record of each page, at the page's first index in the snapshot's directory. */
     private final AtomicReferenceArray<@Nullable SlotRecord> newestRecords;
 
+    private final PageLayout layout;
     private volatile boolean finished;
 
     private record SlotRecord(
             int slot,
             long keyComplement,
             long value,
+            long tag,
             int recordCount,
             @Nullable SlotRecord older) {}
 
-    UndoLog(int directoryLength) {
+    UndoLog(PageLayout layout, int directoryLength) {
+        this.layout = layout;
         newestRecords = new AtomicReferenceArray<>(directoryLength);
     }
 
@@ -43,7 +46,15 @@ final class UndoLog {
         int recordCount = older == null ? 0 : older.recordCount;
         return recordCount < MAX_RECORDS_PER_PAGE
                 && newestRecords.compareAndSet(
-                        pageIndex, older, new SlotRecord(slot, page[slot], page[slot + 1], recordCount + 1, older));
+                        pageIndex,
+                        older,
+                        new SlotRecord(
+                                slot,
+                                page[slot],
+                                page[slot + PageLayout.VALUE],
+                                layout.getTag(page, slot),
+                                recordCount + 1,
+                                older));
     }
 
     /** Returns whether the snapshot no longer uses the page. */
@@ -59,8 +70,7 @@ final class UndoLog {
         }
         System.arraycopy(page, 0, copy, 0, page.length);
         for (SlotRecord record = newestRecords.getAndSet(pageIndex, PAGE_READ); record != null; record = record.older) {
-            copy[record.slot] = record.keyComplement;
-            copy[record.slot + 1] = record.value;
+            layout.setSlot(copy, record.slot, record.keyComplement, record.value, record.tag);
         }
     }
 

@@ -111,6 +111,62 @@ class LongTableTest {
     }
 
     @Test
+    void tagsFollowTheirKeysThroughGrowthRemovalsAndSnapshots() throws IOException {
+        SplittableRandom random = new SplittableRandom(1);
+        LongTable table = LongTable.createTagged();
+        Map<Long, Long> tags = new HashMap<>();
+        for (int round = 1; round <= 20; round++) {
+            Map<Long, Long> frozenTags = Map.copyOf(tags);
+            StateMachine.Snapshot snapshot = table.snapshot();
+            for (int remaining = round % 2 == 0 ? 5000 : 100; remaining > 0; remaining--) {
+                long key = random.nextInt(500 * round);
+                long tag = random.nextLong();
+                switch (random.nextInt(4)) {
+                    case 0 -> table.put(key, tag);
+                    case 1 -> {
+                        table.remove(key);
+                        tags.remove(key);
+                    }
+                    default -> {
+                        assertThat(table.putTagged(key, key, tag)).isEqualTo(tags.getOrDefault(key, 0L));
+                        tags.put(key, tag);
+                    }
+                }
+            }
+            LongTable restored = LongTable.restore(openSnapshot(snapshot));
+
+            assertThat(LongStream.range(0, 500L * round))
+                    .allMatch(key -> table.getTag(key) == tags.getOrDefault(key, 0L)
+                            && restored.getTag(key) == frozenTags.getOrDefault(key, 0L));
+        }
+    }
+
+    @Test
+    void restoredTableGainsTagsAndKeepsItsHashUntilOneIsSet() throws IOException {
+        LongTable plain = new LongTable();
+        LongStream.range(0, 5000).forEach(key -> plain.put(key, ~key));
+
+        LongTable tagged = LongTable.restoreTagged(openSnapshot(plain.snapshot()));
+
+        assertThat(LongStream.range(0, 5000)).allMatch(key -> tagged.get(key) == ~key && tagged.getTag(key) == 0);
+        assertThat(tagged.getContentHash()).isEqualTo(plain.getContentHash());
+        tagged.putTagged(7, ~7, 1);
+        assertThat(tagged.getContentHash()).isNotEqualTo(plain.getContentHash());
+        assertThatThrownBy(() -> plain.putTagged(7, ~7, 1)).hasMessageContaining("createTagged");
+    }
+
+    @Test
+    void taggedEntryTakesAtMost37BytesAtEverySize() {
+        LongTable table = LongTable.createTagged();
+        for (long key = 1; key <= 100_000; key++) {
+            table.put(key, key);
+            if (key >= 10_000 && key % 100 == 0) {
+                assertThat(table.getHeapBytes()).isLessThanOrEqualTo(37 * key);
+            }
+        }
+    }
+
+    @Test
     void restoresTheEntriesOfEarlierReleasesBeyondTheCapacityOfTheirPage() throws IOException {
         // Just below the capacity of 32 pages, so about half of them overflow.
         int keyCount = 32 * 896 - 1;

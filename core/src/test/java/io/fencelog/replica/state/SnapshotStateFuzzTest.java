@@ -53,10 +53,16 @@ class SnapshotStateFuzzTest {
     @MethodSource("listValidTables")
     @FuzzTest(maxDuration = "30s")
     void pagedTableIsRefusedOrUsable(byte @NotNull @WithLength(max = 16384) [] pages) throws IOException {
+        for (long format = -1; format >= -3; format--) {
+            checkRefusedOrUsable(format, pages);
+        }
+    }
+
+    private static void checkRefusedOrUsable(long format, byte[] pages) throws IOException {
         LongTable table;
         try {
             table = LongTable.restore(
-                    new DataInputStream(concatenateBytes(encodeSnapshot(StateMachine.Snapshot.ofLongs(-1)), pages)));
+                    new DataInputStream(concatenateBytes(encodeSnapshot(StateMachine.Snapshot.ofLongs(format)), pages)));
         } catch (IOException | RuntimeException expected) {
             return;
         }
