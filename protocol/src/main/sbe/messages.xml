@@ -192,6 +192,12 @@
     <field name="waitMillis" id="4" type="int32"/>
     <field name="generation" id="21" type="readerGeneration"/>
   </sbe:message>
+  <sbe:message name="ReadRecords" id="188">
+    <field name="chainId" id="1" type="int64"/>
+    <field name="maxRecords" id="2" type="int32"/>
+    <field name="maxPayloadBytes" id="3" type="int32"/>
+    <data name="offsets" id="4" type="bytes"/>
+  </sbe:message>
   <sbe:message name="GrantEpoch" id="104">
     <field name="expectedEpoch" id="1" type="int64"/>
     <data name="clientId" id="2" type="text"/>

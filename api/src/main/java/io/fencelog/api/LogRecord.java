@@ -27,6 +27,11 @@ public record LogRecord(
         this(offset, requestId, timestampMillis, key, payload, result, null);
     }
 
+    /** Returns a copy with {@code newPayload}. */
+    public LogRecord withPayload(byte[] newPayload) {
+        return new LogRecord(offset, requestId, timestampMillis, key, newPayload, result, idempotencyKey);
+    }
+
     /** Returns the key as text, or nothing if it is not valid UTF-8. */
     public Optional<String> decodeKey() {
         try {

@@ -60,6 +60,14 @@ public interface RecordView {
         return 0;
     }
 
+    /**
+     * Stores a {@link RecordLink} beside this record's result. Replicas compare links as they compare results. It has an effect only in
+     * {@link StateMachine#apply}.
+     *
+     * @throws IllegalArgumentException if a field is out of range, or the record has too many links
+     */
+    default void addLink(long chainId, long previousOffset, long value) {}
+
     /** Returns the shard that sent this record as a message, or -1 if a client appended it. No client can forge this. */
     default int getSourceShard() {
         return -1;

@@ -3,7 +3,9 @@ package io.fencelog.storage;
 import io.fencelog.api.StateMachine;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.Generation;
+import io.fencelog.protocol.LinkedRecord;
 import io.fencelog.protocol.LogEntry;
+import io.fencelog.protocol.Request;
 import io.fencelog.protocol.SessionId;
 import io.fencelog.raft.DiskTrust;
 import io.fencelog.raft.EntryChunk;
@@ -314,6 +316,11 @@ final class DiskShardStore implements ShardStore {
     @Override
     public void readByOffset(long fromOffset, int maxRecords, int maxBytes, Consumer<List<AppliedEntry>> callback) {
         history.reader.readByOffset(fromOffset, maxRecords, maxBytes, callback);
+    }
+
+    @Override
+    public void readRecords(Request.ReadRecords read, long minOffset, Consumer<List<LinkedRecord>> callback) {
+        history.reader.readRecords(read, minOffset, callback);
     }
 
     @Override

@@ -2,7 +2,9 @@ package io.fencelog.storage;
 
 import io.fencelog.api.StateMachine;
 import io.fencelog.protocol.AppliedEntry;
+import io.fencelog.protocol.LinkedRecord;
 import io.fencelog.protocol.LogEntry;
+import io.fencelog.protocol.Request;
 import io.fencelog.protocol.SessionId;
 import io.fencelog.raft.HardState;
 import io.fencelog.raft.LogBase;
@@ -72,6 +74,9 @@ public interface ShardStore extends RaftStore {
      * Sees everything passed to {@link #appendApplied}. The list is empty if that offset is compacted or in a gap.
      */
     void readByOffset(long fromOffset, int maxRecords, int maxBytes, Consumer<List<AppliedEntry>> callback);
+
+    /** Reads the records of {@code read} until a limit of bytes, or one that is below {@code minOffset}, compacted or in a gap. */
+    void readRecords(Request.ReadRecords read, long minOffset, Consumer<List<LinkedRecord>> callback);
 
     /**
      * Reads the stored entries that applied any of the given sequences of {@code session}, in log order. If {@link

@@ -91,13 +91,6 @@ final class LogScanner {
     private static LogRecord removeMemo(LogRecord record) {
         return record.payload().length <= MAX_PAYLOAD_BYTES
                 ? record
-                : new LogRecord(
-                        record.offset(),
-                        record.requestId(),
-                        record.timestampMillis(),
-                        record.key(),
-                        Arrays.copyOf(record.payload(), MAX_PAYLOAD_BYTES),
-                        record.result(),
-                        record.idempotencyKey());
+                : record.withPayload(Arrays.copyOf(record.payload(), MAX_PAYLOAD_BYTES));
     }
 }

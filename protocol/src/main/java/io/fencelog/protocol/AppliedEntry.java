@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * @param firstOffset the shard's end offset before this entry
  * @param recordCount the number of records that were applied
  * @param results for every record of every batch in order, a little-endian int16 length and the result; the length is
- *     {@link #SKIPPED} for a record that had no effect
+ *     {@link #SKIPPED} for a record that had no effect. Any {@linkplain LinkBuffer links} and spilled messages follow
  * @param sequenceRows the entry's rows for the segments' index by request; null in an entry that was decoded, not applied
  */
 public record AppliedEntry(

@@ -46,6 +46,11 @@ public final class AppliedRecordCursor {
         return commands.getTimestampMillis();
     }
 
+    /** Returns the index after the current result, or after the entry's last one once {@link #next} has returned false. */
+    int getResultEndIndex() {
+        return resultEndIndex;
+    }
+
     public byte[] copyResult() {
         return Results.copyResult(applied.results(), resultIndex);
     }

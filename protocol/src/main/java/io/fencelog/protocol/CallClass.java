@@ -62,6 +62,8 @@ public enum CallClass {
             replyBytes = NEW_CLIENT_ID_BYTES;
         } else if (request instanceof Request.Read read) {
             replyBytes = Math.min(read.maxBytes(), (long) read.maxRecords() * RECORD_BYTES);
+        } else if (request instanceof Request.ReadRecords read) {
+            replyBytes = (long) read.maxRecords() * RECORD_BYTES;
         }
         return CALL_BYTES + request.getPayloadBytes() + (int) Math.max(0, Math.min(replyBytes, MAX_REPLY_BYTES));
     }

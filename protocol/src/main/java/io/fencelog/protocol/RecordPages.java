@@ -36,8 +36,12 @@ public final class RecordPages {
 
     /** Decodes all records that {@code entry} applied. */
     public static List<LogRecord> decodeRecords(int shard, AppliedEntry entry) {
+        return decodeRecords(shard, new AppliedRecordCursor(entry));
+    }
+
+    static List<LogRecord> decodeRecords(int shard, AppliedRecordCursor cursor) {
         List<LogRecord> records = new ArrayList<>();
-        for (AppliedRecordCursor cursor = new AppliedRecordCursor(entry); cursor.next(); ) {
+        while (cursor.next()) {
             records.add(toLogRecord(shard, cursor.getBatch().decodeSession(), cursor));
         }
         return records;

@@ -1,6 +1,8 @@
 package io.fencelog.protocol;
 
+import io.fencelog.api.Limits;
 import io.fencelog.api.MessageStream;
+import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link Message.Call} asks of a shard's leader. Any request may be answered with {@link Reply.Failure}. */
@@ -8,6 +10,7 @@ public sealed interface Request
         permits Command,
                 BackupRequest,
                 Request.SessionRead,
+                Request.ReadRecords,
                 Request.LookUpKey,
                 Request.Replay,
                 Request.Relay,
@@ -50,6 +53,32 @@ public sealed interface Request
         @Override
         public Read withSession(SessionId reader) {
             return new Read(fromOffset, maxRecords, maxBytes, waitMillis, generation, reader);
+        }
+    }
+
+    /**
+     * Reads the records at {@code offsets} with their links, and then follows the chain {@code chainId} from the last one until it has
+     * {@code maxRecords}; answered with a {@link RecordSelection.Page}. The read is linearizable.
+     *
+     * @param offsets little-endian int64 values
+     * @param maxPayloadBytes longer payloads are truncated
+     */
+    record ReadRecords(byte[] offsets, long chainId, int maxRecords, int maxPayloadBytes) implements Request {
+        public static final int MAX_RECORDS = 1024;
+        public static final int MAX_PAYLOAD_BYTES = 1024;
+
+        public static ReadRecords of(Collection<Long> offsets, long chainId, int maxRecords, int maxPayloadBytes) {
+            byte[] bytes = new byte[offsets.size() * Long.BYTES];
+            offsets.forEach(LittleEndian.wrap(bytes)::putLong);
+            return new ReadRecords(bytes, chainId, maxRecords, maxPayloadBytes);
+        }
+
+        /** Throws {@link IllegalArgumentException} with the invalid field. */
+        public void checkFields() {
+            Limits.checkRange("offsets length", offsets.length, Long.BYTES, (long) MAX_RECORDS * Long.BYTES);
+            Limits.checkRange("offsets length modulo 8", offsets.length % Long.BYTES, 0, 0);
+            Limits.checkRange("maxRecords", maxRecords, 1, MAX_RECORDS);
+            Limits.checkRange("maxPayloadBytes", maxPayloadBytes, 0, MAX_PAYLOAD_BYTES);
         }
     }
 

@@ -2,6 +2,7 @@ package io.fencelog.replica.serve;
 
 import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.Request;
 import io.fencelog.replica.state.RecordReader;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -25,8 +26,7 @@ final class PageReadQueue {
     private int activeCount;
     private boolean isStarting;
 
-    private record WaitingRead(
-            long fromOffset, int maxRecords, int maxBytes, long deadlineMillis, Consumer<Reply> callback) {}
+    private record WaitingRead(Consumer<Consumer<Reply>> starter, long deadlineMillis, Consumer<Reply> callback) {}
 
     PageReadQueue(RecordReader reader, LongSupplier clockMillis) {
         this.reader = reader;
@@ -36,12 +36,15 @@ final class PageReadQueue {
     /** As {@link RecordReader#read}, but may answer {@code UNAVAILABLE} without reading. */
     void readPage(long fromOffset, int maxRecords, int maxBytes, Consumer<Reply> callback) {
         if (reader.needsStore(fromOffset)) {
-            waitingReads.add(new WaitingRead(
-                    fromOffset, maxRecords, maxBytes, clockMillis.getAsLong() + EXPIRY_MILLIS, callback));
-            startReads();
+            addRead(onReply -> reader.read(fromOffset, maxRecords, maxBytes, onReply), callback);
         } else {
             reader.read(fromOffset, maxRecords, maxBytes, callback);
         }
+    }
+
+    /** As {@link RecordReader#readRecords}, but may answer {@code UNAVAILABLE} without reading. */
+    void readRecords(Request.ReadRecords read, Consumer<Reply> callback) {
+        addRead(onReply -> reader.readRecords(read, onReply), callback);
     }
 
     void expireReads() {
@@ -56,6 +59,11 @@ final class PageReadQueue {
         }
     }
 
+    private void addRead(Consumer<Consumer<Reply>> starter, Consumer<Reply> callback) {
+        waitingReads.add(new WaitingRead(starter, clockMillis.getAsLong() + EXPIRY_MILLIS, callback));
+        startReads();
+    }
+
     private void startReads() {
         // After a trim, each waiting read completes at once, and would otherwise start the next recursively.
         if (isStarting) {
@@ -66,7 +74,7 @@ final class PageReadQueue {
         while (activeCount < RecordReader.MAX_ACTIVE_PAGE_READS && !waitingReads.isEmpty()) {
             WaitingRead read = waitingReads.remove();
             activeCount++;
-            reader.read(read.fromOffset(), read.maxRecords(), read.maxBytes(), reply -> {
+            read.starter().accept(reply -> {
                 activeCount--;
                 startReads();
                 read.callback().accept(reply);

@@ -270,6 +270,8 @@ public final class ReadQueue {
                     read.maxRecords(),
                     Math.min(read.maxBytes(), read.waitMillis() == 0 ? MAX_READ_BYTES : MAX_POLL_BYTES),
                     callback);
+        } else if (request instanceof Request.ReadRecords read) {
+            pageReads.readRecords(read, callback);
         } else if (request instanceof Request.CheckSession) {
             callback.accept(new Reply.Done());
         } else if (request instanceof Request.GetEpoch get) {

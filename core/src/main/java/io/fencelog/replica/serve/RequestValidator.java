@@ -51,6 +51,8 @@ public final class RequestValidator {
             Limits.checkRange("maxBytes", read.maxBytes(), 1, Integer.MAX_VALUE);
             Limits.checkRange("waitMillis", read.waitMillis(), 0, MAX_WAIT_MILLIS);
             Generation.checkRange(read.generation());
+        } else if (request instanceof Request.ReadRecords read) {
+            read.checkFields();
         } else if (request instanceof Command.Resolve resolve
                 && resolve.session().isMessageStream()) {
             checkStream(resolve.session());

@@ -5,6 +5,7 @@ import io.fencelog.api.MessageStream;
 import io.fencelog.api.RecordView;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.KeyedBatch;
+import io.fencelog.protocol.LinkBuffer;
 import io.fencelog.protocol.LittleEndian;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.ReplicatedFormat;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The one {@link RecordView} of a shard, which is moved from record to record. */
 public final class MutableRecordView implements RecordView {
+    private final LinkBuffer links = new LinkBuffer();
     private byte[] array = new byte[0];
     private long timestampMillis;
     private int machineVersion;
@@ -38,6 +40,10 @@ public final class MutableRecordView implements RecordView {
 
     void setFormatVersion(int formatVersion) {
         this.formatVersion = formatVersion;
+    }
+
+    LinkBuffer getLinks() {
+        return links;
     }
 
     /** Sets where messages go during apply, and null at other times. */
@@ -154,6 +160,14 @@ public final class MutableRecordView implements RecordView {
         return KeyId.isKeyEpoch(epoch)
                 ? KeyedBatch.copyIdempotencyKey(array, payloadIndex + payloadLength, output, startIndex)
                 : 0;
+    }
+
+    @Override
+    public void addLink(long chainId, long previousOffset, long value) {
+        // An administrator's change has no epoch and no record.
+        if (outbox != null && epoch != 0) {
+            links.addLink(offset, chainId, previousOffset, value);
+        }
     }
 
     @Override

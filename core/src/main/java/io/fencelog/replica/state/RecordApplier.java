@@ -108,6 +108,7 @@ final class RecordApplier implements StateSection {
     /** Precedes the {@code commands} of {@code entry}, and does not move that cursor. */
     void beginEntry(LogEntry entry, CommandCursor commands) {
         entryFirstOffset = position.getEndOffset();
+        view.getLinks().beginEntry(entryFirstOffset);
         view.setOutbox(messages.getOutbox());
         if (EntryCompression.isCompressed(entry)) {
             // Other entries have few commands for their size, and so few cache misses in these tables.
@@ -122,11 +123,15 @@ final class RecordApplier implements StateSection {
         machineBytes = machine.getHeapBytes();
         lastSentBytes = view.getEntrySentBytes();
         view.setOutbox(null);
+        int linksLength = view.getLinks().finishEntry();
+        if (linksLength > 0) {
+            position.hashResults(view.getLinks().getArray(), 0, linksLength);
+        }
         AppliedEntry applied = new AppliedEntry(
                 entry,
                 entryFirstOffset,
                 (int) (position.getEndOffset() - entryFirstOffset),
-                results.copyFrom(0),
+                results.copyWithSuffix(view.getLinks().getArray(), linksLength),
                 sequenceRows.takeRows());
         results.clear();
         return messages.getOutbox().spillInto(applied, position.getTimestampMillis(), versions.getFormatVersion());

@@ -6,7 +6,9 @@ import io.fencelog.protocol.CommandCursor;
 import io.fencelog.protocol.EntryCompression;
 import io.fencelog.protocol.FailureDetails;
 import io.fencelog.protocol.LogEntry;
+import io.fencelog.protocol.RecordSelection;
 import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.Request;
 import io.fencelog.protocol.SessionId;
 import io.fencelog.storage.ShardStore;
 import io.fencelog.storage.segment.HistoryReader;
@@ -105,6 +107,18 @@ public final class RecordReader {
         } else {
             callback.accept(createReadReply(fromOffset, entries));
         }
+    }
+
+    /** Answers with a {@link RecordSelection.Page}. It always uses the store, so that the event loop decodes no entry. */
+    public void readRecords(Request.ReadRecords read, Consumer<Reply> callback) {
+        long generation = state.getLostGeneration();
+        long trimOffset = state.getTrimOffset();
+        waitingPageReads.add(() -> store.readRecords(read, trimOffset, records -> {
+            activePageReadCount--;
+            startPageRead();
+            callback.accept(new RecordSelection.Page(generation, trimOffset, records).encode());
+        }));
+        startPageRead();
     }
 
     /**

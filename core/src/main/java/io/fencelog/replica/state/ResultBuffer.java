@@ -43,6 +43,13 @@ final class ResultBuffer {
         return Arrays.copyOfRange(bytes, startIndex, length);
     }
 
+    /** Returns all results, followed by the first {@code suffixLength} bytes of {@code suffix}. */
+    byte[] copyWithSuffix(byte[] suffix, int suffixLength) {
+        byte[] copy = Arrays.copyOf(bytes, length + suffixLength);
+        System.arraycopy(suffix, 0, copy, length, suffixLength);
+        return copy;
+    }
+
     private void addHeader(short resultLength) {
         int requiredLength = length + Short.BYTES + Math.max(0, resultLength);
         if (requiredLength > bytes.length) {

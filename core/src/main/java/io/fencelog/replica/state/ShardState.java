@@ -192,10 +192,12 @@ public final class ShardState {
                 }
             }
         }
+        // Completes the hash of the results, which the entry's term records.
+        AppliedEntry applied = recordApplier.finishEntry(entry);
         recordLastEntry(entry.index(), entry.term());
         terms.recordLeader(entry);
         deadlines.finishEntry();
-        return recordApplier.finishEntry(entry);
+        return applied;
     }
 
     /**

@@ -1,7 +1,9 @@
 package io.fencelog.storage.segment;
 
 import io.fencelog.protocol.AppliedEntry;
+import io.fencelog.protocol.LinkedRecord;
 import io.fencelog.protocol.LogEntry;
+import io.fencelog.protocol.Request;
 import io.fencelog.protocol.SessionId;
 import io.fencelog.storage.disk.FileSource;
 import io.fencelog.storage.file.DiskWork;
@@ -52,6 +54,15 @@ public final class HistoryReader {
                 completion -> read(view -> view.readByOffset(fromOffset, maxRecords, maxBytes), entries -> {
                     completion.accept(EntryBlocks.getBodyBytes(entries));
                     callback.accept(entries);
+                }));
+    }
+
+    public void readRecords(Request.ReadRecords read, long minOffset, Consumer<List<LinkedRecord>> callback) {
+        context.scheduler.submitStep(
+                DiskWork.SCAN,
+                completion -> read(view -> RecordSearch.run(view, read, minOffset), search -> {
+                    completion.accept(search.readBytes());
+                    callback.accept(search.records());
                 }));
     }
 

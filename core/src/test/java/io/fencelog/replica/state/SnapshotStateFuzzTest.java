@@ -61,8 +61,8 @@ class SnapshotStateFuzzTest {
     private static void checkRefusedOrUsable(long format, byte[] pages) throws IOException {
         LongTable table;
         try {
-            table = LongTable.restore(
-                    new DataInputStream(concatenateBytes(encodeSnapshot(StateMachine.Snapshot.ofLongs(format)), pages)));
+            table = LongTable.restore(new DataInputStream(
+                    concatenateBytes(encodeSnapshot(StateMachine.Snapshot.ofLongs(format)), pages)));
         } catch (IOException | RuntimeException expected) {
             return;
         }

@@ -47,6 +47,8 @@ import io.fencelog.protocol.codec.sbe.QueryDecoder;
 import io.fencelog.protocol.codec.sbe.QueryEncoder;
 import io.fencelog.protocol.codec.sbe.ReadDecoder;
 import io.fencelog.protocol.codec.sbe.ReadEncoder;
+import io.fencelog.protocol.codec.sbe.ReadRecordsDecoder;
+import io.fencelog.protocol.codec.sbe.ReadRecordsEncoder;
 import io.fencelog.protocol.codec.sbe.RelayDecoder;
 import io.fencelog.protocol.codec.sbe.RelayEncoder;
 import io.fencelog.protocol.codec.sbe.ReplayDecoder;
@@ -74,6 +76,7 @@ final class RequestCodec {
     private final QueryEncoder queryEncoder = new QueryEncoder();
     private final ResolveEncoder resolveEncoder = new ResolveEncoder();
     private final ReadEncoder readEncoder = new ReadEncoder();
+    private final ReadRecordsEncoder readRecordsEncoder = new ReadRecordsEncoder();
     private final GrantEpochEncoder grantEpochEncoder = new GrantEpochEncoder();
     private final OpenEncoder openEncoder = new OpenEncoder();
     private final CloseEncoder closeEncoder = new CloseEncoder();
@@ -101,6 +104,7 @@ final class RequestCodec {
     private final QueryDecoder queryDecoder = new QueryDecoder();
     private final ResolveDecoder resolveDecoder = new ResolveDecoder();
     private final ReadDecoder readDecoder = new ReadDecoder();
+    private final ReadRecordsDecoder readRecordsDecoder = new ReadRecordsDecoder();
     private final GrantEpochDecoder grantEpochDecoder = new GrantEpochDecoder();
     private final OpenDecoder openDecoder = new OpenDecoder();
     private final CloseDecoder closeDecoder = new CloseDecoder();
@@ -153,6 +157,12 @@ final class RequestCodec {
                     .maxBytes(read.maxBytes())
                     .waitMillis(read.waitMillis())
                     .generation(read.generation());
+        } else if (request instanceof Request.ReadRecords read) {
+            output.begin(readRecordsEncoder)
+                    .chainId(read.chainId())
+                    .maxRecords(read.maxRecords())
+                    .maxPayloadBytes(read.maxPayloadBytes())
+                    .putOffsets(read.offsets(), 0, read.offsets().length);
         } else if (request instanceof Command.GrantEpoch grantEpoch) {
             output.begin(grantEpochEncoder)
                     .expectedEpoch(grantEpoch.expectedEpoch())
@@ -266,6 +276,11 @@ final class RequestCodec {
                         fields.maxBytes(),
                         fields.waitMillis(),
                         fields.generation());
+            }
+            case ReadRecordsDecoder.TEMPLATE_ID -> {
+                ReadRecordsDecoder fields = input.begin(readRecordsDecoder);
+                yield new Request.ReadRecords(
+                        input.readBytes(), fields.chainId(), fields.maxRecords(), fields.maxPayloadBytes());
             }
             case GrantEpochDecoder.TEMPLATE_ID -> {
                 GrantEpochDecoder fields = input.begin(grantEpochDecoder);

@@ -120,6 +120,7 @@ public final class AccessPolicy {
 
     private static boolean isRead(Request request) {
         return request instanceof Request.SessionRead
+                || request instanceof Request.ReadRecords
                 || request instanceof Request.LookUpKey
                 || request instanceof Request.Describe
                 || request instanceof Request.MessageRequest
